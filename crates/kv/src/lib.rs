@@ -1,0 +1,5 @@
+//! Revisions, transactions, leases and watches.
+
+mod api;
+
+pub use api::*;

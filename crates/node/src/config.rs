@@ -1,0 +1,89 @@
+//! What a node is told at start: its settings, and the machine that it runs on.
+
+use caulk_consensus::{Member, Time};
+use caulk_storage::{Disk, Memory};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Every member's name, sorted. There are 1, 3 or 5.
+    pub names: Vec<String>,
+    pub me: Member,
+    /// The peer address that this node advertises. A change is a move (R7).
+    pub address: String,
+    /// W: how far back a disk may silently forget.
+    pub fsync_window: Duration,
+    pub strict_recovery: bool,
+    pub heartbeat_interval: Duration,
+    pub election_timeout: Duration,
+    /// How long a request may wait for an answer.
+    pub request_timeout: Duration,
+    /// A busy leader starts at most one batch in this time.
+    pub batch_interval: Duration,
+    /// Rounded up to whole blocks.
+    pub segment_bytes: u64,
+    pub retain_bytes: u64,
+    /// The most log that pins may keep below the trim point.
+    pub pin_bytes: u64,
+    /// The unit of bulk work: one fetch, one read of the scrubber. Buffers and windows are multiples of it.
+    pub slice_bytes: u64,
+    /// The usual size of a checkpoint's chunks. The same on every member.
+    pub chunk_bytes: u64,
+    pub verify_on_start: VerifyOnStart,
+    pub max_txn_ops: usize,
+    pub watch_progress_interval: Duration,
+}
+
+impl Config {
+    /// The defaults of `caulk serve`.
+    pub fn new(names: Vec<String>, me: Member, address: String) -> Config {
+        Config {
+            names,
+            me,
+            address,
+            fsync_window: Duration::from_secs(2),
+            strict_recovery: false,
+            heartbeat_interval: Duration::from_millis(100),
+            election_timeout: Duration::from_secs(1),
+            request_timeout: Duration::from_secs(7),
+            batch_interval: Duration::from_millis(1),
+            segment_bytes: 16 << 20,
+            retain_bytes: 2_000_000_000,
+            pin_bytes: 1 << 30,
+            slice_bytes: 1 << 20,
+            chunk_bytes: 64 << 10,
+            verify_on_start: VerifyOnStart::Budget,
+            max_txn_ops: 128,
+            watch_progress_interval: Duration::from_secs(600),
+        }
+    }
+
+    pub fn name(&self, member: Member) -> &str {
+        &self.names[member.position()]
+    }
+}
+
+/// How much of the log is read before the node may vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VerifyOnStart {
+    /// The metadata and the newest part.
+    Tail,
+    /// Then as much more as the machine's budget allows in half a second.
+    Budget,
+    Full,
+}
+
+/// A monotonic clock. The node reads it itself because time passes while it waits for the disk.
+pub trait Clock: Send + Sync {
+    fn now(&self) -> Time;
+}
+
+/// All that a node can observe, apart from what it is handed.
+pub struct Machine {
+    pub disk: Arc<dyn Disk>,
+    pub memory: Box<dyn Memory>,
+    pub clock: Arc<dyn Clock>,
+    /// Fresh for every process.
+    pub seed: u64,
+}

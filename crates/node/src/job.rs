@@ -1,0 +1,55 @@
+//! Work that is too slow for the node's own thread.
+
+use std::any::Any;
+
+/// Who goes first when the nodes of a machine compete for its disk and link. Lower is sooner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// A client waits for it, or soon will. Never held back.
+    Client,
+    /// It gives a cluster its quorum back. The node that lacks least goes first.
+    Quorum {
+        lacking_bytes: u64,
+    },
+    /// Other repair, catching up, and loading the state of a follower.
+    Repair,
+    /// Writing a checkpoint.
+    Checkpoint,
+    Scrub,
+}
+
+/// A job's claim on the machine's budget.
+pub trait Pace {
+    /// Returns once `bytes` may be moved.
+    fn spend(&mut self, bytes: u64);
+}
+
+/// Run it on any thread, in any order with other jobs, and hand the result to `Node::handle_done`.
+pub struct Job {
+    pub name: &'static str,
+    pub priority: Priority,
+    work: Box<dyn FnOnce(&mut dyn Pace) -> Done + Send>,
+}
+
+/// What a job found. Each half of the node has its own type for that, and takes back only its own.
+pub struct Done(Box<dyn Any + Send>);
+
+impl Job {
+    pub(crate) fn new<T: Any + Send>(
+        name: &'static str,
+        priority: Priority,
+        work: impl FnOnce(&mut dyn Pace) -> T + Send + 'static,
+    ) -> Job {
+        Job { name, priority, work: Box::new(|pace| Done(Box::new(work(pace)))) }
+    }
+
+    pub fn run(self, pace: &mut dyn Pace) -> Done {
+        (self.work)(pace)
+    }
+}
+
+impl Done {
+    pub(crate) fn take<T: Any>(self) -> Result<T, Done> {
+        self.0.downcast().map(|result| *result).map_err(Done)
+    }
+}

@@ -1,0 +1,25 @@
+//! Consensus, storage and key-value state, joined into one deterministic node.
+//!
+//! A driver (the server, or the simulator) feeds a [`Node`] with `handle_*`, calls [`Node::step`], and
+//! carries out whatever [`Node::poll_output`] returns. The node opens no socket and starts no thread.
+//!
+//! It has two halves. `replica` keeps this node's copy of the log, and knows nothing of keys. `service`
+//! turns clients' requests into entries and entries into state, and knows nothing of votes or repair.
+
+mod api;
+mod config;
+mod job;
+mod node;
+mod replica;
+mod service;
+mod status;
+
+pub use api::*;
+pub use caulk_consensus::{Hash, Index, Member, Time};
+pub use caulk_kv as kv;
+pub use caulk_storage::{self as storage, ClusterId};
+pub use config::{Clock, Config, Machine, VerifyOnStart};
+pub use job::{Done, Job, Pace, Priority};
+pub use node::Node;
+pub use replica::OpenError;
+pub use status::*;

@@ -1,0 +1,92 @@
+//! The node as its driver sees it.
+
+use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
+use crate::config::{Config, Machine};
+use crate::job::{Done, Pace};
+use crate::replica::{OpenError, Replica};
+use crate::service::Service;
+use crate::status::Status;
+use bytes::Bytes;
+use caulk_consensus::{Member, Time};
+use caulk_kv::WatchRequest;
+
+pub struct Node {
+    replica: Replica,
+    service: Service,
+}
+
+impl Node {
+    /// Reads the disk and the memo. Damage is never an error; a directory that is someone else's is.
+    /// `pace` holds back only the optional verification of `VerifyOnStart::Budget`, and may give up waiting.
+    pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Node, OpenError> {
+        let service = Service::new(config.clone(), machine.seed);
+        Ok(Node { replica: Replica::open(config, machine, pace)?, service })
+    }
+
+    /// Takes any bytes: what is not a message of this cluster changes nothing.
+    pub fn handle_message(&mut self, from: Member, message: Bytes) {
+        if let Some(parcel) = self.replica.handle_message(from, message) {
+            self.service.handle_parcel(from, parcel, &mut self.replica);
+        }
+    }
+
+    /// A hint that the connection to `peer` was made, or broke. Only speed depends on it.
+    pub fn handle_link(&mut self, peer: Member, up: bool) {
+        self.replica.handle_link(peer, up);
+        self.service.handle_link(peer, up, &mut self.replica);
+    }
+
+    pub fn handle_request(&mut self, id: RequestId, request: Request) {
+        self.service.handle_request(id, request, &mut self.replica);
+    }
+
+    /// A stream begins with its first request.
+    pub fn handle_watch(&mut self, stream: StreamId, request: WatchRequest) {
+        self.service.handle_watch(stream, request, &mut self.replica);
+    }
+
+    pub fn handle_watch_sent(&mut self, stream: StreamId, weight: u64) {
+        self.service.handle_watch_sent(stream, weight);
+    }
+
+    pub fn handle_watch_closed(&mut self, stream: StreamId) {
+        self.service.handle_watch_closed(stream);
+    }
+
+    pub fn handle_founding(&mut self, founding: Founding) -> Result<(), FoundingError> {
+        self.replica.handle_founding(founding)
+    }
+
+    pub fn handle_done(&mut self, done: Done) {
+        if let Some(done) = self.replica.handle_done(done) {
+            self.service.handle_done(done, &mut self.replica);
+        }
+    }
+
+    /// Before a clean stop: if this node leads, it asks another to. Watch `status` for the result.
+    pub fn hand_over(&mut self) {
+        self.replica.hand_over(None);
+    }
+
+    /// Acts on all that was handed in, and on the time. This is where the node writes and syncs its log,
+    /// so hand in everything that is at hand first: it shares one sync.
+    pub fn step(&mut self) {
+        self.replica.step();
+        self.service.step(&mut self.replica);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.replica.poll_output().or_else(|| self.service.poll_output())
+    }
+
+    /// When `step` is next due, if nothing is handed in. It may be due at once: send the output first.
+    pub fn deadline(&self) -> Time {
+        self.replica.deadline().min(self.service.deadline(&self.replica))
+    }
+
+    pub fn status(&self) -> Status {
+        let mut status = self.replica.status();
+        self.service.describe(&mut status);
+        status
+    }
+}

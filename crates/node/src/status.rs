@@ -1,0 +1,126 @@
+//! What a node says about itself: the body of `GET /status`.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub state: State,
+    pub role: Role,
+    pub term: u32,
+    /// Known and unrepaired.
+    pub damage: Vec<Damage>,
+    /// The members without whom this node, or the cluster, cannot go on.
+    pub waiting_for: Vec<String>,
+    pub loss: Option<Loss>,
+    /// One sentence: what is going on, and why.
+    pub detail: String,
+    /// The cluster's public id; zero while the node is blank.
+    pub cluster_id: u64,
+    pub members: Vec<String>,
+    /// This node's peer address.
+    pub address: String,
+    pub leader: Option<String>,
+    /// This node leads, and has a quorum that could commit a write now.
+    pub takes_writes: bool,
+    pub proven: bool,
+    /// The trios that this node holds a permit for.
+    pub permits: Vec<Vec<String>>,
+    pub disk_full: bool,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub commit_index: u64,
+    pub checkpoint_index: u64,
+    pub log_bytes: u64,
+    /// What repair or recovery has still to fetch.
+    pub lacking_bytes: u64,
+    /// Every byte has been read and checked since this process started.
+    pub verified: bool,
+    /// The key-value state is in memory and follows the log.
+    pub loaded: bool,
+    pub applied_index: u64,
+    pub revision: i64,
+    pub keys: u64,
+    pub leases: u64,
+    pub watches: u64,
+    pub state_bytes: u64,
+    pub pending_requests: u64,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// No data, and knows of no cluster.
+    Blank,
+    /// Unproven: verifying its disk, surveying, or fetching its target.
+    #[default]
+    Recovering,
+    /// Proven, and filling holes.
+    Repairing,
+    Waiting,
+    Serving,
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Damage {
+    Entries {
+        first: u64,
+        last: u64,
+        bytes: u64,
+    },
+    /// Bytes at the log's end that may once have been acknowledged entries.
+    Tail {
+        after: u64,
+    },
+    /// `index` is zero if the node has no checkpoint at all, and needs one.
+    Checkpoint {
+        index: u64,
+        pieces: u64,
+    },
+    /// The disk refuses to read, write or sync.
+    Disk {
+        error: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// False if a loss only cannot be ruled out.
+    pub certain: bool,
+    /// The first entry of which no intact copy is left.
+    pub first: u64,
+    /// The last one of that stretch, if anyone knows.
+    pub last: Option<u64>,
+    pub reason: String,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub leader_changes: u64,
+    pub votes_cast: u64,
+    pub campaigns: u64,
+    pub recoveries: u64,
+    pub damage_found: u64,
+    pub bytes_read_at_start: u64,
+    pub bytes_fetched: u64,
+    /// Sent to peers for their repair or catching up.
+    pub bytes_served: u64,
+    pub bytes_scrubbed: u64,
+    pub scrub_passes: u64,
+    pub bytes_set_aside: u64,
+    pub checkpoints_written: u64,
+    pub requests_failed: u64,
+}

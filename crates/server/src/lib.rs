@@ -1,0 +1,1 @@
+//! Sockets, threads and etcd's wire around a node.
