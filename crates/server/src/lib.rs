@@ -1,1 +1,3 @@
 //! Sockets, threads and etcd's wire around a node.
+
+pub mod proto;

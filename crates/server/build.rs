@@ -1,0 +1,19 @@
+//! Generates the wire's types from `proto/`, without `protoc`.
+
+use prost::Message;
+use std::path::PathBuf;
+
+const FILES: [&str; 4] = ["etcd/rpc.proto", "etcd/v3election.proto", "etcd/v3lock.proto", "caulk/log.proto"];
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let mut descriptors = protox::compile(FILES, ["proto"])?;
+    // Comments would become doc tests, and would fill the descriptors that the JSON gateway loads.
+    for file in &mut descriptors.file {
+        file.source_code_info = None;
+    }
+    let out = PathBuf::from(std::env::var("OUT_DIR")?);
+    std::fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    tonic_prost_build::configure().bytes(".").build_server(false).compile_fds(descriptors)?;
+    Ok(())
+}

@@ -1,0 +1,29 @@
+//! The messages of the client port, and gRPC clients for them, generated from `proto/`.
+
+#![allow(clippy::all)]
+
+/// etcd's KV, Watch, Lease, Cluster, Maintenance and Auth services.
+pub mod etcdserverpb {
+    tonic::include_proto!("etcdserverpb");
+}
+
+pub mod mvccpb {
+    tonic::include_proto!("mvccpb");
+}
+
+pub mod authpb {
+    tonic::include_proto!("authpb");
+}
+
+pub mod v3lockpb {
+    tonic::include_proto!("v3lockpb");
+}
+
+pub mod v3electionpb {
+    tonic::include_proto!("v3electionpb");
+}
+
+/// caulk's own log service.
+pub mod log {
+    tonic::include_proto!("caulk.v1");
+}
