@@ -1,0 +1,258 @@
+//! The node, as the threads that serve clients see it.
+//!
+//! The node lives on a thread of its own, which blocks in every sync. What is asked of it goes through a
+//! mailbox; what it says about itself is published after each step, and so can be read while it is stuck.
+
+use crate::mailbox::Mailbox;
+use crate::meters::Meters;
+use caulk_node::kv::{WatchRequest, WatchResponse};
+use caulk_node::{Done, Error, Founding, FoundingError, Reply, Request, State, Status, StreamId};
+use parking_lot::Mutex;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+/// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
+const MAX_WAITING: usize = 32_768;
+/// An idle node steps every second or so. One that has been silent this long is stuck in its disk.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// Less than this of a stream's window is given back without waking the node.
+const QUIET_WEIGHT: u64 = 32 << 10;
+
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub inbox: Mailbox<Input>,
+    pub outbox: Mailbox<Delivery>,
+    pub meters: Arc<Meters>,
+    pub members: Mutex<Vec<MemberInfo>>,
+    published: Mutex<Published>,
+    member_id: u64,
+    room: Arc<Semaphore>,
+    streams: AtomicU64,
+}
+
+struct Published {
+    status: Status,
+    glance: Glance,
+    /// `None` while the node is opening.
+    at: Option<Instant>,
+}
+
+/// What every response's header needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Glance {
+    pub cluster_id: u64,
+    /// This node's [`MemberInfo::id`].
+    pub member_id: u64,
+    /// Never goes back in one process.
+    pub term: u32,
+    pub has_leader: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberInfo {
+    /// Never zero, and the same on every node and in every run.
+    pub id: u64,
+    pub name: String,
+    pub peer_urls: Vec<String>,
+    /// Empty until this process has met the member.
+    pub client_urls: Vec<String>,
+}
+
+pub(crate) type Asker = oneshot::Sender<Result<Reply, Error>>;
+pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u64)>;
+
+/// For the node's thread.
+pub(crate) enum Input {
+    Request(Request, Asker, OwnedSemaphorePermit),
+    WatchOpened(StreamId, Watcher),
+    Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
+    WatchSent(StreamId, u64),
+    WatchClosed(StreamId),
+    Founding(Founding, oneshot::Sender<Result<(), FoundingError>>),
+    Done(Done),
+    HandOver,
+}
+
+/// For a client's task.
+pub(crate) enum Delivery {
+    Reply(Asker, Result<Reply, Error>),
+    Watch(Watcher, Result<WatchResponse, Error>, u64),
+}
+
+impl Handle {
+    pub(crate) fn new(status: Status, members: Vec<MemberInfo>, member_id: u64) -> Handle {
+        let glance = Glance { member_id, ..Glance::default() };
+        Handle(Arc::new(Shared {
+            inbox: Mailbox::default(),
+            outbox: Mailbox::default(),
+            meters: Arc::default(),
+            members: Mutex::new(members),
+            published: Mutex::new(Published { status, glance, at: None }),
+            member_id,
+            room: Arc::new(Semaphore::new(MAX_WAITING)),
+            streams: AtomicU64::new(1),
+        }))
+    }
+
+    /// Dropping the future does not withdraw the request.
+    pub async fn request(&self, request: Request) -> Result<Reply, Error> {
+        if self.is_stuck() {
+            return Err(Error::NoLeader);
+        }
+        let permit = self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let (asker, answer) = oneshot::channel();
+        self.0.inbox.post(Input::Request(request, asker, permit));
+        answer.await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// A stream of watches. It lasts until the receiver is dropped, or has yielded an error.
+    pub fn watch(&self) -> (WatchSender, WatchReceiver) {
+        let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
+        // The node bounds this queue: it sends no more than a window beyond what was reported as sent.
+        let (watcher, responses) = mpsc::unbounded_channel();
+        self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher));
+        let receiver = WatchReceiver { handle: self.clone(), stream, responses, yielded: 0, quiet: 0 };
+        (WatchSender { handle: self.clone(), stream }, receiver)
+    }
+
+    /// Answers in every state, also while the node is opening or its disk hangs.
+    pub async fn status(&self) -> Status {
+        let published = self.0.published.lock();
+        let mut status = published.status.clone();
+        if let Some(silence) = published.at.map(|at| at.elapsed()).filter(|&silence| silence > STUCK_AFTER) {
+            status.takes_writes = false;
+            status.detail = format!(
+                "The node has waited {} s for its disk. Before that: {}",
+                silence.as_secs(),
+                status.detail
+            );
+            if status.state == State::Serving {
+                status.state = State::Waiting;
+            }
+        }
+        status
+    }
+
+    pub fn glance(&self) -> Glance {
+        self.0.published.lock().glance
+    }
+
+    /// Sorted by name, so that a member's position here is its `Member`.
+    pub fn members(&self) -> Vec<MemberInfo> {
+        self.0.members.lock().clone()
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.0.meters
+    }
+
+    pub(crate) async fn found(&self, founding: Founding) -> Result<(), FoundingError> {
+        let (asker, answer) = oneshot::channel();
+        self.0.inbox.post(Input::Founding(founding, asker));
+        answer.await.unwrap_or(Err(FoundingError::NotReserved))
+    }
+
+    pub(crate) fn publish(&self, status: Status, now: Instant) {
+        let mut published = self.0.published.lock();
+        published.glance = Glance {
+            cluster_id: status.cluster_id,
+            member_id: self.0.member_id,
+            term: status.term.max(published.glance.term),
+            has_leader: status.leader.is_some(),
+        };
+        published.status = status;
+        published.at = Some(now);
+    }
+
+    /// Runs among the clients' tasks, so that a batch of answers costs one wake-up across threads.
+    pub(crate) async fn deliver(self) {
+        let mut batch = Vec::new();
+        loop {
+            self.0.outbox.arrival().await;
+            self.0.outbox.collect(&mut batch);
+            // A client that has gone needs no answer.
+            for delivery in batch.drain(..) {
+                match delivery {
+                    Delivery::Reply(asker, result) => drop(asker.send(result)),
+                    Delivery::Watch(watcher, response, weight) => drop(watcher.send((response, weight))),
+                }
+            }
+        }
+    }
+
+    /// A client does better to try another node than to queue behind a disk that hangs.
+    fn is_stuck(&self) -> bool {
+        self.0.published.lock().at.is_some_and(|at| at.elapsed() > STUCK_AFTER)
+    }
+}
+
+#[derive(Clone)]
+pub struct WatchSender {
+    handle: Handle,
+    stream: StreamId,
+}
+
+impl WatchSender {
+    /// Waits only while the node's inbox is full. After the stream has ended, this does nothing.
+    pub async fn send(&self, request: WatchRequest) {
+        let permit = self.handle.0.room.clone().acquire_owned().await.expect("the semaphore is never closed");
+        self.handle.0.inbox.post(Input::Watch(self.stream, request, permit));
+    }
+}
+
+/// A response counts as sent once the next is asked for, so a slow client slows only its own stream.
+pub struct WatchReceiver {
+    handle: Handle,
+    stream: StreamId,
+    responses: mpsc::UnboundedReceiver<(Result<WatchResponse, Error>, u64)>,
+    /// The weight of the last response, not yet reported.
+    yielded: u64,
+    /// Reported since the node was last woken for it.
+    quiet: u64,
+}
+
+impl WatchReceiver {
+    /// Safe to cancel.
+    pub async fn recv(&mut self) -> Option<Result<WatchResponse, Error>> {
+        std::future::poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    pub fn poll_recv(&mut self, context: &mut Context) -> Poll<Option<Result<WatchResponse, Error>>> {
+        self.report();
+        Poll::Ready(ready!(self.responses.poll_recv(context)).map(|(response, weight)| {
+            self.yielded = weight;
+            response
+        }))
+    }
+
+    fn report(&mut self) {
+        let weight = std::mem::take(&mut self.yielded);
+        self.quiet += weight;
+        if self.quiet >= QUIET_WEIGHT {
+            self.quiet = 0;
+            self.handle.0.inbox.post(Input::WatchSent(self.stream, weight));
+        } else if weight > 0 {
+            self.handle.0.inbox.post_quietly(Input::WatchSent(self.stream, weight));
+        }
+    }
+}
+
+impl futures_core::Stream for WatchReceiver {
+    type Item = Result<WatchResponse, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        self.poll_recv(context)
+    }
+}
+
+impl Drop for WatchReceiver {
+    fn drop(&mut self) {
+        self.handle.0.inbox.post(Input::WatchClosed(self.stream));
+    }
+}

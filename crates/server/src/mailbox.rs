@@ -1,0 +1,48 @@
+//! A queue between threads that wakes its reader once for a whole batch.
+//!
+//! A wake-up costs more than most of what is queued here. The mailbox has no bound of its own: whatever is
+//! posted holds a permit, or answers something that does.
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub(crate) struct Mailbox<T> {
+    items: Mutex<Vec<T>>,
+    arrived: Notify,
+}
+
+impl<T> Default for Mailbox<T> {
+    fn default() -> Self {
+        Mailbox { items: Mutex::default(), arrived: Notify::new() }
+    }
+}
+
+impl<T> Mailbox<T> {
+    pub fn post(&self, item: T) {
+        self.post_quietly(item);
+        self.arrived.notify_one();
+    }
+
+    /// For what can wait until the reader is awake anyway.
+    pub fn post_quietly(&self, item: T) {
+        self.items.lock().push(item);
+    }
+
+    pub fn post_all(&self, items: &mut Vec<T>) {
+        if !items.is_empty() {
+            self.items.lock().append(items);
+            self.arrived.notify_one();
+        }
+    }
+
+    /// Returns once something was posted since it last returned.
+    pub async fn arrival(&self) {
+        self.arrived.notified().await;
+    }
+
+    /// Trades the empty `batch` for all that is waiting, so that neither side allocates.
+    pub fn collect(&self, batch: &mut Vec<T>) {
+        assert!(batch.is_empty());
+        std::mem::swap(&mut *self.items.lock(), batch);
+    }
+}
