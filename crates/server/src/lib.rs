@@ -1,10 +1,9 @@
 //! Sockets, threads and etcd's wire around a node.
-
-pub mod proto;
 #![allow(dead_code)]
 
 mod handle;
 mod mailbox;
 pub mod meters;
+pub mod proto;
 
 pub use handle::{Glance, Handle, MemberInfo, WatchReceiver, WatchSender};
