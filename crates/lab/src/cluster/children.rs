@@ -1,0 +1,45 @@
+//! Starts programs so that none outlives the harness, even one that is itself killed.
+//!
+//! They all join the process group of a small shell that waits on a pipe from the harness. However the
+//! harness ends, the pipe closes, and the shell kills its group: our children, and nothing else.
+
+use anyhow::{Context, Result};
+use std::ffi::OsStr;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::LazyLock;
+
+/// The kernel sends SIGHUP to an orphaned group that has a paused member, and the shell must survive that.
+const REAPER_SCRIPT: &str = "trap '' HUP; read -r _; kill -s KILL 0";
+
+static REAPER: LazyLock<Child> = LazyLock::new(|| {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", REAPER_SCRIPT]).process_group(0);
+    shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    shell.spawn().expect("the lab needs `sh`")
+});
+
+/// A command whose process ends when this one does. `name` is `caulk` or `caulk-lab`.
+pub fn program(name: &str) -> Result<Command> {
+    let mut command = Command::new(built(name)?);
+    command.process_group(i32::try_from(REAPER.id())?).stdin(Stdio::null());
+    Ok(command)
+}
+
+/// Runs `caulk` to its end.
+pub fn caulk(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Result<Output> {
+    Ok(program("caulk")?.args(args).output()?)
+}
+
+/// Cargo puts the programs side by side, and the tests one directory below them. `cargo xtask test` names
+/// the directory of its release build instead.
+fn built(name: &str) -> Result<PathBuf> {
+    if let Some(dir) = std::env::var_os("CAULK_TEST_BIN") {
+        return Ok(Path::new(&dir).join(name));
+    }
+    let own = std::env::current_exe()?;
+    let beside = |dir: &Path| Some(dir.join(name)).filter(|path| path.is_file());
+    let found = own.ancestors().skip(1).take(2).find_map(beside);
+    found.with_context(|| format!("no `{name}` beside {}; run `cargo build` first", own.display()))
+}

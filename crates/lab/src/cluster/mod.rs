@@ -1,0 +1,267 @@
+//! Clusters of real processes, with real sockets and files, and the things that can happen to them.
+//!
+//! The harness uses only what an operator has: the command line, signals, `GET /status` and the files.
+//! Every call blocks. Nodes are numbered from zero; node 0 is named `n1`.
+
+mod address;
+mod children;
+pub mod damage;
+mod link;
+mod node;
+
+pub use children::{caulk, program};
+pub use link::Link;
+pub use node::{Backup, Node, Program};
+
+use address::Subnet;
+use anyhow::{Context, Result, bail, ensure};
+use caulk_node::{Role, State, Status};
+use link::Proxy;
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+/// Promise 5: service resumes within this time of enough nodes being healthy.
+pub const PROMISED_RECOVERY: Duration = Duration::from_secs(30);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub nodes: usize,
+    pub program: Program,
+    /// Further flags for every node.
+    pub args: Vec<String>,
+    /// Puts a proxy on each directed link between nodes, so that it can be cut or slowed.
+    pub links: bool,
+    /// Where the cluster's own directory is made.
+    pub parent: PathBuf,
+    /// One for each node, if nodes share machines with other clusters. If empty, each is its own machine.
+    pub run_dirs: Vec<PathBuf>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            nodes: 5,
+            program: Program::Caulk,
+            args: Vec::new(),
+            links: false,
+            parent: std::env::temp_dir(),
+            run_dirs: Vec::new(),
+        }
+    }
+}
+
+/// Dropping it kills its nodes and removes its files. They stay after a panic or [`Cluster::keep`].
+pub struct Cluster {
+    nodes: Vec<Node>,
+    proxies: BTreeMap<(usize, usize), Proxy>,
+    subnet: Subnet,
+    dir: TempDir,
+}
+
+impl Cluster {
+    /// Chooses addresses and directories, and starts nothing.
+    pub fn new(options: &Options) -> Result<Cluster> {
+        std::fs::create_dir_all(&options.parent)?;
+        let dir = tempfile::Builder::new().prefix("caulk-").tempdir_in(&options.parent)?;
+        let mut cluster =
+            Cluster { nodes: Vec::new(), proxies: BTreeMap::new(), subnet: Subnet::claim()?, dir };
+        for i in 0..options.nodes {
+            let name = format!("n{}", i + 1);
+            let mut node = Node::new(&name, &cluster.dir().join(&name), cluster.subnet.next_host()?)?;
+            node.program = options.program.clone();
+            node.args = options.args.clone();
+            if let Some(run_dir) = options.run_dirs.get(i) {
+                node.run_dir = run_dir.clone();
+            }
+            cluster.nodes.push(node);
+        }
+        for from in cluster.all() {
+            for to in cluster.all() {
+                let mut address = cluster[to].peer_address;
+                if options.links && from != to {
+                    let proxy = Proxy::start(cluster.subnet.own_ip(), address)?;
+                    address = proxy.address();
+                    cluster.proxies.insert((from, to), proxy);
+                }
+                let name = cluster[to].name.clone();
+                cluster[from].peers.insert(name, address);
+            }
+        }
+        Ok(cluster)
+    }
+
+    /// A new cluster that runs and takes writes.
+    pub fn found(options: &Options) -> Result<Cluster> {
+        let mut cluster = Cluster::new(options)?;
+        match cluster.start(&cluster.all()).and_then(|()| cluster.init()) {
+            Ok(()) => Ok(cluster),
+            Err(error) => Err(error.context(format!("its files are in {}", cluster.keep().display()))),
+        }
+    }
+
+    /// Runs `caulk init` once every node answers.
+    pub fn init(&self) -> Result<()> {
+        self.wait_for(&self.all(), "an answer", PROMISED_RECOVERY, |_| true)?;
+        let output = caulk(["init", "--endpoints", &self.endpoints().join(",")])?;
+        ensure!(output.status.success(), "caulk init failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.nodes.len()).collect()
+    }
+
+    pub fn all_but(&self, nodes: &[usize]) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|i| !nodes.contains(i)).collect()
+    }
+
+    pub fn endpoints(&self) -> Vec<String> {
+        self.nodes.iter().map(Node::endpoint).collect()
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Leaves the logs and data in place for a person to look at, and says where.
+    pub fn keep(&mut self) -> &Path {
+        self.dir.disable_cleanup(true);
+        self.dir.path()
+    }
+
+    pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&i| self[i].start())
+    }
+
+    /// SIGKILL, to all of them at the same moment.
+    pub fn crash(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|&i| self[i].pause());
+        nodes.iter().for_each(|&i| self[i].crash());
+    }
+
+    /// [`Node::power_loss`], for all of them at the same moment.
+    pub fn power_loss(&mut self, nodes: &[usize]) -> Result<()> {
+        self.crash(nodes);
+        nodes.iter().try_for_each(|&i| self[i].power_loss())
+    }
+
+    /// Puts a blank machine with new addresses in a member's place, not yet started, and returns the old
+    /// one as it is. The new one's links have no proxies.
+    pub fn replace(&mut self, i: usize) -> Result<Node> {
+        let host = self.subnet.next_host()?;
+        let old = &self[i];
+        let mut new = Node::new(&old.name, &self.dir().join(format!("{}-{}", old.name, host.ip())), host)?;
+        new.program = old.program.clone();
+        new.args = old.args.clone();
+        new.peers = self.nodes.iter().map(|node| (node.name.clone(), node.peer_address)).collect();
+        new.peers.insert(new.name.clone(), new.peer_address);
+        Ok(std::mem::replace(&mut self[i], new))
+    }
+
+    /// Governs the connections that the nodes `from` make to the nodes `to`. Needs [`Options::links`].
+    pub fn set_links(&self, from: &[usize], to: &[usize], link: Link) {
+        for &from in from {
+            for &to in to.iter().filter(|&&to| to != from) {
+                self.proxies.get(&(from, to)).expect("the cluster was made with links").set(link);
+            }
+        }
+    }
+
+    /// Governs the links both ways between these nodes and all the others.
+    pub fn set_border(&self, nodes: &[usize], link: Link) {
+        let others = self.all_but(nodes);
+        self.set_links(nodes, &others, link);
+        self.set_links(&others, nodes, link);
+    }
+
+    /// Parts these nodes from the others. Clients still reach everyone.
+    pub fn cut_off(&self, nodes: &[usize]) {
+        self.set_border(nodes, Link::Cut);
+    }
+
+    pub fn heal(&self) {
+        self.proxies.values().for_each(|proxy| proxy.set(Link::Open));
+    }
+
+    /// The node that leads and takes writes, in the highest term if two believe that they do.
+    pub fn leader(&self) -> Option<usize> {
+        let leads = |i: usize| {
+            let status = self[i].status().ok()?;
+            (status.role == Role::Leader && status.takes_writes).then_some((status.term, i))
+        };
+        self.all().into_iter().filter_map(leads).max().map(|(_, i)| i)
+    }
+
+    pub fn wait_for_leader(&self) -> Result<usize> {
+        poll(PROMISED_RECOVERY, || self.leader()).with_context(|| format!("no leader\n{}", self.describe()))
+    }
+
+    /// Waits until each of these nodes is `serving` and knows of no damage.
+    pub fn wait_until_serving(&self, nodes: &[usize]) -> Result<Duration> {
+        let serving = |status: &Status| status.state == State::Serving && status.damage.is_empty();
+        self.wait_for(nodes, "serving", PROMISED_RECOVERY, serving)
+    }
+
+    /// Waits until the status of each of these nodes passes `test`, and says how long that took.
+    pub fn wait_for(
+        &self,
+        nodes: &[usize],
+        what: &str,
+        patience: Duration,
+        test: impl Fn(&Status) -> bool,
+    ) -> Result<Duration> {
+        let start = Instant::now();
+        let passes = |&i: &usize| self[i].status().is_ok_and(|status| test(&status));
+        if poll(patience, || nodes.iter().all(passes).then_some(())).is_none() {
+            let names: Vec<_> = nodes.iter().map(|&i| &self[i].name).collect();
+            bail!("waited {patience:?} in vain for {names:?} to show: {what}\n{}", self.describe());
+        }
+        Ok(start.elapsed())
+    }
+
+    /// A line for each node, for the message of a failure.
+    pub fn describe(&self) -> String {
+        self.nodes.iter().map(Node::describe).collect::<Vec<_>>().join("\n")
+    }
+}
+
+/// Asks until there is an answer, or `patience` has run out.
+pub fn poll<T>(patience: Duration, mut ask: impl FnMut() -> Option<T>) -> Option<T> {
+    let start = Instant::now();
+    loop {
+        let answer = ask();
+        if answer.is_some() || start.elapsed() >= patience {
+            return answer;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+impl Index<usize> for Cluster {
+    type Output = Node;
+
+    fn index(&self, i: usize) -> &Node {
+        &self.nodes[i]
+    }
+}
+
+impl IndexMut<usize> for Cluster {
+    fn index_mut(&mut self, i: usize) -> &mut Node {
+        &mut self.nodes[i]
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.describe());
+            eprintln!("the cluster's logs and data are kept in {}", self.keep().display());
+        }
+        self.crash(&self.all());
+    }
+}

@@ -1,0 +1,254 @@
+//! One member's machine: its addresses, its directories, and its process while there is one.
+
+use super::children::{caulk, program};
+use super::damage::Files;
+use anyhow::{Context, Result, ensure};
+use caulk_node::Status;
+use rustix::process::{Pid, Signal, kill_process};
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime};
+use tempfile::TempDir;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
+    let config = ureq::Agent::config_builder().proxy(None).max_idle_connections(0);
+    config.timeout_global(Some(STATUS_TIMEOUT)).build().into()
+});
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Program {
+    /// `caulk serve`, on the machine's own disk.
+    Caulk,
+    /// `caulk-lab node`: the same server over the faulty disk.
+    Lab,
+}
+
+/// Dropping it kills its process. Changes to its fields take effect at the next start.
+pub struct Node {
+    pub name: String,
+    pub program: Program,
+    /// Flags beyond those that INTERFACE.md requires.
+    pub args: Vec<String>,
+    pub data_dir: PathBuf,
+    pub run_dir: PathBuf,
+    /// All that its processes have printed, and between their lines what the harness did to them.
+    pub log: PathBuf,
+    pub client_address: SocketAddr,
+    pub peer_address: SocketAddr,
+    /// Its `--initial-cluster`.
+    pub peers: BTreeMap<String, SocketAddr>,
+    home: PathBuf,
+    process: Option<Child>,
+    paused: bool,
+}
+
+/// A copy of a data directory.
+pub struct Backup(TempDir);
+
+impl Node {
+    /// A machine whose files are under `home`. Its peer port is the one after its client port.
+    pub fn new(name: &str, home: &Path, client_address: SocketAddr) -> Result<Node> {
+        fs::create_dir_all(home.join("data"))?;
+        Ok(Node {
+            name: name.to_owned(),
+            program: Program::Caulk,
+            args: Vec::new(),
+            data_dir: home.join("data"),
+            run_dir: home.join("run"),
+            log: home.with_added_extension("log"),
+            client_address,
+            peer_address: SocketAddr::new(client_address.ip(), client_address.port() + 1),
+            peers: BTreeMap::new(),
+            home: home.to_owned(),
+            process: None,
+            paused: false,
+        })
+    }
+
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.client_address)
+    }
+
+    /// The command that [`Node::start`] runs.
+    pub fn command(&self) -> Result<Command> {
+        let (name, subcommand) = match self.program {
+            Program::Caulk => ("caulk", "serve"),
+            Program::Lab => ("caulk-lab", "node"),
+        };
+        let (client, peer) = (self.endpoint(), format!("http://{}", self.peer_address));
+        let peers: Vec<_> = self.peers.iter().map(|(name, at)| format!("{name}=http://{at}")).collect();
+        let mut command = program(name)?;
+        command.args([subcommand, "--name", &self.name, "--initial-cluster", &peers.join(",")]);
+        command.arg("--data-dir").arg(&self.data_dir).arg("--run-dir").arg(&self.run_dir);
+        command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
+        command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
+        command.args(&self.args);
+        Ok(command)
+    }
+
+    /// Returns at once; the process may not listen yet.
+    pub fn start(&mut self) -> Result<()> {
+        ensure!(self.process.is_none(), "{} has been started already", self.name);
+        fs::create_dir_all(&self.run_dir)?;
+        self.note("start");
+        let log = self.open_log()?;
+        self.process = Some(self.command()?.stdout(log.try_clone()?).stderr(log).spawn()?);
+        Ok(())
+    }
+
+    /// The process, from [`Node::start`] until the harness ends it.
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref().map(Child::id)
+    }
+
+    /// How the process ended, if it has done so without being told to.
+    pub fn exited(&mut self) -> Option<ExitStatus> {
+        self.process.as_mut()?.try_wait().ok()?
+    }
+
+    /// SIGKILL.
+    pub fn crash(&mut self) {
+        if self.end(Signal::KILL).is_some() {
+            self.note("crash");
+        }
+    }
+
+    /// SIGTERM, and waits for the end.
+    pub fn stop(&mut self) -> Option<ExitStatus> {
+        self.note("stop");
+        self.resume();
+        self.end(Signal::TERM)
+    }
+
+    /// SIGKILL and an emptied run directory. Where nodes share a machine, crash them all first.
+    pub fn power_loss(&mut self) -> Result<()> {
+        self.crash();
+        self.note("power loss");
+        empty(&self.run_dir)
+    }
+
+    pub fn pause(&mut self) {
+        self.paused = self.signal(Signal::STOP);
+    }
+
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.paused) {
+            self.signal(Signal::CONT);
+        }
+    }
+
+    /// `GET /status`.
+    pub fn status(&self) -> Result<Status> {
+        ensure!(self.process.is_some(), "down");
+        ensure!(!self.paused, "paused");
+        let body = HTTP.get(format!("{}/status", self.endpoint())).call()?.body_mut().read_to_string()?;
+        serde_json::from_str(&body).with_context(|| format!("not a status: {body}"))
+    }
+
+    /// `caulk inspect`, with what it printed as the error unless the files are whole.
+    pub fn inspect(&self) -> Result<()> {
+        let output = caulk([Path::new("inspect"), Path::new("--data-dir"), &self.data_dir])?;
+        let printed = [output.stdout, output.stderr].concat();
+        ensure!(output.status.success(), "inspect of {}: {}", self.name, String::from_utf8_lossy(&printed));
+        Ok(())
+    }
+
+    /// The data directory, to search or to damage.
+    pub fn files(&self) -> Files<'_> {
+        Files::of(self)
+    }
+
+    /// Leaves the data directory empty.
+    pub fn wipe(&self) -> Result<()> {
+        self.note("wipe");
+        empty(&self.data_dir)
+    }
+
+    /// Copies the data directory. Stop or pause the node first.
+    pub fn back_up(&self) -> Result<Backup> {
+        self.note("back up");
+        let copy = tempfile::Builder::new().prefix("backup-").tempdir_in(&self.home)?;
+        copy_files(&self.data_dir, copy.path())?;
+        Ok(Backup(copy))
+    }
+
+    /// Puts a copy in the place of the data directory's files.
+    pub fn restore(&self, backup: &Backup) -> Result<()> {
+        self.note("restore a backup");
+        empty(&self.data_dir)?;
+        copy_files(backup.0.path(), &self.data_dir)
+    }
+
+    pub fn describe(&self) -> String {
+        match self.status() {
+            Ok(Status { state, role, term, last_index, commit_index, damage, detail, .. }) => format!(
+                "{}: {state:?} {role:?}, term {term}, last {last_index}, commit {commit_index}, \
+                 damage {damage:?}: {detail}",
+                self.name
+            ),
+            Err(error) => format!("{}: {error:#}", self.name),
+        }
+    }
+
+    /// Writes a line of the harness's into the node's log.
+    pub fn note(&self, what: impl std::fmt::Display) {
+        let line = format!("{} LAB {what}\n", humantime::format_rfc3339_micros(SystemTime::now()));
+        // The log is only an aid, and this is called while cleaning up.
+        let _ = self.open_log().and_then(|mut log| log.write_all(line.as_bytes()));
+    }
+
+    fn open_log(&self) -> std::io::Result<fs::File> {
+        fs::File::options().create(true).append(true).open(&self.log)
+    }
+
+    /// A process that has been waited for is left alone: its id may be another's by now.
+    fn signal(&mut self, signal: Signal) -> bool {
+        let alive = self.exited().is_none();
+        self.process
+            .as_ref()
+            .is_some_and(|child| alive && kill_process(Pid::from_child(child), signal).is_ok())
+    }
+
+    fn end(&mut self, signal: Signal) -> Option<ExitStatus> {
+        self.signal(signal);
+        self.paused = false;
+        self.process.take()?.wait().ok()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}
+
+fn empty(dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir)?;
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+        match removed {
+            // Nodes that share a machine may lose power on several threads at once.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            other => other.with_context(|| format!("removing {}", path.display()))?,
+        }
+    }
+    Ok(())
+}
+
+fn copy_files(from: &Path, to: &Path) -> Result<()> {
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            fs::copy(entry.path(), to.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}

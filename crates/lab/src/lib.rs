@@ -1,0 +1,3 @@
+//! Faulty disk, simulator, chaos runs, drills and benchmarks for caulk.
+
+pub mod cluster;
