@@ -1,0 +1,166 @@
+//! Harm to a node's files, whether it runs or not. This knows the files' names and nothing of their format.
+
+use super::journal::Medium;
+use caulk_storage::Disk;
+use fastrand::Rng;
+use std::{fmt, io};
+
+/// A byte of a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Spot {
+    pub file: String,
+    pub offset: u64,
+}
+
+impl fmt::Display for Spot {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}+{}", self.file, self.offset)
+    }
+}
+
+/// Which files to choose from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Files {
+    Any,
+    /// The newest is usually a spare that holds no entry yet.
+    Segments,
+    Metadata,
+    Checkpoints,
+}
+
+impl Files {
+    /// Their names and lengths. Segments come oldest first.
+    pub fn on(self, disk: &dyn Disk) -> io::Result<Vec<(String, u64)>> {
+        let prefix = match self {
+            Files::Any => "",
+            Files::Segments => "log-",
+            Files::Metadata => "meta-",
+            Files::Checkpoints => "checkpoint-",
+        };
+        Ok(disk.list()?.into_iter().filter(|(name, _)| name.starts_with(prefix)).collect())
+    }
+
+    /// Any byte of them, each file being as likely as another. `None` if they hold nothing.
+    pub fn spot(self, disk: &dyn Disk, rng: &mut Rng) -> io::Result<Option<Spot>> {
+        let mut files = self.on(disk)?;
+        files.retain(|&(_, len)| len > 0);
+        Ok(rng.choice(files).map(|(file, len)| Spot { file, offset: rng.u64(..len) }))
+    }
+}
+
+/// Every place in `files` where `value` begins.
+pub fn find(disk: &dyn Disk, files: Files, value: &[u8]) -> io::Result<Vec<Spot>> {
+    let mut spots = Vec::new();
+    for (file, bytes) in contents(disk, files)? {
+        let offsets = memchr::memmem::find_iter(&bytes, value);
+        spots.extend(offsets.map(|offset| Spot { file: file.clone(), offset: offset as u64 }));
+    }
+    Ok(spots)
+}
+
+/// What can happen at a spot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// One bit, 0 to 7, of that byte.
+    Flip(u8),
+    /// The block around it.
+    Zero,
+    /// The block around it is overwritten with the block around another spot.
+    Misplace(Spot),
+    /// The file ends there.
+    Truncate,
+    /// The whole file.
+    Remove,
+}
+
+impl Harm {
+    pub fn random(disk: &dyn Disk, rng: &mut Rng) -> io::Result<Harm> {
+        Ok(match rng.u32(..10) {
+            0..5 => Harm::Flip(rng.u8(..8)),
+            5 => Harm::Zero,
+            6 | 7 => Files::Any.spot(disk, rng)?.map_or(Harm::Zero, Harm::Misplace),
+            8 => Harm::Truncate,
+            _ => Harm::Remove,
+        })
+    }
+
+    /// A running node may have removed the file since it was chosen: that is [`io::ErrorKind::NotFound`].
+    pub fn apply(&self, medium: &dyn Medium, spot: &Spot) -> io::Result<()> {
+        let file = medium.open(&spot.file)?;
+        let block_bytes = medium.block_bytes();
+        let block_of = |spot: &Spot| spot.offset / block_bytes * block_bytes;
+        let mut block = vec![0; block_bytes as usize];
+        match self {
+            Harm::Flip(bit) => {
+                let mut byte = [0];
+                let read = file.read(spot.offset, &mut byte)?;
+                file.write(spot.offset, &[byte[0] ^ 1 << bit][..read])?;
+            }
+            Harm::Zero => file.write(block_of(spot), &block)?,
+            Harm::Misplace(source) => {
+                medium.open(&source.file)?.read(block_of(source), &mut block)?;
+                file.write(block_of(spot), &block)?;
+            }
+            Harm::Truncate => file.set_len(spot.offset)?,
+            Harm::Remove => medium.remove(&spot.file)?,
+        }
+        file.sync()
+    }
+}
+
+/// Flips a bit in every copy of `value` in the log. Returns how many there were.
+pub fn ruin_value(medium: &dyn Medium, value: &[u8], rng: &mut Rng) -> io::Result<usize> {
+    let spots = find(medium, Files::Segments, value)?;
+    for spot in &spots {
+        let offset = spot.offset + rng.u64(..value.len() as u64);
+        Harm::Flip(rng.u8(..8)).apply(medium, &Spot { offset, ..spot.clone() })?;
+    }
+    Ok(spots.len())
+}
+
+/// Removes or scrambles every copy of the metadata.
+pub fn ruin_metadata(medium: &dyn Medium, rng: &mut Rng) -> io::Result<()> {
+    for (name, len) in Files::Metadata.on(medium)? {
+        if rng.u32(..3) == 0 {
+            medium.remove(&name)?;
+        } else {
+            let (file, mut noise) = (medium.open(&name)?, vec![0; len as usize]);
+            rng.fill(&mut noise);
+            file.write(0, &noise)?;
+            file.sync()?;
+        }
+    }
+    Ok(())
+}
+
+pub fn wipe(medium: &dyn Medium) -> io::Result<()> {
+    medium.list()?.iter().try_for_each(|(name, _)| medium.remove(name))?;
+    medium.settle()
+}
+
+/// A copy of a data directory, held in memory.
+#[derive(Clone)]
+pub struct Backup(Vec<(String, Vec<u8>)>);
+
+impl Backup {
+    /// One of a running node is no snapshot: each file is from its own moment.
+    pub fn take(disk: &dyn Disk) -> io::Result<Backup> {
+        Ok(Backup(contents(disk, Files::Any)?.collect()))
+    }
+
+    /// As `cp` would, into an emptied directory: the files are new ones.
+    pub fn put_back(&self, medium: &dyn Medium) -> io::Result<()> {
+        wipe(medium)?;
+        self.0.iter().try_for_each(|(name, bytes)| medium.create(name)?.write(0, bytes))
+    }
+}
+
+/// Leaves out a file that has gone in the meantime.
+fn contents(disk: &dyn Disk, files: Files) -> io::Result<impl Iterator<Item = (String, Vec<u8>)>> {
+    Ok(files.on(disk)?.into_iter().filter_map(|(name, len)| {
+        let mut bytes = vec![0; len as usize];
+        let read = disk.open(&name).and_then(|file| file.read(0, &mut bytes)).ok()?;
+        bytes.truncate(read);
+        Some((name, bytes))
+    }))
+}

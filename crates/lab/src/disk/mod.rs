@@ -1,0 +1,31 @@
+//! The faulty disk: one layer under the real storage code, for the simulator and for real processes.
+//!
+//! A [`FaultyDisk`] passes each call to a device, unless its [`Gremlin`] objects, and notes in a journal how
+//! to undo it. The journal belongs to the [`Medium`] and outlives the process. So a power loss can be a plain
+//! SIGKILL, after which [`lose_power`] discards, tears and reorders whatever was not truly synced.
+//!
+//! | | Medium | Gremlin |
+//! |---|---|---|
+//! | Simulator | [`MemoryDisk`] | the simulated machine |
+//! | Real processes | [`Folder`] | [`Steered`], told by [`Folder::steer`] from any process |
+//!
+//! [`damage`] works on a medium directly, whether its node runs or not.
+
+pub mod damage;
+mod folder;
+mod journal;
+mod layer;
+mod memory;
+mod power;
+mod steering;
+
+pub use fastrand::Rng;
+pub use folder::Folder;
+pub use journal::{Change, Gauge, Medium, Record};
+pub use layer::{Call, Fate, FaultyDisk, Gremlin};
+pub use memory::MemoryDisk;
+pub use power::{Aftermath, PowerLoss, Remains, lose_power};
+pub use steering::{Faults, Steered, wall_clock};
+
+#[cfg(test)]
+mod tests;
