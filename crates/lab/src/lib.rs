@@ -1,4 +1,13 @@
 //! Faulty disk, simulator, chaos runs, drills and benchmarks for caulk.
 
+pub mod bench;
 pub mod cluster;
 pub mod disk;
+pub mod load;
+pub mod usage;
+
+/// What a command found: in words for a person, and as JSON for a script.
+pub trait Findings: std::fmt::Display + serde::Serialize {
+    /// Whether every check held.
+    fn held(&self) -> bool;
+}

@@ -1,13 +1,36 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
-use clap::Parser;
+use anyhow::Result;
+use caulk_lab::{Findings, bench};
+use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
 #[derive(Parser)]
 #[command(version, about)]
-enum Command {}
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// End with one line that holds the results as a JSON object
+    #[arg(long, global = true)]
+    json: bool,
+}
 
-#[expect(unreachable_code)]
-fn main() -> anyhow::Result<ExitCode> {
-    match Command::parse() {}
+#[derive(Subcommand)]
+enum Command {
+    Bench(bench::Args),
+}
+
+fn main() -> Result<ExitCode> {
+    let Cli { command, json } = Cli::parse();
+    match command {
+        Command::Bench(args) => conclude(&bench::run(args)?, json),
+    }
+}
+
+fn conclude(findings: &impl Findings, json: bool) -> Result<ExitCode> {
+    println!("{findings}");
+    if json {
+        println!("{}", serde_json::to_string(findings)?);
+    }
+    Ok(if findings.held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -1,0 +1,137 @@
+//! `caulk-lab bench`: the checked load, against any etcd v3 endpoints.
+
+use crate::Findings;
+use crate::load::{self, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
+use crate::usage::Usage;
+use anyhow::{Context, Result};
+use serde::Serialize;
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Measure latency and throughput, checking every answer. It overwrites the keys under /bench/, and compacts
+/// the whole store
+#[derive(clap::Args)]
+pub struct Args {
+    /// Client URLs. Calls are spread over all of them
+    #[arg(long, required = true, value_delimiter = ',')]
+    endpoints: Vec<String>,
+    /// The authority that signed the servers' certificates, for https endpoints
+    #[arg(long)]
+    cacert: Option<PathBuf>,
+    /// Writes a second, sent whether or not earlier ones were answered. Without it the loop is closed
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// Calls under way at once in a closed loop
+    #[arg(long, default_value_t = 1000, conflicts_with = "rate", value_parser = clap::value_parser!(u32).range(1..))]
+    clients: u32,
+    /// How long to measure
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    seconds: u64,
+    /// How long to run before measuring
+    #[arg(long, default_value_t = 2)]
+    warm_up_seconds: u64,
+    #[arg(long, value_enum, default_value_t = Mix::Usual)]
+    mix: Mix,
+    #[arg(long, value_enum, default_value_t = State::Usual)]
+    state: State,
+    /// Use this many keys in place of the state's number
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1000..1_000_000_000))]
+    keys: Option<u32>,
+    #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..))]
+    connections: u16,
+    /// The most threads that the generator may use [default: a quarter of the cores]
+    #[arg(long)]
+    threads: Option<usize>,
+}
+
+/// What the checks found over a whole run, its warm-up and the reading back included.
+#[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
+pub struct Checks {
+    pub wrong_answers: u64,
+    /// Keys that lacked an acknowledged write when read back, on the worst endpoint.
+    pub lost_writes: u64,
+    /// Watchers that were never shown all that was written.
+    pub watchers_behind: u64,
+    pub examples: Vec<String>,
+}
+
+impl Checks {
+    /// Stops the load, and reads all its keys back through each of `endpoints`.
+    pub async fn conclude(load: Load, endpoints: &[Endpoint], keys: &Keys) -> Result<Checks> {
+        let watchers_behind = load.stop().await;
+        let mut lost_writes = 0;
+        for endpoint in endpoints {
+            lost_writes = lost_writes.max(load::read_back(endpoint, keys).await?);
+        }
+        Ok(Checks {
+            wrong_answers: keys.wrong_answers(),
+            lost_writes,
+            watchers_behind,
+            examples: keys.examples(),
+        })
+    }
+
+    pub fn held(&self) -> bool {
+        self.wrong_answers == 0 && self.lost_writes == 0 && self.watchers_behind == 0
+    }
+}
+
+impl fmt::Display for Checks {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Checks { wrong_answers, lost_writes, watchers_behind, examples } = self;
+        write!(
+            f,
+            "{wrong_answers} wrong answers, {lost_writes} lost writes, {watchers_behind} watchers behind"
+        )?;
+        examples.iter().try_for_each(|example| write!(f, "\n  {example}"))
+    }
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    window: Window,
+    #[serde(flatten)]
+    checks: Checks,
+    /// If this nears the number of threads, the generator was the limit.
+    generator_cores: f64,
+}
+
+impl Findings for Report {
+    fn held(&self) -> bool {
+        self.checks.held() && self.window.writes > 0
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}", self.window)?;
+        writeln!(f, "load     {:.2} cores", self.generator_cores)?;
+        write!(f, "checks   {}", self.checks)
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<Report> {
+    let trusted = args.cacert.map(std::fs::read_to_string).transpose().context("reading --cacert")?;
+    let endpoints = Endpoint::parse_all(&args.endpoints, trusted.as_deref())?;
+    let mut shape = args.mix.shape(args.state);
+    shape.keys = args.keys.unwrap_or(shape.keys);
+    let keys = Arc::new(Keys::new(shape));
+    let pace = args.rate.map_or(Pace::Closed { clients: args.clients }, |rate| Pace::Open { rate });
+    let plan = Plan { blend: args.mix.blend(), connections: args.connections.into(), ..Plan::new(pace) };
+    let threads = Threads::new(args.threads.unwrap_or_else(Threads::usual_count))?;
+
+    // Endpoints that are down are spared the reading back, as they are spared the load.
+    let live = load::reachable(&endpoints).await?;
+    load::populate(&live, &keys).await?;
+    let mut load = Load::start(&endpoints, &keys, plan, &threads).await;
+    tokio::time::sleep(Duration::from_secs(args.warm_up_seconds)).await;
+    let before = Usage::of(std::process::id())?;
+    let window = load.measure(Duration::from_secs(args.seconds)).await;
+    let generator_cores = Usage::of(std::process::id())?.since(&before).cpu_seconds / window.seconds;
+    let checks = Checks::conclude(load, &load::reachable(&endpoints).await?, &keys).await?;
+    Ok(Report { window, checks, generator_cores })
+}

@@ -1,0 +1,110 @@
+//! Work on a whole store at once, before and after a load: creating its keys, filling its log, reading it back.
+
+use super::calls::{PUT, TXN, operation, outcome_of, put_request, read_keys, revision_of};
+use super::grpc::{Endpoint, Failure, Pool};
+use super::keys::{Keys, Outcome};
+use anyhow::{Context, Result, ensure};
+use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
+
+/// Well under etcd's limit on a request, even if the values are of the longest kind.
+const BATCH_BYTES: usize = 200_000;
+/// etcd's limit on the operations of a transaction.
+const BATCH_KEYS: usize = 128;
+const CALLS_AT_ONCE: usize = 8;
+const TIMEOUT: Duration = Duration::from_secs(15);
+/// Longer than any outage that a cluster may take to get over.
+const PATIENCE: Duration = Duration::from_secs(45);
+
+async fn connect(endpoints: &[Endpoint]) -> Pool {
+    let pool = Pool::new(endpoints.iter().cloned(), TIMEOUT, &Handle::current());
+    pool.settle().await;
+    pool
+}
+
+async fn insist<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T, Failure> {
+    let began = Instant::now();
+    loop {
+        match attempt().await {
+            Err(_) if began.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(100)).await,
+            result => return result,
+        }
+    }
+}
+
+fn batches(keys: &Keys, most: usize) -> Vec<Range<u32>> {
+    let (count, size) = (keys.shape.keys, (BATCH_BYTES / keys.shape.value_bytes).clamp(1, most));
+    (0..count).step_by(size).map(|first| first..count.min(first + size as u32)).collect()
+}
+
+/// Those of `endpoints` that accept a connection. None is an error.
+pub async fn reachable(endpoints: &[Endpoint]) -> Result<Vec<Endpoint>> {
+    let live = connect(endpoints).await.connected();
+    ensure!(!live.is_empty(), "no endpoint accepts a connection; check the addresses and certificates");
+    Ok(live)
+}
+
+/// Gives every key a fresh value.
+pub async fn populate(endpoints: &[Endpoint], keys: &Keys) -> Result<()> {
+    let pool = &connect(endpoints).await;
+    stream::iter(batches(keys, BATCH_KEYS))
+        .map(|run| insist(move || put_batch(pool, keys, run.clone())))
+        .buffer_unordered(CALLS_AT_ONCE)
+        .try_collect()
+        .await
+        .context("could not create the keys")
+}
+
+async fn put_batch(pool: &Pool, keys: &Keys, run: Range<u32>) -> Result<(), Failure> {
+    let mut random = fastrand::Rng::new();
+    let writes: Vec<_> = run.map(|key| keys.begin_write(key, &mut random)).collect();
+    let success = writes.iter().map(|write| operation(Request::RequestPut(put_request(write)))).collect();
+    let answer = pool.call::<pb::TxnResponse>(TXN, &pb::TxnRequest { success, ..Default::default() }).await;
+    for write in &writes {
+        let outcome = match &answer {
+            Ok(answer) => Outcome::Acknowledged { revision: revision_of(&answer.header), guarded: false },
+            Err(failure) => outcome_of(failure),
+        };
+        keys.end_write(write, outcome);
+    }
+    answer.map(drop)
+}
+
+/// Lengthens the log by `bytes`, and the state by almost nothing: one key is overwritten with large values.
+pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
+    let pool = &connect(endpoints).await;
+    let put = |value_bytes: usize| async move {
+        let mut value = vec![0; value_bytes];
+        fastrand::fill(&mut value);
+        let request =
+            pb::PutRequest { key: "/bench/ballast".into(), value: value.into(), ..Default::default() };
+        pool.call::<pb::PutResponse>(PUT, &request).await.map(drop)
+    };
+    // A small log should still be made of many entries.
+    let value_bytes = (bytes / 256).clamp(1, BATCH_BYTES as u64);
+    let filled = stream::iter(0..bytes / value_bytes)
+        .map(|_| insist(move || put(value_bytes as usize)))
+        .buffer_unordered(CALLS_AT_ONCE)
+        .try_collect::<()>();
+    filled.await.and(insist(|| put(0)).await).context("could not fill the log")
+}
+
+/// Reads every key through one endpoint. Returns how many of them lack an acknowledged write.
+pub async fn read_back(endpoint: &Endpoint, keys: &Keys) -> Result<u64> {
+    let pool = &connect(std::slice::from_ref(endpoint)).await;
+    stream::iter(batches(keys, usize::MAX))
+        .map(|run| insist(move || read_keys(pool, keys, run.clone())))
+        .buffer_unordered(CALLS_AT_ONCE)
+        .try_fold(0, |lost, more| async move { Ok(lost + more) })
+        .await
+        .with_context(|| format!("could not read the keys back from {endpoint}"))
+}
+
+/// Returns as soon as a linearizable read succeeds.
+pub async fn first_read(endpoints: &[Endpoint], keys: &Keys) -> Result<()> {
+    let pool = Pool::new(endpoints.iter().cloned(), TIMEOUT, &Handle::current());
+    insist(|| read_keys(&pool, keys, 0..1)).await.map(drop).context("no read succeeded")
+}

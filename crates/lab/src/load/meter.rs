@@ -1,0 +1,177 @@
+//! What a load measures: latencies and counts over a window of time, and gaps between acknowledgements.
+
+use super::grpc::Failure;
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// A pause in acknowledgements is listed from this length on.
+pub const NOTABLE_GAP: Duration = Duration::from_millis(50);
+const GAPS_KEPT: usize = 10_000;
+const FAILURE_KINDS_KEPT: usize = 20;
+
+/// In microseconds.
+pub(super) struct Latencies(Histogram<u64>);
+
+impl Default for Latencies {
+    fn default() -> Latencies {
+        Latencies(Histogram::new(2).expect("two digits are supported"))
+    }
+}
+
+impl Latencies {
+    pub fn record(&mut self, latency: Duration) {
+        self.0.record(latency.as_micros() as u64).expect("the histogram grows");
+    }
+
+    fn add(&mut self, other: &Latencies) {
+        self.0.add(&other.0).expect("the histogram grows");
+    }
+
+    fn ms(&self, quantile: f64) -> f64 {
+        self.0.value_at_quantile(quantile) as f64 / 1e3
+    }
+}
+
+/// One thread's share of a window.
+#[derive(Default)]
+pub(super) struct Tally {
+    pub writes: Latencies,
+    pub reads: Latencies,
+    pub events: Latencies,
+    pub payload_bytes: u64,
+    pub conflicts: u64,
+    pub failures: BTreeMap<String, u64>,
+}
+
+impl Tally {
+    pub fn fail(&mut self, failure: &Failure) {
+        self.count_failures(failure.to_string(), 1);
+    }
+
+    pub fn count_failures(&mut self, kind: String, count: u64) {
+        let room = self.failures.len() < FAILURE_KINDS_KEPT || self.failures.contains_key(&kind);
+        *self.failures.entry(if room { kind } else { "other".into() }).or_default() += count;
+    }
+
+    pub fn add(&mut self, other: Tally) {
+        self.writes.add(&other.writes);
+        self.reads.add(&other.reads);
+        self.events.add(&other.events);
+        self.payload_bytes += other.payload_bytes;
+        self.conflicts += other.conflicts;
+        other.failures.into_iter().for_each(|(kind, count)| self.count_failures(kind, count));
+    }
+
+    pub fn summarise(self, length: Duration, longest_gap: Duration) -> Window {
+        let seconds = length.as_secs_f64();
+        Window {
+            seconds,
+            writes: self.writes.0.len(),
+            writes_per_s: self.writes.0.len() as f64 / seconds,
+            p50_ms: self.writes.ms(0.5),
+            p99_ms: self.writes.ms(0.99),
+            p999_ms: self.writes.ms(0.999),
+            max_ms: self.writes.ms(1.0),
+            longest_gap_ms: longest_gap.as_micros() as f64 / 1e3,
+            reads_per_s: self.reads.0.len() as f64 / seconds,
+            read_p50_ms: self.reads.ms(0.5),
+            read_p99_ms: self.reads.ms(0.99),
+            events_per_s: self.events.0.len() as f64 / seconds,
+            event_p99_ms: self.events.ms(0.99),
+            payload_bytes: self.payload_bytes,
+            conflicts: self.conflicts,
+            failed_calls: self.failures.values().sum(),
+            failures: self.failures,
+        }
+    }
+}
+
+/// Latencies without a prefix are those of acknowledged writes. In an open loop they run from the time at
+/// which a call was due, not from when it was sent.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Window {
+    pub seconds: f64,
+    pub writes: u64,
+    pub writes_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    pub longest_gap_ms: f64,
+    pub reads_per_s: f64,
+    pub read_p50_ms: f64,
+    pub read_p99_ms: f64,
+    pub events_per_s: f64,
+    /// From a write's sending to its event's arrival.
+    pub event_p99_ms: f64,
+    /// Keys and values of acknowledged writes.
+    pub payload_bytes: u64,
+    /// Guards that rightly failed. They count as reads.
+    pub conflicts: u64,
+    pub failed_calls: u64,
+    pub failures: BTreeMap<String, u64>,
+}
+
+impl fmt::Display for Window {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Window { writes_per_s, p50_ms, p99_ms, p999_ms, max_ms, longest_gap_ms, .. } = self;
+        let Window { reads_per_s, read_p50_ms, read_p99_ms, events_per_s, event_p99_ms, .. } = self;
+        write!(f, "writes   {writes_per_s:.0}/s, p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, ")?;
+        writeln!(f, "p99.9 {p999_ms:.1} ms, slowest {max_ms:.1} ms, longest gap {longest_gap_ms:.1} ms")?;
+        writeln!(f, "reads    {reads_per_s:.0}/s, p50 {read_p50_ms:.2} ms, p99 {read_p99_ms:.2} ms")?;
+        writeln!(f, "events   {events_per_s:.0}/s, p99 {event_p99_ms:.2} ms")?;
+        write!(f, "failed   {} calls", self.failed_calls)?;
+        self.failures.iter().try_for_each(|(kind, count)| write!(f, "\n  {count}: {kind}"))
+    }
+}
+
+/// A time in which no write was acknowledged to any client.
+#[derive(Clone, Copy, Debug)]
+pub struct Gap {
+    pub from: Instant,
+    pub until: Instant,
+}
+
+/// Times are nanoseconds since `epoch`.
+pub(super) struct Pulse {
+    epoch: Instant,
+    last: AtomicU64,
+    longest: AtomicU64,
+    notable: Mutex<Vec<Gap>>,
+}
+
+impl Pulse {
+    pub fn new() -> Pulse {
+        Pulse { epoch: Instant::now(), last: 0.into(), longest: 0.into(), notable: Mutex::default() }
+    }
+
+    pub fn beat(&self, now: Instant) {
+        let nanos = (now - self.epoch).as_nanos() as u64;
+        let gap = nanos.saturating_sub(self.last.fetch_max(nanos, Relaxed));
+        if gap > self.longest.load(Relaxed) {
+            self.longest.fetch_max(gap, Relaxed);
+        }
+        let gap = Duration::from_nanos(gap);
+        if gap >= NOTABLE_GAP {
+            let mut notable = self.notable.lock();
+            if notable.len() < GAPS_KEPT {
+                notable.push(Gap { from: now - gap, until: now });
+            }
+        }
+    }
+
+    /// The longest gap since the last call, counting one that has not ended.
+    pub fn take_longest(&self) -> Duration {
+        let open = self.epoch.elapsed().saturating_sub(Duration::from_nanos(self.last.load(Relaxed)));
+        open.max(Duration::from_nanos(self.longest.swap(0, Relaxed)))
+    }
+
+    pub fn take_notable(&self) -> Vec<Gap> {
+        std::mem::take(&mut self.notable.lock())
+    }
+}

@@ -1,0 +1,232 @@
+//! A checked load for any etcd v3 cluster, which the benchmarks and drills all share.
+//!
+//! [`populate`] creates the keys, a [`Load`] works on them and hands out its figures window by window, and
+//! [`read_back`] looks for lost writes. All three check what they are told against one [`Keys`].
+
+mod bulk;
+mod calls;
+mod grpc;
+mod keys;
+mod meter;
+mod mix;
+mod threads;
+mod watch;
+
+pub use bulk::{fill_log, first_read, populate, reachable, read_back};
+pub use grpc::{Endpoint, Failure, Pool};
+pub use keys::Keys;
+pub use meter::{Gap, NOTABLE_GAP, Window};
+pub use mix::{Blend, Mix, Shape, State};
+pub use threads::Threads;
+
+use calls::Client;
+use meter::{Pulse, Tally};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use threads::FineTimer;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+/// Calls that an open loop may have under way on each thread. Beyond it they are counted as failed.
+const OPEN_CALLS: u32 = 20_000;
+/// What one thread carries with ease, so that the generator adds little to the latency that it measures.
+const OPERATIONS_PER_THREAD: f64 = 5_000.0;
+/// How long a client of a closed loop rests after a failure.
+const BACK_OFF: Duration = Duration::from_millis(10);
+/// Watchers that make no progress for this long have stopped.
+const WATCH_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// Calls arrive at random, this many writes a second, whether or not earlier ones were answered.
+    Open { rate: u32 },
+    /// Each client makes its next call when its last is answered.
+    Closed { clients: u32 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub pace: Pace,
+    pub blend: Blend,
+    /// Raised, if need be, until each thread has the same number to every endpoint.
+    pub connections: usize,
+    pub timeout: Duration,
+}
+
+impl Plan {
+    pub fn new(pace: Pace) -> Plan {
+        Plan { pace, blend: Blend::default(), connections: 40, timeout: Duration::from_secs(10) }
+    }
+
+    fn threads_wanted(&self) -> usize {
+        match self.pace {
+            Pace::Open { rate } => {
+                (f64::from(rate) * self.blend.operations_per_write() / OPERATIONS_PER_THREAD).ceil() as usize
+            }
+            Pace::Closed { clients } => clients as usize,
+        }
+    }
+}
+
+pub struct Load {
+    clients: Vec<Arc<Client>>,
+    streams: Vec<Arc<watch::Stream>>,
+    pulse: Arc<Pulse>,
+    /// Every call under way holds a permit of its client's.
+    calls: Vec<Arc<Semaphore>>,
+    drivers: JoinSet<()>,
+    _watching: JoinSet<()>,
+    window_began: Instant,
+}
+
+impl Load {
+    /// The keys must have been populated.
+    pub async fn start(endpoints: &[Endpoint], keys: &Arc<Keys>, plan: Plan, threads: &Threads) -> Load {
+        let count = plan.threads_wanted().clamp(1, threads.count());
+        let links = plan.connections.div_ceil(count * endpoints.len()) * endpoints.len();
+        let pulse = Arc::new(Pulse::new());
+        let mut clients = Vec::new();
+        for number in 0..count {
+            let thread = threads.next().clone();
+            let endpoints = endpoints.iter().cloned().cycle().skip(number).take(links);
+            let pool = Pool::new(endpoints, plan.timeout, &thread);
+            let (keys, pulse) = (keys.clone(), pulse.clone());
+            clients.push(Arc::new(Client { thread, pool, keys, pulse, tally: Default::default() }));
+        }
+        futures_util::future::join_all(clients.iter().map(|client| client.pool.settle())).await;
+
+        let streams = watch::Stream::plan(&plan.blend, &clients, endpoints.len() as u32);
+        let (mut drivers, mut watching) = (JoinSet::new(), JoinSet::new());
+        for stream in &streams {
+            watching.spawn_on(stream.clone().run(), stream.thread());
+        }
+        let compaction = compact(clients[0].clone(), streams.clone(), plan.blend.compact_every);
+        drivers.spawn_on(compaction, &clients[0].thread);
+        let mut calls = Vec::new();
+        for (number, client) in clients.iter().enumerate() {
+            let permits = Arc::new(Semaphore::new(OPEN_CALLS as usize));
+            let driver = Driver { client: client.clone(), blend: plan.blend, permits: permits.clone() };
+            drivers.spawn_on(driver.run(plan.pace, number as u32, count as u32), &client.thread);
+            calls.push(permits);
+        }
+        Load { clients, streams, pulse, calls, drivers, _watching: watching, window_began: Instant::now() }
+    }
+
+    /// The figures since the last window was taken.
+    pub fn take_window(&mut self) -> Window {
+        let mut total = Tally::default();
+        for client in &self.clients {
+            let tally = std::mem::take(&mut *client.tally.lock());
+            total.add(tally);
+        }
+        let length = std::mem::replace(&mut self.window_began, Instant::now()).elapsed();
+        total.summarise(length, self.pulse.take_longest())
+    }
+
+    /// Discards the figures so far, and returns those of the next `length` of time.
+    pub async fn measure(&mut self, length: Duration) -> Window {
+        self.take_window();
+        tokio::time::sleep(length).await;
+        self.take_window()
+    }
+
+    /// The gaps of [`NOTABLE_GAP`] or more that have ended since this was last called.
+    pub fn take_gaps(&self) -> Vec<Gap> {
+        self.pulse.take_notable()
+    }
+
+    /// Lets the calls under way end and the watchers catch up. Returns how many watchers never did.
+    pub async fn stop(mut self) -> u64 {
+        self.drivers.shutdown().await;
+        for calls in &self.calls {
+            calls.acquire_many(OPEN_CALLS).await.expect("not closed yet").forget();
+            calls.close();
+        }
+        let (mut position, mut moved) = (0, Instant::now());
+        loop {
+            let behind = self.streams.iter().map(|stream| stream.behind()).sum();
+            if behind == 0 || moved.elapsed() > WATCH_PATIENCE {
+                return behind;
+            }
+            let now = self.streams.iter().fold(0, |sum: i64, stream| sum.wrapping_add(stream.position()));
+            if now != std::mem::replace(&mut position, now) {
+                moved = Instant::now();
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.calls.iter().for_each(|calls| calls.close());
+    }
+}
+
+/// Decides when one thread's calls are made. A call is never cancelled: its write would stay in doubt.
+#[derive(Clone)]
+struct Driver {
+    client: Arc<Client>,
+    blend: Blend,
+    permits: Arc<Semaphore>,
+}
+
+impl Driver {
+    async fn run(self, pace: Pace, number: u32, drivers: u32) {
+        match pace {
+            Pace::Open { rate } => {
+                self.open_loop(f64::from(rate) / f64::from(drivers)).await.expect("the system has a timer")
+            }
+            Pace::Closed { clients } => {
+                for _ in (number..clients).step_by(drivers as usize) {
+                    tokio::spawn(self.clone().closed_loop());
+                }
+            }
+        }
+    }
+
+    async fn open_loop(&self, rate: f64) -> std::io::Result<()> {
+        let (mut timer, mut random, mut due) = (FineTimer::new()?, fastrand::Rng::new(), Instant::now());
+        let operations_per_s = rate * self.blend.operations_per_write();
+        loop {
+            due += Duration::from_secs_f64(-(1.0 - random.f64()).ln() / operations_per_s);
+            timer.sleep_until(due).await?;
+            // A generator that has fallen behind never sleeps, and must still read its answers.
+            tokio::task::consume_budget().await;
+            let Ok(permit) = self.permits.clone().try_acquire_owned() else {
+                self.client.tally.lock().count_failures("too many calls were under way to send it".into(), 1);
+                continue;
+            };
+            let operation = self.blend.draw(self.client.keys.shape.keys, &mut random);
+            let (client, random) = (self.client.clone(), random.fork());
+            tokio::spawn(async move {
+                client.perform(operation, due, random).await;
+                drop(permit);
+            });
+        }
+    }
+
+    async fn closed_loop(self) {
+        let mut random = fastrand::Rng::new();
+        while let Ok(_permit) = self.permits.acquire().await {
+            let operation = self.blend.draw(self.client.keys.shape.keys, &mut random);
+            if !self.client.perform(operation, Instant::now(), random.fork()).await {
+                tokio::time::sleep(BACK_OFF).await;
+            }
+        }
+    }
+}
+
+/// Compacts up to where the store was one period ago, but never past a watcher.
+async fn compact(client: Arc<Client>, streams: Vec<Arc<watch::Stream>>, period: Duration) {
+    let mut compacted = 0;
+    loop {
+        let earlier = client.keys.revision();
+        tokio::time::sleep(period).await;
+        let revision = streams.iter().map(|stream| stream.position()).fold(earlier, i64::min);
+        if revision > compacted {
+            client.compact(revision).await;
+            compacted = revision;
+        }
+    }
+}
