@@ -3,7 +3,8 @@
 use prost::Message;
 use std::path::PathBuf;
 
-const FILES: [&str; 4] = ["etcd/rpc.proto", "etcd/v3election.proto", "etcd/v3lock.proto", "caulk/log.proto"];
+const FILES: [&str; 5] =
+    ["etcd/rpc.proto", "etcd/v3election.proto", "etcd/v3lock.proto", "grpc/health.proto", "caulk/log.proto"];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

@@ -1,6 +1,8 @@
 //! Sockets, threads and etcd's wire around a node.
 #![allow(dead_code)]
 
+pub mod backup;
+pub mod client;
 mod handle;
 mod mailbox;
 pub mod meters;

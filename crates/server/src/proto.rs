@@ -23,6 +23,10 @@ pub mod v3electionpb {
     tonic::include_proto!("v3electionpb");
 }
 
+pub mod health {
+    tonic::include_proto!("grpc.health.v1");
+}
+
 /// caulk's own log service.
 pub mod log {
     tonic::include_proto!("caulk.v1");

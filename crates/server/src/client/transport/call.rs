@@ -1,0 +1,172 @@
+//! A call: its names, its function with the message types hidden, and its counters.
+
+use crate::client::api::{Answer, Port};
+use crate::meters::{Counter, Histogram};
+use bytes::{BufMut, Bytes};
+use futures_util::future::{self, BoxFuture, FutureExt};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
+use prost::Message;
+use std::sync::Arc;
+use std::time::Instant;
+use tonic::{Code, Status};
+
+/// gRPC puts a flag and a length before each message. Responses are encoded behind one, to save a copy.
+pub const PREFIX_BYTES: usize = 5;
+
+pub type Messages = BoxStream<'static, Answer<Bytes>>;
+pub type UnaryFn = Box<dyn Fn(Arc<Port>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
+pub type StreamFn = Box<dyn Fn(Arc<Port>, Messages) -> Messages + Send + Sync>;
+
+pub struct Call {
+    /// `package.Service/Method`.
+    pub name: &'static str,
+    /// Below `/v3/`.
+    pub(super) paths: &'static [&'static str],
+    pub(super) function: Function,
+    pub meters: Arc<CallMeters>,
+}
+
+pub(super) enum Function {
+    Unary(UnaryFn),
+    /// One request, many responses.
+    Stream(StreamFn),
+    Duplex(StreamFn),
+}
+
+impl Call {
+    pub fn unary<Q, A, F>(
+        name: &'static str,
+        paths: &'static [&'static str],
+        function: impl Fn(Arc<Port>, Q) -> F + Send + Sync + 'static,
+    ) -> Call
+    where
+        Q: Message + Default,
+        A: Message,
+        F: Future<Output = Answer<A>> + Send + 'static,
+    {
+        let function = Function::Unary(Box::new(move |port, request| match decode(request) {
+            Ok(request) => function(port, request).map(|response| encode(response?)).boxed(),
+            Err(error) => future::err(error).boxed(),
+        }));
+        Call { name, paths, function, meters: Arc::default() }
+    }
+
+    pub fn stream<Q, A, S>(
+        name: &'static str,
+        paths: &'static [&'static str],
+        function: impl Fn(Arc<Port>, Q) -> S + Copy + Send + Sync + 'static,
+    ) -> Call
+    where
+        Q: Message + Default,
+        A: Message,
+        S: Stream<Item = Answer<A>> + Send + 'static,
+    {
+        let function = Function::Stream(Box::new(move |port, requests| {
+            let start = move |request: Answer<Bytes>| match request.and_then(decode) {
+                Ok(request) => function(port.clone(), request).map(|response| encode(response?)).boxed(),
+                Err(error) => stream::once(future::err(error)).boxed(),
+            };
+            requests.take(1).flat_map(start).boxed()
+        }));
+        Call { name, paths, function, meters: Arc::default() }
+    }
+
+    pub fn duplex<Q, A, S>(
+        name: &'static str,
+        paths: &'static [&'static str],
+        function: impl Fn(Arc<Port>, BoxStream<'static, Answer<Q>>) -> S + Send + Sync + 'static,
+    ) -> Call
+    where
+        Q: Message + Default,
+        A: Message,
+        S: Stream<Item = Answer<A>> + Send + 'static,
+    {
+        let function = Function::Duplex(Box::new(move |port, requests| {
+            let requests = requests.map(|request| decode(request?)).boxed();
+            function(port, requests).map(|response| encode(response?)).boxed()
+        }));
+        Call { name, paths, function, meters: Arc::default() }
+    }
+
+    /// As gRPC's metrics name it.
+    pub fn kind(&self) -> &'static str {
+        match self.function {
+            Function::Unary(_) => "unary",
+            Function::Stream(_) => "server_stream",
+            Function::Duplex(_) => "bidi_stream",
+        }
+    }
+
+    pub fn service_and_method(&self) -> (&'static str, &'static str) {
+        self.name.split_once('/').expect("a call is named service/method")
+    }
+
+    pub(super) fn start(&self) -> Tally {
+        self.meters.started.add(1);
+        Tally { meters: self.meters.clone(), began: Instant::now(), code: Code::Cancelled }
+    }
+}
+
+/// The decoder refuses messages nested more than 100 deep.
+fn decode<Q: Message + Default>(request: Bytes) -> Answer<Q> {
+    Q::decode(request)
+        .map_err(|error| Status::internal(format!("grpc: error unmarshalling request: {error}")))
+}
+
+fn encode(response: impl Message) -> Answer<Bytes> {
+    let length = response.encoded_len();
+    let too_large = |_| Status::resource_exhausted("grpc: trying to send message larger than max");
+    let prefix = i32::try_from(length).map_err(too_large)?;
+    let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
+    framed.put_u8(0);
+    framed.put_i32(prefix);
+    response.encode(&mut framed).expect("a vector has room");
+    Ok(framed.into())
+}
+
+#[derive(Default)]
+pub struct CallMeters {
+    pub started: Counter,
+    /// By gRPC's status code.
+    pub handled: [Counter; 17],
+    pub took: Histogram,
+    pub received_bytes: Counter,
+    pub sent_bytes: Counter,
+}
+
+/// Counts one call as it ends. One that is dropped unfinished was cancelled by its client.
+pub struct Tally {
+    meters: Arc<CallMeters>,
+    began: Instant,
+    code: Code,
+}
+
+impl Tally {
+    pub fn received(&self, request: &Bytes) {
+        self.meters.received_bytes.add(request.len() as u64);
+    }
+
+    pub fn received_all(&self, requests: Messages) -> Messages {
+        let meters = self.meters.clone();
+        let count = move |request: &Answer<Bytes>| {
+            meters.received_bytes.add(request.as_ref().map_or(0, Bytes::len) as u64);
+        };
+        requests.inspect(count).boxed()
+    }
+
+    pub fn sent(&self, response: &Bytes) {
+        self.meters.sent_bytes.add(response.len() as u64);
+    }
+
+    pub fn finish(mut self, last: &Answer<Bytes>) {
+        self.code =
+            last.as_ref().inspect(|response| self.sent(response)).map_or_else(Status::code, |_| Code::Ok);
+    }
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        self.meters.handled[self.code as usize].add(1);
+        self.meters.took.observe(self.began.elapsed());
+    }
+}

@@ -1,0 +1,110 @@
+//! The two ways in which a call travels, gRPC and JSON, and what they share.
+//!
+//! Below this module a call is bytes to bytes. So its bounds, its metrics and `hasleader` are dealt
+//! with once, here, and the gateway is a mere translation.
+
+mod body;
+mod call;
+pub mod gateway;
+pub mod grpc;
+mod limits;
+
+pub use body::{Body, json, text};
+pub use call::Call;
+pub use limits::Limits;
+
+use super::api::{Answer, Port, errors};
+use bytes::Bytes;
+use call::{Messages, StreamFn, Tally, UnaryFn};
+use caulk_node::Error;
+use futures_util::{StreamExt, stream};
+use limits::Claim;
+use std::sync::Arc;
+use tonic::Code;
+
+/// etcd's rule for streams that require a leader.
+const LEADERLESS_TIMEOUTS: u32 = 3;
+
+pub struct Transports {
+    pub port: Arc<Port>,
+    /// Searched in order. There are few, the busiest are first, and most differ in length.
+    pub calls: Vec<Call>,
+    limits: Limits,
+}
+
+impl Transports {
+    pub fn new(port: Arc<Port>, calls: Vec<Call>, limits: Limits) -> Transports {
+        Transports { port, calls, limits }
+    }
+
+    /// Returns a framed message.
+    async fn unary(
+        &self,
+        function: &UnaryFn,
+        tally: Tally,
+        needs_leader: bool,
+        request: Answer<(Bytes, Claim)>,
+    ) -> Answer<Bytes> {
+        let result = async {
+            let (request, _claim) = request?;
+            self.check_leader(needs_leader)?;
+            if request.len() > self.limits.request_bytes {
+                return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
+            }
+            tally.received(&request);
+            function(self.port.clone(), request).await
+        }
+        .await;
+        tally.finish(&result);
+        result
+    }
+
+    /// Yields framed messages, and nothing after an error.
+    fn stream(&self, function: &StreamFn, tally: Tally, needs_leader: bool, requests: Messages) -> Messages {
+        let (responses, claim) = match self.check_leader(needs_leader).and_then(|()| self.limits.stream()) {
+            Ok(claim) => (function(self.port.clone(), tally.received_all(requests)), Some(claim)),
+            Err(error) => (stream::once(async { Err(error) }).boxed(), None),
+        };
+        let responses = if needs_leader { self.while_led(responses) } else { responses };
+        stream::unfold(Some((responses, tally, claim)), |state| async {
+            let (mut responses, tally, claim) = state?;
+            match responses.next().await {
+                Some(Ok(response)) => {
+                    tally.sent(&response);
+                    Some((Ok(response), Some((responses, tally, claim))))
+                }
+                end => {
+                    tally.finish(end.as_ref().unwrap_or(&Ok(Bytes::new())));
+                    end.map(|error| (error, None))
+                }
+            }
+        })
+        .boxed()
+    }
+
+    fn check_leader(&self, needs_leader: bool) -> Answer<()> {
+        match needs_leader && !self.port.handle.glance().has_leader {
+            true => Err(errors::status(Error::NoLeader)),
+            false => Ok(()),
+        }
+    }
+
+    /// Cuts a stream on a node that stays without a leader, so that its client moves on to one with news.
+    fn while_led(&self, responses: Messages) -> Messages {
+        let (handle, timeout) = (self.port.handle.clone(), self.limits.election_timeout);
+        let leaderless = Box::pin(async move {
+            let mut timeouts = 0;
+            while timeouts < LEADERLESS_TIMEOUTS {
+                tokio::time::sleep(timeout).await;
+                timeouts = if handle.glance().has_leader { 0 } else { timeouts + 1 };
+            }
+        });
+        let mut responses = responses.take_until(leaderless);
+        stream::poll_fn(move |context| {
+            responses.poll_next_unpin(context).map(|next| {
+                next.or_else(|| responses.take_result().map(|()| Err(errors::status(Error::NoLeader))))
+            })
+        })
+        .boxed()
+    }
+}
