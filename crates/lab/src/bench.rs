@@ -1,7 +1,7 @@
 //! `caulk-lab bench`: the checked load, against any etcd v3 endpoints.
 
 use crate::Findings;
-use crate::load::{self, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
+use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
 use crate::usage::Usage;
 use anyhow::{Context, Result};
 use serde::Serialize;
@@ -44,49 +44,6 @@ pub struct Args {
     /// The most threads that the generator may use [default: a quarter of the cores]
     #[arg(long)]
     threads: Option<usize>,
-}
-
-/// What the checks found over a whole run, its warm-up and the reading back included.
-#[derive(Clone, Debug, Default, Serialize, serde::Deserialize)]
-pub struct Checks {
-    pub wrong_answers: u64,
-    /// Keys that lacked an acknowledged write when read back, on the worst endpoint.
-    pub lost_writes: u64,
-    /// Watchers that were never shown all that was written.
-    pub watchers_behind: u64,
-    pub examples: Vec<String>,
-}
-
-impl Checks {
-    /// Stops the load, and reads all its keys back through each of `endpoints`.
-    pub async fn conclude(load: Load, endpoints: &[Endpoint], keys: &Keys) -> Result<Checks> {
-        let watchers_behind = load.stop().await;
-        let mut lost_writes = 0;
-        for endpoint in endpoints {
-            lost_writes = lost_writes.max(load::read_back(endpoint, keys).await?);
-        }
-        Ok(Checks {
-            wrong_answers: keys.wrong_answers(),
-            lost_writes,
-            watchers_behind,
-            examples: keys.examples(),
-        })
-    }
-
-    pub fn held(&self) -> bool {
-        self.wrong_answers == 0 && self.lost_writes == 0 && self.watchers_behind == 0
-    }
-}
-
-impl fmt::Display for Checks {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Checks { wrong_answers, lost_writes, watchers_behind, examples } = self;
-        write!(
-            f,
-            "{wrong_answers} wrong answers, {lost_writes} lost writes, {watchers_behind} watchers behind"
-        )?;
-        examples.iter().try_for_each(|example| write!(f, "\n  {example}"))
-    }
 }
 
 #[derive(Serialize)]

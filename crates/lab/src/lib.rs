@@ -2,8 +2,11 @@
 
 pub mod bench;
 pub mod cluster;
+pub mod compare;
 pub mod disk;
+pub mod full_log;
 pub mod load;
+pub mod page;
 pub mod usage;
 
 /// What a command found: in words for a person, and as JSON for a script.

@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench};
+use caulk_lab::{Findings, bench, compare, full_log};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -18,12 +18,16 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    Compare(compare::Args),
+    FullLog(full_log::Args),
 }
 
 fn main() -> Result<ExitCode> {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
+        Command::Compare(args) => conclude(&compare::run(args)?, json),
+        Command::FullLog(args) => conclude(&full_log::run(args)?, json),
     }
 }
 

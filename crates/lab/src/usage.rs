@@ -65,3 +65,14 @@ fn field(text: &str, name: &str) -> Result<u64> {
 pub fn directory_bytes(dir: &Path) -> Result<u64> {
     Ok(fs::read_dir(dir)?.filter_map(|entry| entry.ok()?.metadata().ok()).map(|file| file.len()).sum())
 }
+
+/// Drops a stopped node's files from the page cache, as a power loss would.
+pub fn evict(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let file = fs::File::open(entry?.path())?;
+        // Only clean pages can be dropped.
+        file.sync_data()?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
+}

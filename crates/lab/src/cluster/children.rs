@@ -22,7 +22,12 @@ static REAPER: LazyLock<Child> = LazyLock::new(|| {
 
 /// A command whose process ends when this one does. `name` is `caulk` or `caulk-lab`.
 pub fn program(name: &str) -> Result<Command> {
-    let mut command = Command::new(built(name)?);
+    tethered(built(name)?)
+}
+
+/// The same, for any program.
+pub(super) fn tethered(program: impl AsRef<OsStr>) -> Result<Command> {
+    let mut command = Command::new(program);
     command.process_group(i32::try_from(REAPER.id())?).stdin(Stdio::null());
     Ok(command)
 }
@@ -34,7 +39,7 @@ pub fn caulk(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Result<Output
 
 /// Cargo puts the programs side by side, and the tests one directory below them. `cargo xtask test` names
 /// the directory of its release build instead.
-fn built(name: &str) -> Result<PathBuf> {
+pub(super) fn built(name: &str) -> Result<PathBuf> {
     if let Some(dir) = std::env::var_os("CAULK_TEST_BIN") {
         return Ok(Path::new(&dir).join(name));
     }

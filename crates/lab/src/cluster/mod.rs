@@ -98,10 +98,8 @@ impl Cluster {
     /// A new cluster that runs and takes writes.
     pub fn found(options: &Options) -> Result<Cluster> {
         let mut cluster = Cluster::new(options)?;
-        match cluster.start(&cluster.all()).and_then(|()| cluster.init()) {
-            Ok(()) => Ok(cluster),
-            Err(error) => Err(error.context(format!("its files are in {}", cluster.keep().display()))),
-        }
+        let founded = cluster.start(&cluster.all()).and_then(|()| cluster.init());
+        cluster.keep_on_error(founded).map(|()| cluster)
     }
 
     /// Runs `caulk init` once every node answers.
@@ -124,6 +122,11 @@ impl Cluster {
         self.nodes.iter().map(Node::endpoint).collect()
     }
 
+    /// Of the nodes that run.
+    pub fn pids(&self) -> Vec<u32> {
+        self.nodes.iter().filter_map(Node::pid).collect()
+    }
+
     pub fn dir(&self) -> &Path {
         self.dir.path()
     }
@@ -132,6 +135,11 @@ impl Cluster {
     pub fn keep(&mut self) -> &Path {
         self.dir.disable_cleanup(true);
         self.dir.path()
+    }
+
+    /// Keeps the files if `result` is an error, and adds to it where they are.
+    pub fn keep_on_error<T>(&mut self, result: Result<T>) -> Result<T> {
+        result.map_err(|error| error.context(format!("the cluster's files are in {}", self.keep().display())))
     }
 
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {

@@ -1,11 +1,12 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
-use super::children::{caulk, program};
+use super::children::{built, caulk, tethered};
 use super::damage::Files;
 use anyhow::{Context, Result, ensure};
 use caulk_node::Status;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -28,6 +29,8 @@ pub enum Program {
     Caulk,
     /// `caulk-lab node`: the same server over the faulty disk.
     Lab,
+    /// The etcd at this path, which takes the same flags, to compare with. It has no [`Node::status`].
+    Etcd(PathBuf),
 }
 
 /// Dropping it kills its process. Changes to its fields take effect at the next start.
@@ -36,6 +39,8 @@ pub struct Node {
     pub program: Program,
     /// Flags beyond those that INTERFACE.md requires.
     pub args: Vec<String>,
+    /// Words to put before the command, such as `env A=b`. They must leave the program with their own process id.
+    pub launcher: Vec<String>,
     pub data_dir: PathBuf,
     pub run_dir: PathBuf,
     /// All that its processes have printed, and between their lines what the harness did to them.
@@ -60,6 +65,7 @@ impl Node {
             name: name.to_owned(),
             program: Program::Caulk,
             args: Vec::new(),
+            launcher: Vec::new(),
             data_dir: home.join("data"),
             run_dir: home.join("run"),
             log: home.with_added_extension("log"),
@@ -78,15 +84,22 @@ impl Node {
 
     /// The command that [`Node::start`] runs.
     pub fn command(&self) -> Result<Command> {
-        let (name, subcommand) = match self.program {
-            Program::Caulk => ("caulk", "serve"),
-            Program::Lab => ("caulk-lab", "node"),
-        };
+        let mut words: Vec<OsString> = self.launcher.iter().map(OsString::from).collect();
+        let run_dir = ["--run-dir".into(), self.run_dir.clone().into()];
+        match &self.program {
+            Program::Caulk => {
+                words.extend([built("caulk")?.into(), "serve".into()].into_iter().chain(run_dir))
+            }
+            Program::Lab => {
+                words.extend([built("caulk-lab")?.into(), "node".into()].into_iter().chain(run_dir))
+            }
+            Program::Etcd(path) => words.push(path.into()),
+        }
         let (client, peer) = (self.endpoint(), format!("http://{}", self.peer_address));
         let peers: Vec<_> = self.peers.iter().map(|(name, at)| format!("{name}=http://{at}")).collect();
-        let mut command = program(name)?;
-        command.args([subcommand, "--name", &self.name, "--initial-cluster", &peers.join(",")]);
-        command.arg("--data-dir").arg(&self.data_dir).arg("--run-dir").arg(&self.run_dir);
+        let mut command = tethered(&words[0])?;
+        command.args(&words[1..]).args(["--name", &self.name, "--initial-cluster", &peers.join(",")]);
+        command.arg("--data-dir").arg(&self.data_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
         command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
         command.args(&self.args);

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
+const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 /// Well under etcd's limit on a request, even if the values are of the longest kind.
 const BATCH_BYTES: usize = 200_000;
 /// etcd's limit on the operations of a transaction.
@@ -29,7 +30,7 @@ async fn insist<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() ->
     let began = Instant::now();
     loop {
         match attempt().await {
-            Err(_) if began.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(100)).await,
+            Err(_) if began.elapsed() < PATIENCE => tokio::time::sleep(Duration::from_millis(20)).await,
             result => return result,
         }
     }
@@ -45,6 +46,23 @@ pub async fn reachable(endpoints: &[Endpoint]) -> Result<Vec<Endpoint>> {
     let live = connect(endpoints).await.connected();
     ensure!(!live.is_empty(), "no endpoint accepts a connection; check the addresses and certificates");
     Ok(live)
+}
+
+/// Which of `endpoints` leads, once one does.
+pub async fn leader(endpoints: &[Endpoint]) -> Result<usize> {
+    let pool = |endpoint: &Endpoint| Pool::new([endpoint.clone()], TIMEOUT, &Handle::current());
+    let pools: Vec<_> = endpoints.iter().map(pool).collect();
+    let ask = || async {
+        let mut leader = None;
+        for (at, pool) in pools.iter().enumerate() {
+            let status: pb::StatusResponse = pool.call(STATUS, &pb::StatusRequest {}).await?;
+            if status.header.is_some_and(|header| header.member_id == status.leader) {
+                leader = Some(at);
+            }
+        }
+        leader.ok_or(Failure::TimedOut)
+    };
+    insist(ask).await.context("found no leader")
 }
 
 /// Gives every key a fresh value.

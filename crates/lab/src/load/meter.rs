@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A pause in acknowledgements is listed from this length on.
 pub const NOTABLE_GAP: Duration = Duration::from_millis(50);
@@ -135,6 +135,13 @@ impl fmt::Display for Window {
 pub struct Gap {
     pub from: Instant,
     pub until: Instant,
+}
+
+impl Gap {
+    /// In the form that the nodes' logs use, so that its cause can be looked up there.
+    pub fn ended(&self) -> impl fmt::Display {
+        humantime::format_rfc3339_millis(SystemTime::now() - self.until.elapsed())
+    }
 }
 
 /// Times are nanoseconds since `epoch`.

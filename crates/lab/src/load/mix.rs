@@ -1,5 +1,6 @@
 //! What a load is made of: the state that it works on, and the blend of its calls.
 
+use super::Keys;
 use clap::ValueEnum;
 use serde::Serialize;
 use std::time::Duration;
@@ -132,6 +133,11 @@ impl Blend {
 }
 
 impl Shape {
+    /// Keys and values together.
+    pub fn live_bytes(&self) -> u64 {
+        u64::from(self.keys) * (Keys::name(0).len() + self.value_bytes) as u64
+    }
+
     /// Mostly short with a long tail: nine in ten are around two thirds of the mean, the rest around four times it.
     pub(super) fn draw_value_bytes(&self, random: &mut fastrand::Rng) -> usize {
         let centre = if random.u8(..10) == 0 { 4 * self.value_bytes } else { 2 * self.value_bytes / 3 };

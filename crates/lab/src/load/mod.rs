@@ -1,10 +1,11 @@
 //! A checked load for any etcd v3 cluster, which the benchmarks and drills all share.
 //!
 //! [`populate`] creates the keys, a [`Load`] works on them and hands out its figures window by window, and
-//! [`read_back`] looks for lost writes. All three check what they are told against one [`Keys`].
+//! [`Checks`] looks for lost writes. All three check what they are told against one [`Keys`].
 
 mod bulk;
 mod calls;
+mod checks;
 mod grpc;
 mod keys;
 mod meter;
@@ -12,14 +13,16 @@ mod mix;
 mod threads;
 mod watch;
 
-pub use bulk::{fill_log, first_read, populate, reachable, read_back};
-pub use grpc::{Endpoint, Failure, Pool};
+pub use bulk::{fill_log, first_read, leader, populate, reachable};
+pub use checks::Checks;
+pub use grpc::Endpoint;
 pub use keys::Keys;
 pub use meter::{Gap, NOTABLE_GAP, Window};
 pub use mix::{Blend, Mix, Shape, State};
 pub use threads::Threads;
 
 use calls::Client;
+use grpc::Pool;
 use meter::{Pulse, Tally};
 use std::sync::Arc;
 use std::time::{Duration, Instant};

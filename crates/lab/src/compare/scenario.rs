@@ -1,0 +1,132 @@
+//! The work that both systems are given, and what goes wrong while they do it.
+
+use super::{Args, System};
+use crate::cluster::Cluster;
+use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
+use crate::usage::Usage;
+use anyhow::Result;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::time::sleep;
+
+const WARM_UP: Duration = Duration::from_secs(3);
+/// A slow node runs for the first of these times, and is paused for the second.
+const SLOW_CYCLE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(80));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// The usual mix at --rate. caulk's log is full; etcd is spared that, and holds only the state
+    Steady,
+    /// The usual mix in a closed loop
+    Saturation,
+    /// At a quarter of --rate
+    ReadHeavy,
+    /// At half of --rate
+    Watchers,
+    /// At a fortieth of --rate
+    LargeValues,
+    /// Faults come a third of the way through a run
+    LeaderKilled,
+    /// No client talks to the followers that these faults strike
+    FollowerKilled,
+    FollowerPaused,
+    /// It runs a fifth of the time
+    FollowerSlow,
+    TwoFollowersKilled,
+    /// Every sync takes 2 ms longer. Needs strace
+    SlowFsync,
+}
+
+impl std::fmt::Display for Scenario {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        serde::Serialize::serialize(self, f)
+    }
+}
+
+pub struct Run {
+    pub window: Window,
+    /// Of the nodes that no fault struck.
+    pub usage: Usage,
+    pub checks: Checks,
+}
+
+impl Scenario {
+    fn mix(self) -> Mix {
+        match self {
+            Scenario::ReadHeavy => Mix::ReadHeavy,
+            Scenario::Watchers => Mix::Watchers,
+            Scenario::LargeValues => Mix::LargeValues,
+            _ => Mix::Usual,
+        }
+    }
+
+    fn pace(self, args: &Args) -> Pace {
+        let share = |divisor: u32| Pace::Open { rate: args.rate.div_ceil(divisor) };
+        match self {
+            Scenario::Saturation => Pace::Closed { clients: args.clients },
+            Scenario::ReadHeavy => share(4),
+            Scenario::Watchers => share(2),
+            Scenario::LargeValues => share(40),
+            _ => share(1),
+        }
+    }
+
+    fn victims(self, leader: usize, followers: &[usize]) -> Vec<usize> {
+        match self {
+            Scenario::LeaderKilled => vec![leader],
+            Scenario::FollowerKilled | Scenario::FollowerPaused | Scenario::FollowerSlow => {
+                followers[..1].into()
+            }
+            Scenario::TwoFollowersKilled => followers[..2].into(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub async fn measure(
+        self,
+        cluster: &mut Cluster,
+        system: System,
+        args: &Args,
+        threads: &Threads,
+    ) -> Result<Run> {
+        let endpoints = Endpoint::parse_all(&cluster.endpoints(), None)?;
+        let keys = Arc::new(Keys::new(self.mix().shape(State::Usual)));
+        if (self, system) == (Scenario::Steady, System::Caulk) {
+            load::fill_log(&endpoints, args.log_size.as_u64()).await?;
+        }
+        load::populate(&endpoints, &keys).await?;
+
+        let leader = load::leader(&endpoints).await?;
+        let victims = self.victims(leader, &cluster.all_but(&[leader]));
+        let spared = cluster.all_but(&victims);
+        let pids: Vec<_> = spared.iter().filter_map(|&i| cluster[i].pid()).collect();
+        let spared: Vec<_> = spared.iter().map(|&i| endpoints[i].clone()).collect();
+        let used = if self == Scenario::LeaderKilled { &endpoints } else { &spared };
+        let plan = Plan { blend: self.mix().blend(), ..Plan::new(self.pace(args)) };
+        let mut load = Load::start(used, &keys, plan, threads).await;
+        sleep(WARM_UP).await;
+
+        let (length, before) = (Duration::from_secs(args.seconds), Usage::of_all(pids.clone())?);
+        let (window, ()) = tokio::join!(load.measure(length), self.strike(cluster, &victims, length));
+        let usage = Usage::of_all(pids)?.since(&before);
+        Ok(Run { window, usage, checks: Checks::conclude(load, &spared, &keys).await? })
+    }
+
+    async fn strike(self, cluster: &mut Cluster, victims: &[usize], length: Duration) {
+        let end = Instant::now() + length;
+        sleep(length / 3).await;
+        match self {
+            Scenario::FollowerPaused => cluster[victims[0]].pause(),
+            Scenario::FollowerSlow => {
+                while Instant::now() + SLOW_CYCLE.0 + SLOW_CYCLE.1 < end {
+                    cluster[victims[0]].pause();
+                    sleep(SLOW_CYCLE.1).await;
+                    cluster[victims[0]].resume();
+                    sleep(SLOW_CYCLE.0).await;
+                }
+            }
+            _ => cluster.crash(victims),
+        }
+    }
+}

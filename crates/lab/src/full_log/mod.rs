@@ -1,0 +1,198 @@
+//! `caulk-lab full-log`: what a full log costs in restarts, memory, disk and repair, beside the limits that
+//! caulk is designed to keep.
+
+mod restart;
+mod soak;
+mod transfer;
+
+use crate::Findings;
+use crate::cluster::{Cluster, Options};
+use crate::load::{self, Checks, Endpoint, Keys, Load, Pace, Plan, Shape, State, Threads};
+use crate::page::{rounded, table};
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use serde::Serialize;
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Measure restarts, memory, disk use and repair with a full log
+#[derive(clap::Args)]
+pub struct Args {
+    /// [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    trials: Vec<Trial>,
+    #[arg(long, default_value = "2GB")]
+    log_size: ByteSize,
+    /// Writes a second during the soak and the transfers
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// How long the soak lasts
+    #[arg(long, default_value = "1h")]
+    soak: humantime::Duration,
+    /// Keys in the large state, each of about 2 kB
+    #[arg(long, default_value_t = State::Large.shape().keys, value_parser = clap::value_parser!(u32).range(1000..))]
+    large_keys: u32,
+    /// What nodes retain during the transfers: little, so that they trim often
+    #[arg(long, default_value = "100MB")]
+    transfer_log_size: ByteSize,
+    /// What each connection to the receiver of a transfer carries in a second
+    #[arg(long, default_value = "12MB")]
+    link: ByteSize,
+    /// Where the nodes keep their data. The large state needs 30 GB there, the other trials 12 GB
+    #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
+    dir: PathBuf,
+    /// Write the soak's plots as a page that needs nothing else
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Trial {
+    /// A cold restart and the repair of a flipped bit, with the usual state and a tenth of the log
+    ShortRestart,
+    /// The same with the whole log
+    Restart,
+    /// The same with the large state
+    LargeRestart,
+    /// Disk use, memory and gaps in acknowledgements under a long load
+    Soak,
+    /// Repairs, and transfers to a wiped node, that race trimming over a slow link
+    Transfers,
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Serialize)]
+struct Figure {
+    name: String,
+    value: f64,
+    limit: Option<f64>,
+}
+
+impl Figure {
+    fn new(name: impl Into<String>, value: f64) -> Figure {
+        Figure { name: name.into(), value: rounded(value), limit: None }
+    }
+
+    fn megabytes(name: impl Into<String>, bytes: u64) -> Figure {
+        Figure::new(name.into() + ", MB", bytes as f64 / 1e6)
+    }
+
+    fn at_most(self, limit: impl Into<Option<f64>>) -> Figure {
+        Figure { limit: limit.into(), ..self }
+    }
+
+    fn held(&self) -> bool {
+        self.limit.is_none_or(|limit| self.value <= limit)
+    }
+}
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    checks: Checks,
+    trials: Vec<(Trial, Vec<Figure>)>,
+}
+
+impl Findings for Report {
+    fn held(&self) -> bool {
+        self.checks.held() && self.trials.iter().flat_map(|(_, figures)| figures).all(Figure::held)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let row = |trial: &Trial, figure: &Figure| {
+            let missed = if figure.held() { "" } else { ": MISSED" };
+            let limit = figure.limit.map(|limit| format!("{}{missed}", rounded(limit))).unwrap_or_default();
+            [trial.to_string(), figure.name.clone(), figure.value.to_string(), limit]
+        };
+        let rows =
+            self.trials.iter().flat_map(|(trial, figures)| figures.iter().map(|figure| row(trial, figure)));
+        write!(f, "{}\n{}", table(["trial", "figure", "measured", "limit"], rows), self.checks)
+    }
+}
+
+/// A cluster with a full log, and all that is needed to load it.
+struct Subject {
+    cluster: Cluster,
+    endpoints: Vec<Endpoint>,
+    keys: Arc<Keys>,
+    threads: Threads,
+    log_bytes: u64,
+    checks: Checks,
+}
+
+impl Subject {
+    fn found(trial: Trial, args: &Args) -> Result<Subject> {
+        let (usual, whole) = (State::Usual.shape(), args.log_size.as_u64());
+        let (shape, log_bytes) = match trial {
+            Trial::ShortRestart => (usual, whole / 10),
+            Trial::Restart | Trial::Soak => (usual, whole),
+            Trial::LargeRestart => (Shape { keys: args.large_keys, ..State::Large.shape() }, whole),
+            Trial::Transfers => (usual, args.transfer_log_size.as_u64()),
+        };
+        let cluster = Cluster::found(&Options {
+            args: vec![format!("--retain-bytes={log_bytes}"), "--verify-on-start=tail".into()],
+            links: matches!(trial, Trial::Transfers),
+            parent: args.dir.clone(),
+            ..Options::default()
+        })?;
+        let endpoints = Endpoint::parse_all(&cluster.endpoints(), None)?;
+        let (keys, threads) = (Arc::new(Keys::new(shape)), Threads::new(Threads::usual_count())?);
+        Ok(Subject { cluster, endpoints, keys, threads, log_bytes, checks: Checks::default() })
+    }
+
+    /// The newest quarter is ordinary writes, because that is what a restart replays.
+    async fn fill(&mut self) -> Result<()> {
+        let ordinary_bytes = self.log_bytes / 4;
+        load::fill_log(&self.endpoints, self.log_bytes - ordinary_bytes).await?;
+        load::populate(&self.endpoints, &self.keys).await?;
+        let (mut load, mut written) = (self.load(&self.endpoints, Pace::Closed { clients: 500 }).await, 0);
+        while written < ordinary_bytes {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let window = load.take_window();
+            written += window.payload_bytes;
+            anyhow::ensure!(window.longest_gap_ms < 30e3, "writes have stopped\n{}", self.cluster.describe());
+        }
+        self.checks.watchers_behind += load.stop().await;
+        Ok(())
+    }
+
+    async fn load(&self, endpoints: &[Endpoint], pace: Pace) -> Load {
+        Load::start(endpoints, &self.keys, Plan::new(pace), &self.threads).await
+    }
+
+    async fn measure(&mut self, trial: Trial, args: &Args) -> Result<Vec<Figure>> {
+        self.fill().await?;
+        let figures = match trial {
+            Trial::ShortRestart | Trial::Restart | Trial::LargeRestart => restart::measure(self).await?,
+            Trial::Soak => soak::measure(self, args).await?,
+            Trial::Transfers => transfer::measure(self, args).await?,
+        };
+        self.checks.add(&Checks::read_back(&self.endpoints, &self.keys).await?);
+        Ok(figures)
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<Report> {
+    let mut report = Report::default();
+    for &trial in if args.trials.is_empty() { Trial::value_variants() } else { &args.trials } {
+        eprintln!("== {trial}");
+        let mut subject = Subject::found(trial, &args)?;
+        let measured =
+            subject.measure(trial, &args).await.with_context(|| format!("{trial}, after\n{report}"));
+        report.trials.push((trial, subject.cluster.keep_on_error(measured)?));
+        report.checks.add(&subject.checks);
+    }
+    Ok(report)
+}
