@@ -1,1 +1,104 @@
-fn main() {}
+//! The `caulk` program.
+
+mod dev;
+mod inspect;
+mod status;
+
+use anyhow::Result;
+use caulk_server::dial::DialArgs;
+use caulk_server::units::parse_duration;
+use caulk_server::{ServeArgs, admin};
+use clap::{CommandFactory, Parser};
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Duration;
+
+/// A replicated log store that mends itself, behind the etcd v3 API
+#[derive(Parser)]
+#[command(name = "caulk", version)]
+enum Command {
+    /// Run one member of a cluster
+    ///
+    /// The command line is the same at every start, whatever state the disk is in. Each flag can also be set
+    /// in the environment: --data-dir as CAULK_DATA_DIR, and so on.
+    Serve {
+        /// Stop when the process that started this one ends
+        #[arg(long, hide = true)]
+        stop_with_parent: bool,
+        #[command(flatten)]
+        args: Box<ServeArgs>,
+    },
+    /// Found a cluster, once: only if every member answers and all are blank
+    Init {
+        #[command(flatten)]
+        dial: DialArgs,
+        /// How long to wait for each step
+        #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "30s")]
+        timeout: Duration,
+    },
+    /// Run a local cluster, to try things out
+    Dev(dev::Dev),
+    /// Say what state a cluster is in, and what to do. Exits 0 only if it takes writes
+    Status(status::StatusArgs),
+    /// Verify a stopped node's files, changing nothing. Exits 0 only if they are whole
+    Inspect(inspect::Inspect),
+    /// Print a shell's completions for this program
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    run(Command::parse()).unwrap_or_else(|error| {
+        let broken_pipe = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
+        // A bare broken pipe is a reader, such as `head`, that has seen enough.
+        if !(error.chain().len() == 1 && error.downcast_ref().is_some_and(broken_pipe)) {
+            eprintln!("error: {error:#}");
+        }
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Serve { stop_with_parent, args } => {
+            if stop_with_parent {
+                rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
+            }
+            caulk_server::serve(*args, |disk| disk)?;
+        }
+        Command::Init { dial, timeout } => {
+            let leader = block_on(admin::init(&dial.dialer()?, &dial.endpoints, timeout))?;
+            let (id, members) = (leader.cluster_id, leader.members.join(", "));
+            writeln!(
+                std::io::stdout(),
+                "Founded cluster {id:x} of {members}. It takes writes; {} leads.",
+                leader.name
+            )?;
+        }
+        Command::Dev(dev) => block_on(dev.run())?,
+        Command::Status(status) => return block_on(status.run()),
+        Command::Inspect(inspect) => return inspect.run(),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "caulk", &mut script);
+            std::io::stdout().write_all(&script)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(work);
+    // A name lookup that hangs must not hold up the exit.
+    runtime.shutdown_background();
+    result
+}
+
+fn exit_code(success: bool) -> ExitCode {
+    if success { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    Command::command().debug_assert();
+}

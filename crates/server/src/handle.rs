@@ -5,6 +5,7 @@
 
 use crate::mailbox::Mailbox;
 use crate::meters::Meters;
+use crate::settings::{Roster, Url};
 use caulk_node::kv::{WatchRequest, WatchResponse};
 use caulk_node::{Done, Error, Founding, FoundingError, Reply, Request, State, Status, StreamId};
 use parking_lot::Mutex;
@@ -14,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
 const MAX_WAITING: usize = 32_768;
@@ -39,8 +41,9 @@ pub(crate) struct Shared {
 struct Published {
     status: Status,
     glance: Glance,
-    /// `None` while the node is opening.
-    at: Option<Instant>,
+    at: Instant,
+    /// Until then the status is the server's, and a long silence is no sign of trouble.
+    opened: bool,
 }
 
 /// What every response's header needs.
@@ -64,6 +67,14 @@ pub struct MemberInfo {
     pub client_urls: Vec<String>,
 }
 
+impl MemberInfo {
+    fn new(roster: &Roster, name: &str, url: &Url) -> MemberInfo {
+        // Below 2^63, because some clients keep it in a signed number.
+        let id = xxh3_64(format!("{}\0{name}", roster.token).as_bytes()) >> 1 | 1;
+        MemberInfo { id, name: name.into(), peer_urls: vec![url.to_string()], client_urls: Vec::new() }
+    }
+}
+
 pub(crate) type Asker = oneshot::Sender<Result<Reply, Error>>;
 pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u64)>;
 
@@ -77,6 +88,7 @@ pub(crate) enum Input {
     Founding(Founding, oneshot::Sender<Result<(), FoundingError>>),
     Done(Done),
     HandOver,
+    Stop,
 }
 
 /// For a client's task.
@@ -86,14 +98,27 @@ pub(crate) enum Delivery {
 }
 
 impl Handle {
-    pub(crate) fn new(status: Status, members: Vec<MemberInfo>, member_id: u64) -> Handle {
+    pub(crate) fn new(roster: &Roster) -> Handle {
+        let mut members: Vec<_> =
+            roster.members.iter().map(|(name, url)| MemberInfo::new(roster, name, url)).collect();
+        let me = &mut members[roster.me.position()];
+        me.peer_urls = vec![roster.address.to_string()];
+        me.client_urls = roster.client_urls.clone();
+        let member_id = me.id;
+        let status = Status {
+            name: me.name.clone(),
+            members: roster.names(),
+            address: roster.address.to_string(),
+            detail: "Starting: it is reading and verifying its disk.".into(),
+            ..Status::default()
+        };
         let glance = Glance { member_id, ..Glance::default() };
         Handle(Arc::new(Shared {
             inbox: Mailbox::default(),
             outbox: Mailbox::default(),
             meters: Arc::default(),
             members: Mutex::new(members),
-            published: Mutex::new(Published { status, glance, at: None }),
+            published: Mutex::new(Published { status, glance, at: Instant::now(), opened: false }),
             member_id,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             streams: AtomicU64::new(1),
@@ -125,7 +150,8 @@ impl Handle {
     pub async fn status(&self) -> Status {
         let published = self.0.published.lock();
         let mut status = published.status.clone();
-        if let Some(silence) = published.at.map(|at| at.elapsed()).filter(|&silence| silence > STUCK_AFTER) {
+        let silence = published.at.elapsed();
+        if published.opened && silence > STUCK_AFTER {
             status.takes_writes = false;
             status.detail = format!(
                 "The node has waited {} s for its disk. Before that: {}",
@@ -167,7 +193,8 @@ impl Handle {
             has_leader: status.leader.is_some(),
         };
         published.status = status;
-        published.at = Some(now);
+        published.at = now;
+        published.opened = true;
     }
 
     /// Runs among the clients' tasks, so that a batch of answers costs one wake-up across threads.
@@ -186,9 +213,9 @@ impl Handle {
         }
     }
 
-    /// A client does better to try another node than to queue behind a disk that hangs.
+    /// A client does better to try another node than to queue behind a long start, or a disk that hangs.
     fn is_stuck(&self) -> bool {
-        self.0.published.lock().at.is_some_and(|at| at.elapsed() > STUCK_AFTER)
+        self.0.published.lock().at.elapsed() > STUCK_AFTER
     }
 }
 

@@ -1,11 +1,29 @@
 //! Sockets, threads and etcd's wire around a node.
-#![allow(dead_code)]
+//!
+//! [`serve`] puts the parts together. `driver` runs the node on a thread of its own, with its `peer` links and
+//! on the real `machine`. `front` takes clients' connections and hands their requests to `client` or `admin`,
+//! which reach the node through a [`Handle`]. `dial` is the other end, for programs.
 
+pub mod admin;
 pub mod backup;
 pub mod client;
+pub mod dial;
+mod driver;
+mod front;
 mod handle;
+mod logging;
+mod machine;
 mod mailbox;
 pub mod meters;
+mod net;
+mod peer;
+pub mod process;
 pub mod proto;
+mod serve;
+mod settings;
+mod tls;
 
 pub use handle::{Glance, Handle, MemberInfo, WatchReceiver, WatchSender};
+pub use net::Stream;
+pub use serve::{open_data_dir, serve};
+pub use settings::{ServeArgs, Url, units};

@@ -35,9 +35,12 @@ impl<T> Mailbox<T> {
         }
     }
 
-    /// Returns once something was posted since it last returned.
+    /// Returns once something waits to be collected.
     pub async fn arrival(&self) {
-        self.arrived.notified().await;
+        // A notice may be left over from what was collected without one.
+        while self.items.lock().is_empty() {
+            self.arrived.notified().await;
+        }
     }
 
     /// Trades the empty `batch` for all that is waiting, so that neither side allocates.

@@ -7,7 +7,7 @@ use prost::Message;
 use tonic::{Code, Status};
 
 fn port(settings: Settings) -> Service {
-    service(Handle::new(caulk_node::Status::default(), Vec::new(), 7), settings)
+    service(Handle::new(&crate::settings::tests::parse("").roster().unwrap()), settings)
 }
 
 fn framed(message: impl Message) -> Vec<u8> {

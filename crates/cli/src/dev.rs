@@ -1,0 +1,193 @@
+//! `caulk dev`: a local cluster with a process for each node.
+
+use anyhow::{Context, Result, bail, ensure};
+use caulk_node::FoundingError;
+use caulk_server::dial::Dialer;
+use caulk_server::process::StopSignals;
+use caulk_server::{Url, admin};
+use futures_util::future::{join_all, select_all};
+use rustix::process::{Pid, Signal, kill_process};
+use std::ffi::OsString;
+use std::fs;
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::process::{ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+use tokio::process::{Child, Command};
+
+const START_TIMEOUT: Duration = Duration::from_secs(30);
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Dev {
+    /// 1, 3 or 5
+    #[arg(long, value_name = "N", default_value = "5")]
+    nodes: u16,
+    /// Where the nodes keep their data and write their logs
+    #[arg(long, default_value = "caulk-dev")]
+    dir: PathBuf,
+    /// The first node's client port. Each node takes two ports, one for clients and one for peers
+    #[arg(long, default_value = "2379", value_parser = clap::value_parser!(u16).range(1..=65526))]
+    port: u16,
+    /// More flags for each `caulk serve`
+    #[arg(last = true, value_name = "FLAG")]
+    flags: Vec<OsString>,
+}
+
+struct Node {
+    name: String,
+    process: Child,
+}
+
+impl Dev {
+    pub async fn run(self) -> Result<()> {
+        self.prepare()?;
+        let mut signals = StopSignals::catch()?;
+        let mut nodes = (0..self.nodes).map(|node| self.start(node)).collect::<Result<Vec<_>>>()?;
+        let result = tokio::select! {
+            result = self.attend(&mut nodes) => result,
+            () = signals.next() => Ok(()),
+        };
+        stop(nodes).await;
+        result
+    }
+
+    fn prepare(&self) -> Result<()> {
+        let dir = self.dir.display();
+        ensure!(matches!(self.nodes, 1 | 3 | 5), "--nodes must be 1, 3 or 5");
+        // Otherwise whatever holds the port might be taken for one of these nodes.
+        for port in self.port..=self.peer_url(self.nodes - 1).port {
+            let free = std::net::TcpListener::bind(("127.0.0.1", port));
+            free.with_context(|| format!("cannot listen on port {port}; choose another --port"))?;
+        }
+        fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;
+        if let Ok(founded) = fs::read_to_string(self.record()) {
+            ensure!(
+                founded == self.flags_that_matter(),
+                "{dir} holds a cluster made with {}",
+                founded.trim()
+            );
+        }
+        Ok(())
+    }
+
+    /// Written once the cluster is founded, so that nodes which were wiped do not become a new one.
+    fn record(&self) -> PathBuf {
+        self.dir.join("founded")
+    }
+
+    fn flags_that_matter(&self) -> String {
+        format!("--nodes {}\n", self.nodes)
+    }
+
+    fn client_url(&self, node: u16) -> Url {
+        Url::loopback(self.port + 2 * node)
+    }
+
+    fn peer_url(&self, node: u16) -> Url {
+        Url::loopback(self.port + 2 * node + 1)
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.dir.join(format!("{name}.log"))
+    }
+
+    fn start(&self, node: u16) -> Result<Node> {
+        let name = name(node);
+        let members: Vec<_> =
+            (0..self.nodes).map(|n| format!("{}={}", self::name(n), self.peer_url(n))).collect();
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["serve", "--stop-with-parent", "--name", &name]);
+        command.arg("--data-dir").arg(self.dir.join(&name));
+        // In the folder, so that deleting it makes the machine forget the cluster too.
+        command.arg("--run-dir").arg(self.dir.join("run"));
+        command.args(["--listen-client-urls", &self.client_url(node).to_string()]);
+        command.args(["--listen-peer-urls", &self.peer_url(node).to_string()]);
+        command.args(["--initial-cluster", &members.join(",")]).args(&self.flags);
+        let log = fs::File::options().create(true).append(true).open(self.log(&name))?;
+        // In a group of its own, Ctrl-C reaches a node only through this process, and so only once.
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0).kill_on_drop(true);
+        Ok(Node { process: command.spawn().with_context(|| format!("cannot start {name}"))?, name })
+    }
+
+    /// Returns only with an error.
+    async fn attend(&self, nodes: &mut Vec<Node>) -> Result<()> {
+        let endpoints: Vec<_> = (0..self.nodes).map(|node| self.client_url(node)).collect();
+        let takes_writes = tokio::select! {
+            result = self.bring_up(&endpoints) => result?,
+            (name, _) = next_exit(nodes) => {
+                let log = fs::read_to_string(self.log(&name)).unwrap_or_default();
+                let reason = log.lines().rfind(|line| line.starts_with("error")).unwrap_or("no reason given");
+                bail!("{name} did not start ({reason}); see {}", self.log(&name).display())
+            }
+        };
+        // The cluster goes on if nobody reads this.
+        let _ = self.announce(nodes, &endpoints, takes_writes);
+        while !nodes.is_empty() {
+            let (name, status) = next_exit(nodes).await;
+            let _ =
+                writeln!(stdout(), "{name} has ended ({status}). It returns when `caulk dev` is run again.");
+        }
+        bail!("every node has ended")
+    }
+
+    /// Whether the cluster takes writes.
+    async fn bring_up(&self, endpoints: &[Url]) -> Result<bool> {
+        let dialer = Dialer::plain();
+        if !self.record().exists() {
+            match admin::init(&dialer, endpoints, START_TIMEOUT).await {
+                Err(error) if error.downcast_ref() != Some(&FoundingError::AlreadyFounded) => {
+                    return Err(error);
+                }
+                _ => fs::write(self.record(), self.flags_that_matter())?,
+            }
+        }
+        let began = Instant::now();
+        while began.elapsed() < START_TIMEOUT {
+            let asked = join_all(endpoints.iter().map(|url| dialer.status(url, START_TIMEOUT))).await;
+            if asked.iter().flatten().any(|status| status.takes_writes)
+                && asked.iter().all(|status| status.as_ref().is_ok_and(|status| status.leader.is_some()))
+            {
+                return Ok(true);
+            }
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+        Ok(false)
+    }
+
+    fn announce(&self, nodes: &[Node], endpoints: &[Url], takes_writes: bool) -> std::io::Result<()> {
+        let mut out = stdout().lock();
+        for (Node { name, process }, url) in nodes.iter().zip(endpoints) {
+            let pid = process.id().unwrap_or_default();
+            writeln!(out, "{name}  {url}  pid {pid}  log {}", self.log(name).display())?;
+        }
+        let endpoints = endpoints.iter().map(Url::to_string).collect::<Vec<_>>().join(",");
+        let state = if takes_writes { "takes writes" } else { "is not ready yet; `caulk status` says why" };
+        writeln!(
+            out,
+            "\nThe cluster {state}. Ctrl-C stops it, and its data stays in {}.\n",
+            self.dir.display()
+        )?;
+        writeln!(out, "    export CAULK_ENDPOINTS={endpoints}")?;
+        writeln!(out, "    export ETCDCTL_ENDPOINTS=$CAULK_ENDPOINTS")?;
+        writeln!(out, "    etcdctl put greeting hello\n    caulk status\n")
+    }
+}
+
+fn name(node: u16) -> String {
+    format!("n{}", node + 1)
+}
+
+async fn next_exit(nodes: &mut Vec<Node>) -> (String, ExitStatus) {
+    let (status, position, _) = select_all(nodes.iter_mut().map(|node| Box::pin(node.process.wait()))).await;
+    (nodes.remove(position).name, status.unwrap_or_default())
+}
+
+/// One that does not stop in time is killed as it is dropped.
+async fn stop(mut nodes: Vec<Node>) {
+    for pid in nodes.iter().filter_map(|node| Pid::from_raw(node.process.id()? as i32)) {
+        let _ = kill_process(pid, Signal::TERM);
+    }
+    let _ =
+        tokio::time::timeout(STOP_TIMEOUT, join_all(nodes.iter_mut().map(|node| node.process.wait()))).await;
+}

@@ -1,0 +1,107 @@
+//! Reports, as text for a terminal.
+
+use super::diagnosis::{Condition, NodeReport, Report};
+use caulk_node::{Damage, State};
+use caulk_server::units::format_size;
+use std::fmt::Debug;
+
+/// A node with more says how many more.
+const MAX_DAMAGE_SHOWN: usize = 3;
+
+pub(super) fn cluster(report: &Report) -> String {
+    let header = ["NODE", "ENDPOINT", "STATE", "ROLE", "TERM", "COMMIT", "LOG", "DAMAGE"].map(String::from);
+    let rows: Vec<_> = std::iter::once(header).chain(report.nodes.iter().map(row)).collect();
+    let details: Vec<_> = report.nodes.iter().filter_map(detail).collect();
+    let action = report.action.as_deref().unwrap_or("nothing.");
+    let verdict = format!("{}: {}\nTo do: {action}", word(report.condition), report.summary);
+    let parts = [table(&rows), details.join("\n"), verdict];
+    parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
+}
+
+/// `reports` are sorted, worst first.
+pub(super) fn fleet(reports: &[Report], all: bool) -> String {
+    let row = |report: &Report| {
+        let action = report.action.as_ref().map(|action| format!(" To do: {action}")).unwrap_or_default();
+        [
+            report.cluster.clone().unwrap_or_default(),
+            word(report.condition),
+            format!("{}{action}", report.summary),
+        ]
+    };
+    let rows: Vec<_> =
+        reports.iter().filter(|report| all || report.condition != Condition::Healthy).map(row).collect();
+    let counts: Vec<_> = counts(reports).map(|(condition, count)| format!("{count} {condition}")).collect();
+    let writing = reports.iter().filter(|report| report.takes_writes).count();
+    let total = format!("{writing} of {} clusters take writes: {}.", reports.len(), counts.join(", "));
+    if rows.is_empty() { total } else { format!("{}\n\n{total}", table(&rows)) }
+}
+
+pub(super) fn fleet_json(reports: &[Report]) -> serde_json::Value {
+    serde_json::json!({
+        "takes_writes": reports.iter().all(|report| report.takes_writes),
+        "conditions": counts(reports).collect::<std::collections::BTreeMap<_, _>>(),
+        "clusters": reports,
+    })
+}
+
+fn counts(reports: &[Report]) -> impl Iterator<Item = (String, usize)> {
+    reports.chunk_by(|a, b| a.condition == b.condition).map(|alike| (word(alike[0].condition), alike.len()))
+}
+
+fn row(node: &NodeReport) -> [String; 8] {
+    let Some(status) = &node.status else {
+        return ["?", &node.endpoint, "unreachable", "", "", "", "", ""].map(String::from);
+    };
+    let mut damage: Vec<_> = status.damage.iter().take(MAX_DAMAGE_SHOWN).map(describe).collect();
+    match status.damage.len() {
+        0 => damage.push(if status.verified { "none" } else { "none found so far" }.into()),
+        count if count > MAX_DAMAGE_SHOWN => damage.push(format!("{} more", count - MAX_DAMAGE_SHOWN)),
+        _ => {}
+    }
+    [
+        status.name.clone(),
+        node.endpoint.clone(),
+        word(status.state),
+        word(status.role),
+        status.term.to_string(),
+        status.commit_index.to_string(),
+        format_size(status.log_bytes),
+        damage.join("; "),
+    ]
+}
+
+/// In its own words, for a node that is not simply serving.
+fn detail(node: &NodeReport) -> Option<String> {
+    match (&node.status, &node.error) {
+        (Some(status), _) if status.state != State::Serving || !status.waiting_for.is_empty() => {
+            Some(format!("{}: {}", status.name, status.detail))
+        }
+        (_, error) => Some(format!("{}: {}", node.endpoint, error.as_ref()?)),
+    }
+}
+
+fn describe(damage: &Damage) -> String {
+    match damage {
+        Damage::Entries { first, last, .. } if first == last => format!("entry {first}"),
+        Damage::Entries { first, last, .. } => format!("entries {first} to {last}"),
+        Damage::Tail { after } => format!("the tail after entry {after}"),
+        Damage::Checkpoint { index: 0, .. } => "no checkpoint".into(),
+        Damage::Checkpoint { index, .. } => format!("the checkpoint at {index}"),
+        Damage::Disk { error } => format!("the disk fails: {error}"),
+    }
+}
+
+/// The name of a variant, as JSON has it.
+fn word(variant: impl Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}
+
+fn table<const N: usize>(rows: &[[String; N]]) -> String {
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let line = |row: &[String; N]| {
+        let cells: Vec<_> = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+        cells.join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}

@@ -1,0 +1,77 @@
+//! What only an administrator may ask of a node: both ends of the routes under `/admin/`.
+
+mod init;
+
+pub use init::init;
+
+use crate::dial::Dialer;
+use crate::handle::Handle;
+use crate::settings::Url;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use hyper::{Method, Request, Response, StatusCode, header};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::time::Duration;
+
+pub(crate) const PREFIX: &str = "/admin/";
+const FOUNDING: &str = "/admin/founding";
+const MAX_REQUEST_BYTES: usize = 64 << 10;
+
+type Refusal = (StatusCode, String);
+
+/// Whoever holds a connection may make these requests, or is told this.
+pub(crate) type Standing = Result<(), &'static str>;
+
+pub(crate) async fn answer(
+    handle: &Handle,
+    standing: Standing,
+    request: Request<Incoming>,
+) -> Response<Bytes> {
+    let (status, body) = match route(handle, standing, request).await {
+        Ok(json) => (StatusCode::OK, json),
+        Err(refusal) => refusal,
+    };
+    let mut response = Response::new(Bytes::from(body));
+    *response.status_mut() = status;
+    response
+}
+
+async fn route(handle: &Handle, standing: Standing, request: Request<Incoming>) -> Result<String, Refusal> {
+    standing.map_err(|reason| (StatusCode::FORBIDDEN, reason.into()))?;
+    match (request.method(), request.uri().path()) {
+        (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
+        _ => Err((StatusCode::NOT_FOUND, "no such route".into())),
+    }
+}
+
+async fn decode<T: DeserializeOwned>(request: Request<Incoming>) -> Result<T, Refusal> {
+    let bad = |reason: String| (StatusCode::BAD_REQUEST, reason);
+    // A web page can make a browser post to loopback, but not with this type.
+    if request.headers().get(header::CONTENT_TYPE).is_none_or(|kind| kind != "application/json") {
+        return Err(bad("expected application/json".into()));
+    }
+    let body = Limited::new(request.into_body(), MAX_REQUEST_BYTES).collect().await;
+    let body = body.map_err(|error| bad(error.to_string()))?.to_bytes();
+    serde_json::from_slice(&body).map_err(|error| bad(error.to_string()))
+}
+
+fn encode(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("these types have no maps")
+}
+
+/// The other end of [`answer`].
+async fn ask<T: DeserializeOwned>(
+    dialer: &Dialer,
+    url: &Url,
+    path: &str,
+    request: &impl Serialize,
+    timeout: Duration,
+) -> Result<T> {
+    let answer = dialer.exchange(url, Method::POST, path, encode(request).into(), timeout).await;
+    let (status, body) = answer.with_context(|| format!("{url} does not answer"))?;
+    ensure!(status.is_success(), "{url} refuses: {}", String::from_utf8_lossy(&body));
+    serde_json::from_slice(&body).with_context(|| format!("{url} gave an answer that makes no sense"))
+}

@@ -1,0 +1,116 @@
+//! How a program reaches nodes' client ports.
+
+use crate::net::{self, Stream};
+use crate::settings::Url;
+use crate::tls::{Files, Tls};
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use caulk_node::Status;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+const MAX_ANSWER_BYTES: usize = 16 << 20;
+
+/// etcdctl's flags.
+#[derive(Clone, Debug, clap::Args)]
+pub struct DialArgs {
+    /// The members' client URLs
+    #[arg(long, global = true, env = "CAULK_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
+    #[arg(default_value = "http://127.0.0.1:2379")]
+    pub endpoints: Vec<Url>,
+    /// The authorities that the members' certificates come from
+    #[arg(long, global = true, env = "CAULK_CACERT", value_name = "FILE")]
+    pub cacert: Option<PathBuf>,
+    /// The certificate to show
+    #[arg(long, global = true, env = "CAULK_CERT", value_name = "FILE", requires = "key")]
+    pub cert: Option<PathBuf>,
+    /// The key of --cert
+    #[arg(long, global = true, env = "CAULK_KEY", value_name = "FILE", requires = "cert")]
+    pub key: Option<PathBuf>,
+}
+
+impl DialArgs {
+    pub fn dialer(&self) -> Result<Dialer> {
+        let DialArgs { cacert, cert, key, .. } = self.clone();
+        let files = Files { certificate: cert, key, authorities: cacert, revoked: None };
+        Ok(Dialer { tls: Some(Arc::new(Tls::for_dialling(files)?)) })
+    }
+}
+
+#[derive(Clone)]
+pub struct Dialer {
+    tls: Option<Arc<Tls>>,
+}
+
+impl Dialer {
+    /// For `http` URLs only.
+    pub fn plain() -> Dialer {
+        Dialer { tls: None }
+    }
+
+    pub async fn connect(&self, url: &Url) -> io::Result<Box<dyn Stream>> {
+        let stream = net::connect(url).await?;
+        match &self.tls {
+            _ if !url.tls => Ok(Box::new(stream)),
+            Some(tls) => Ok(tls.connect(url, stream).await?.0),
+            None => Err(io::Error::other("https needs an authority to trust")),
+        }
+    }
+
+    pub async fn status(&self, url: &Url, timeout: Duration) -> Result<Status> {
+        let (code, body) = self.exchange(url, Method::GET, "/status", Bytes::new(), timeout).await?;
+        serde_json::from_slice(&body)
+            .ok()
+            .with_context(|| format!("not a caulk node: /status answers {code}"))
+    }
+
+    /// The members whose client URL the node at `url` knows, by name.
+    pub async fn client_urls(&self, url: &Url, timeout: Duration) -> Result<Vec<(String, Url)>> {
+        let (_, body) =
+            self.exchange(url, Method::POST, "/v3/cluster/member/list", "{}".into(), timeout).await?;
+        let list: serde_json::Value = serde_json::from_slice(&body)?;
+        let known = |member: &serde_json::Value| {
+            Some((member["name"].as_str()?.into(), member["clientURLs"][0].as_str()?.parse().ok()?))
+        };
+        Ok(list["members"].as_array().into_iter().flatten().filter_map(known).collect())
+    }
+
+    /// One request with a JSON body, on a connection of its own.
+    pub(crate) async fn exchange(
+        &self,
+        url: &Url,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        timeout: Duration,
+    ) -> io::Result<(StatusCode, Bytes)> {
+        let request = Request::builder().method(method).uri(path).header(header::HOST, url.authority());
+        let request = request.header(header::CONTENT_TYPE, "application/json");
+        let request = request.body(Full::new(body)).map_err(io::Error::other)?;
+        net::within(timeout, async {
+            let stream = TokioIo::new(self.connect(url).await?);
+            let (mut sender, connection) =
+                hyper::client::conn::http1::handshake(stream).await.map_err(flatten)?;
+            let exchange = async move {
+                let (head, body) = sender.send_request(request).await.map_err(flatten)?.into_parts();
+                let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(io::Error::other)?;
+                Ok((head.status, body.to_bytes()))
+            };
+            match tokio::join!(exchange, connection) {
+                (Err(_), Err(cause)) => Err(flatten(cause)),
+                (result, _) => result,
+            }
+        })
+        .await
+    }
+}
+
+/// hyper's own words are "connection error". The cause, such as a refused certificate, is what helps.
+fn flatten(error: hyper::Error) -> io::Error {
+    io::Error::other(anyhow::Error::from(error).root_cause().to_string())
+}

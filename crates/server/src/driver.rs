@@ -1,0 +1,174 @@
+//! The node's thread: take in all that is at hand, step once, send what came of it, sleep.
+//!
+//! A step blocks while the log syncs. Meanwhile requests gather in the inbox and messages in the sockets, and
+//! they share the next sync. That is all the batching there is on this side of the node.
+
+use crate::handle::{Asker, Delivery, Handle, Input, Watcher};
+use crate::machine::{Alarm, Budget, Jobs, Monotonic};
+use crate::net::Port;
+use crate::peer::{Event, Greeter, Links};
+use anyhow::Result;
+use caulk_node::{Config, Level, Machine, Node, Output, RequestId, StreamId};
+use std::collections::HashMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+/// How long a start may wait for the budget, to verify more than it must.
+const VERIFY_PATIENCE: Duration = Duration::from_millis(500);
+/// The node steps at least this often, so that a longer silence shows that it is stuck.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
+/// All that the node's thread starts from.
+pub(crate) struct Launch {
+    pub config: Config,
+    pub machine: Machine,
+    pub budget: Budget,
+    pub greeter: Greeter,
+    pub ports: Vec<Port>,
+    pub handle: Handle,
+}
+
+impl Launch {
+    /// Opens the node and drives it on the calling thread, until it is told to stop.
+    pub fn run(self) -> Result<()> {
+        let Launch { config, machine, budget, greeter, ports, handle } = self;
+        let node = Node::open(config, machine, &mut budget.brief_claim(VERIFY_PATIENCE))?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_name("job")
+            // A few more, for looking up names.
+            .max_blocking_threads(Jobs::MAX_THREADS + 16)
+            .build_local(Default::default())?;
+        // A spawned task is woken without a system call. The future given to `block_on` is not.
+        let result = runtime.block_on(runtime.spawn_local(async {
+            let driver = Driver {
+                node,
+                links: Links::start(greeter, ports, handle.clone()),
+                jobs: Jobs::new(budget),
+                handle,
+                askers: HashMap::new(),
+                watchers: HashMap::new(),
+                requests: 0,
+            };
+            driver.run().await
+        }));
+        runtime.shutdown_background();
+        result?
+    }
+}
+
+struct Driver {
+    node: Node,
+    links: Rc<Links>,
+    jobs: Jobs,
+    handle: Handle,
+    askers: HashMap<RequestId, Asker>,
+    watchers: HashMap<StreamId, Watcher>,
+    requests: u64,
+}
+
+impl Driver {
+    async fn run(mut self) -> Result<()> {
+        let mut alarm = Alarm::new()?;
+        let (mut events, mut inputs, mut deliveries) = (Vec::new(), Vec::new(), Vec::new());
+        loop {
+            self.links.events.collect(&mut events);
+            for event in events.drain(..) {
+                match event {
+                    Event::Message(from, message) => self.node.handle_message(from, message),
+                    Event::Link { peer, up } => self.node.handle_link(peer, up),
+                }
+            }
+            self.handle.0.inbox.collect(&mut inputs);
+            for input in inputs.drain(..) {
+                if matches!(input, Input::Stop) {
+                    return Ok(());
+                }
+                self.take_in(input);
+            }
+            self.node.step();
+            while let Some(output) = self.node.poll_output() {
+                deliveries.extend(self.carry_out(output));
+            }
+            // In this order, so that no client is answered by a node whose status does not yet show why.
+            self.handle.publish(self.node.status(), Instant::now());
+            self.handle.0.outbox.post_all(&mut deliveries);
+            self.rest(&mut alarm).await;
+        }
+    }
+
+    fn take_in(&mut self, input: Input) {
+        match input {
+            Input::Request(request, asker, _permit) => {
+                self.requests += 1;
+                self.askers.insert(RequestId(self.requests), asker);
+                self.node.handle_request(RequestId(self.requests), request);
+            }
+            Input::WatchOpened(stream, watcher) => drop(self.watchers.insert(stream, watcher)),
+            Input::Watch(stream, request, _permit) if self.watchers.contains_key(&stream) => {
+                self.node.handle_watch(stream, request)
+            }
+            Input::WatchSent(stream, weight) if self.watchers.contains_key(&stream) => {
+                self.node.handle_watch_sent(stream, weight)
+            }
+            Input::WatchClosed(stream) => {
+                if self.watchers.remove(&stream).is_some() {
+                    self.node.handle_watch_closed(stream);
+                }
+            }
+            Input::Founding(founding, asker) => drop(asker.send(self.node.handle_founding(founding))),
+            Input::Done(done) => self.node.handle_done(done),
+            Input::HandOver => self.node.hand_over(),
+            // The stream has ended.
+            Input::Watch(..) | Input::WatchSent(..) | Input::Stop => {}
+        }
+    }
+
+    /// Returns what is for a client.
+    fn carry_out(&mut self, output: Output) -> Option<Delivery> {
+        match output {
+            Output::Reply { id, result } => {
+                return Some(Delivery::Reply(
+                    self.askers.remove(&id).expect("one reply for each request"),
+                    result,
+                ));
+            }
+            Output::Watch { stream, response, weight } => {
+                return Some(Delivery::Watch(self.watchers.get(&stream)?.clone(), Ok(response), weight));
+            }
+            Output::WatchClosed { stream, error } => {
+                return Some(Delivery::Watch(self.watchers.remove(&stream)?, Err(error), 0));
+            }
+            Output::Send { to, message, bulk } => self.links.send(to, message, bulk),
+            Output::Moved { member, address } => self.links.relocate(member, &address),
+            Output::Job(job) => {
+                let handle = self.handle.clone();
+                self.jobs.start(job, move |done| handle.0.inbox.post(Input::Done(done)));
+            }
+            Output::Notice { level: Level::Info, text } => tracing::info!("{text}"),
+            Output::Notice { level: Level::Warning, text } => tracing::warn!("{text}"),
+            Output::Notice { level: Level::Error, text } => tracing::error!("{text}"),
+        }
+        None
+    }
+
+    /// Returns when there is work, but never before the links have had a turn. They must send what this step
+    /// made; and after a slow sync, the next step must see the heartbeats that arrived, not only the time.
+    async fn rest(&self, alarm: &mut Alarm) {
+        let deadline = self.node.deadline().min(caulk_node::Clock::now(&Monotonic) + LONGEST_SLEEP);
+        let mut work = pin!(async {
+            tokio::select! {
+                biased;
+                () = self.links.events.arrival() => {}
+                () = self.handle.0.inbox.arrival() => {}
+                () = alarm.until(deadline) => {}
+            }
+        });
+        match std::future::poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+            Poll::Ready(()) => tokio::task::yield_now().await,
+            Poll::Pending => work.await,
+        }
+    }
+}

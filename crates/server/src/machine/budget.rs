@@ -1,0 +1,157 @@
+//! The budget for disk and network that the nodes of one machine share (DESIGN.md, section 5).
+//!
+//! There is no daemon. A [`Ledger`] lies in a file in the run directory, and each job that wants to move
+//! bytes locks it for a moment, takes a ticket, and sleeps until its turn.
+
+use super::ledger::{Ledger, class_of};
+use super::{Monotonic, RunDir};
+use crate::meters::{Meters, priority_class};
+use caulk_node::{Clock, Pace, Priority};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// More than any ledger needs, and less than a page, so that a killed process cannot tear one.
+const FILE_BYTES: usize = 512;
+/// A sleeper looks again this often, in case the run directory was emptied.
+const LONGEST_SLEEP: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct Budget {
+    run_dir: RunDir,
+    /// Zero for no limit.
+    bytes_per_second: u64,
+    meters: Arc<Meters>,
+}
+
+impl Budget {
+    pub fn new(run_dir: RunDir, bytes_per_second: u64, meters: Arc<Meters>) -> Budget {
+        Budget { run_dir, bytes_per_second, meters }
+    }
+
+    pub fn claim(&self, priority: Priority) -> Claim<'_> {
+        Claim { budget: self, priority, give_up: None }
+    }
+
+    /// For optional work: no `spend` waits beyond `patience` from now.
+    pub fn brief_claim(&self, patience: Duration) -> Claim<'_> {
+        Claim { budget: self, priority: Priority::Scrub, give_up: Some(Instant::now() + patience) }
+    }
+
+    fn wait_for_turn(&self, class: usize, cost: Duration, give_up: Option<Instant>) {
+        let began = Instant::now();
+        let patience = || give_up.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+        let entered = self.with_ledger(|ledger| {
+            let ticket = ledger.next_ticket(class);
+            let wait = ledger.wait(ticket);
+            // A turn that would come too late is left to others.
+            if wait < patience() {
+                ledger.enqueue(class, cost);
+            }
+            (ticket, wait)
+        });
+        // Without the ledger, this job at least keeps to the rate by itself.
+        let Some((ticket, mut wait)) = entered else { return sleep(cost.min(patience())) };
+        while !wait.is_zero() && !patience().is_zero() {
+            // A job that is overtaken again and again looks less and less often.
+            sleep(wait.max(began.elapsed() / 16).min(LONGEST_SLEEP).min(patience()));
+            wait = self.with_ledger(|ledger| ledger.wait(ticket)).unwrap_or_default();
+        }
+    }
+
+    /// The file is opened each time: a lock belongs to an open file, and the folder may have been emptied.
+    fn with_ledger<T>(&self, act: impl FnOnce(&mut Ledger) -> T) -> Option<T> {
+        let file = self.run_dir.file("budget").ok().filter(lock)?;
+        let mut bytes = [0; FILE_BYTES];
+        let read = file.read_exact_at(&mut bytes, 0);
+        let (check, body) = bytes.split_at_mut(8);
+        let digest = |body: &[u8]| xxh3_64_with_seed(body, self.run_dir.boot).to_le_bytes();
+        let intact = read.is_ok() && *check == digest(body);
+        let mut ledger: Ledger =
+            intact.then(|| postcard::from_bytes(body).ok()).flatten().unwrap_or_default();
+        ledger.advance(Monotonic.now());
+        let result = act(&mut ledger);
+        postcard::to_slice(&ledger, body).expect("a ledger fits its file");
+        check.copy_from_slice(&digest(body));
+        file.write_all_at(&bytes, 0).ok().map(|()| result)
+    }
+}
+
+/// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms.
+fn lock(file: &File) -> bool {
+    (0..10).any(|attempt| {
+        let locked = file.try_lock().is_ok();
+        if !locked {
+            sleep(Duration::from_micros(25 << attempt));
+        }
+        locked
+    })
+}
+
+pub(crate) struct Claim<'a> {
+    budget: &'a Budget,
+    priority: Priority,
+    give_up: Option<Instant>,
+}
+
+impl Pace for Claim<'_> {
+    fn spend(&mut self, bytes: u64) {
+        let Budget { bytes_per_second, meters, .. } = self.budget;
+        let meter = priority_class(self.priority);
+        meters.job_bytes[meter].add(bytes);
+        if let Some(class) = class_of(self.priority).filter(|_| *bytes_per_second > 0 && bytes > 0) {
+            let began = Instant::now();
+            // One mistyped rate must not put a whole machine in debt for days.
+            let cost = Duration::from_secs_f64((bytes as f64 / *bytes_per_second as f64).min(60.0));
+            self.budget.wait_for_turn(class, cost, self.give_up);
+            meters.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn budget(folder: &tempfile::TempDir, rate: u64) -> Budget {
+        Budget::new(RunDir::open(Some(folder.path())).unwrap(), rate, Arc::default())
+    }
+
+    #[test]
+    fn nodes_that_share_a_folder_share_the_rate() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("budget"), [0xAB; 2000]).unwrap();
+        let began = Instant::now();
+        for _node in 0..5 {
+            budget(&folder, 1000).claim(Priority::Repair).spend(20);
+        }
+        assert!(began.elapsed() >= Duration::from_millis(80));
+    }
+
+    /// Each of these would wait a minute if it queued behind the debt.
+    #[test]
+    fn a_debt_holds_up_neither_clients_nor_more_urgent_work_nor_a_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        budget.claim(Priority::Scrub).spend(60_000);
+        budget.claim(Priority::Client).spend(60_000);
+        budget.claim(Priority::Client).spend(60_000);
+        budget.claim(Priority::Repair).spend(1);
+        budget.claim(Priority::Repair).spend(1);
+        budget.brief_claim(Duration::from_millis(10)).spend(1);
+        let scrub = class_of(Priority::Scrub).unwrap();
+        assert!(!budget.with_ledger(|ledger| ledger.wait(ledger.next_ticket(scrub))).unwrap().is_zero());
+    }
+
+    #[test]
+    fn a_process_paused_with_the_lock_blocks_no_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        let paused = budget.run_dir.file("budget").unwrap();
+        paused.lock().unwrap();
+        budget.claim(Priority::Repair).spend(1);
+    }
+}

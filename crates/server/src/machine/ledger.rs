@@ -1,0 +1,163 @@
+//! The arithmetic of the machine's budget: one queue for each class of work, served like a fluid.
+//!
+//! Work is measured in the time that it takes at the budget's rate. A class has two running totals: what was
+//! asked for, and what was served. Whoever looks at the ledger first shares out the time that has passed,
+//! most urgent class first. A job's ticket is the total asked for before it, and it may start once that much
+//! is served. So the ledger names no process, nobody holds anything, and a job that dies while it waits costs
+//! the others one turn.
+
+use caulk_node::{Priority, Time};
+use std::time::Duration;
+
+/// Work for a quorum is ranked by what its node lacks: under 1 MiB, under 2 MiB, and so on to 1 GiB and over.
+const QUORUM_CLASSES: usize = 12;
+const REPAIR: usize = QUORUM_CLASSES;
+const CHECKPOINT: usize = REPAIR + 1;
+const SCRUB: usize = CHECKPOINT + 1;
+pub(super) const CLASSES: usize = SCRUB + 1;
+
+/// `None` for work that a client waits for, which is outside the budget.
+pub(super) fn class_of(priority: Priority) -> Option<usize> {
+    match priority {
+        Priority::Client => None,
+        Priority::Quorum { lacking_bytes } => Some(
+            ((lacking_bytes >> 20).checked_ilog2().map_or(0, |log| log as usize + 1)).min(QUORUM_CLASSES - 1),
+        ),
+        Priority::Repair => Some(REPAIR),
+        Priority::Checkpoint => Some(CHECKPOINT),
+        Priority::Scrub => Some(SCRUB),
+    }
+}
+
+/// The percentage that a class gets whatever waits above it. Without checkpoints, logs would grow for ever.
+fn floor_percent(class: usize) -> u64 {
+    match class {
+        REPAIR => 5,
+        CHECKPOINT => 12,
+        _ => 1,
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    class: usize,
+    ahead: u64,
+}
+
+/// All in nanoseconds.
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Ledger {
+    at: u64,
+    asked: [u64; CLASSES],
+    served: [u64; CLASSES],
+}
+
+impl Ledger {
+    pub fn advance(&mut self, now: Time) {
+        let now = now.as_nanos() as u64;
+        let passed = now.saturating_sub(std::mem::replace(&mut self.at, now));
+        let mut left = passed;
+        for class in 0..CLASSES {
+            left -= self.serve(class, passed / 100 * floor_percent(class));
+        }
+        for class in 0..CLASSES {
+            left -= self.serve(class, left);
+        }
+    }
+
+    /// The place at the end of a class's queue.
+    pub fn next_ticket(&self, class: usize) -> Ticket {
+        Ticket { class, ahead: self.asked[class] }
+    }
+
+    /// A job pays while it works, not before. So a lone job never waits for its first slice, and an urgent
+    /// one keeps its class busy between slices, where lesser work would otherwise slip in.
+    pub fn enqueue(&mut self, class: usize, cost: Duration) {
+        self.asked[class] += cost.as_nanos() as u64;
+    }
+
+    /// About how long until the ticket's turn, if nothing more urgent arrives. Zero means now.
+    pub fn wait(&self, Ticket { class, ahead }: Ticket) -> Duration {
+        // A ticket beyond the queue's end is from before the folder was emptied.
+        if ahead <= self.served[class] || ahead > self.asked[class] {
+            return Duration::ZERO;
+        }
+        let own = ahead - self.served[class];
+        let above: u64 = (0..class).map(|class| self.backlog(class)).sum();
+        Duration::from_nanos((own + above).min(own.saturating_mul(100) / floor_percent(class)))
+    }
+
+    fn backlog(&self, class: usize) -> u64 {
+        self.asked[class] - self.served[class]
+    }
+
+    fn serve(&mut self, class: usize, most: u64) -> u64 {
+        let served = self.backlog(class).min(most);
+        self.served[class] += served;
+        served
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: Duration = Duration::from_millis(1);
+
+    /// How many slices each of these jobs moves in the time of a thousand, if each always wants another.
+    fn compete<const N: usize>(jobs: [Priority; N]) -> [u32; N] {
+        let mut ledger = Ledger::default();
+        let (mut tickets, mut moved) = ([None; N], [0; N]);
+        for tick in 0..10_000 {
+            ledger.advance(SLICE / 10 * tick);
+            for (job, priority) in jobs.into_iter().enumerate() {
+                let class = class_of(priority).unwrap();
+                let ticket = *tickets[job].get_or_insert_with(|| {
+                    let ticket = ledger.next_ticket(class);
+                    ledger.enqueue(class, SLICE);
+                    ticket
+                });
+                if ledger.wait(ticket).is_zero() {
+                    moved[job] += 1;
+                    tickets[job] = None;
+                }
+            }
+        }
+        moved
+    }
+
+    fn lacking(mebibytes: u64) -> Priority {
+        Priority::Quorum { lacking_bytes: mebibytes << 20 }
+    }
+
+    #[test]
+    fn the_least_urgent_work_gets_all_of_an_idle_machine() {
+        assert_eq!(compete([Priority::Scrub]), [1000]);
+    }
+
+    #[test]
+    fn equals_share_evenly() {
+        assert_eq!(compete([Priority::Repair; 4]), [250; 4]);
+    }
+
+    #[test]
+    fn the_node_that_lacks_least_goes_first() {
+        assert_eq!(compete([lacking(u64::MAX >> 20), lacking(48), lacking(16)]), [10, 10, 980]);
+    }
+
+    #[test]
+    fn nothing_starves() {
+        let jobs = [Priority::Scrub, Priority::Checkpoint, Priority::Repair, lacking(0)];
+        assert_eq!(compete(jobs), [10, 120, 50, 820]);
+    }
+
+    #[test]
+    fn a_job_that_dies_waiting_costs_one_turn() {
+        let mut ledger = Ledger::default();
+        ledger.enqueue(0, SLICE);
+        let ticket = ledger.next_ticket(0);
+        assert_eq!(ledger.wait(ticket), SLICE);
+        ledger.advance(SLICE);
+        assert!(ledger.wait(ticket).is_zero());
+    }
+}

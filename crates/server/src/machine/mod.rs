@@ -1,0 +1,14 @@
+//! The real machine under a node: its memory, its clock, and what its nodes share.
+
+mod budget;
+mod jobs;
+mod ledger;
+mod metered;
+mod run_dir;
+mod time;
+
+pub(crate) use budget::Budget;
+pub(crate) use jobs::Jobs;
+pub(crate) use metered::MeteredDisk;
+pub(crate) use run_dir::RunDir;
+pub(crate) use time::{Alarm, Monotonic};

@@ -1,0 +1,141 @@
+//! `--run-dir`: the memory that outlasts a process, but not a power loss. Memos live here (R6).
+
+use anyhow::{Context, Result, ensure};
+use caulk_node::storage::Memory;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+#[derive(Clone)]
+pub(crate) struct RunDir {
+    path: PathBuf,
+    /// Everything here is bound to it, so that a folder that does survive a reboot misleads no one.
+    pub boot: u64,
+}
+
+impl RunDir {
+    pub fn open(path: Option<&Path>) -> Result<RunDir> {
+        let user = rustix::process::geteuid().as_raw();
+        let default = PathBuf::from(format!("/dev/shm/caulk-{user}"));
+        let chosen = path.unwrap_or(&default);
+        let unusable = || format!("cannot use --run-dir {}", chosen.display());
+        create(chosen).with_context(unusable)?;
+        if path.is_none() {
+            // Anyone can make a name in /dev/shm, and a forged memo could make a node break its promises.
+            let found = fs::symlink_metadata(chosen).with_context(unusable)?;
+            let private = found.is_dir() && found.uid() == user && found.mode() & 0o022 == 0;
+            ensure!(private, "{} is open to other users; choose a --run-dir", chosen.display());
+        }
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the boot id")?;
+        Ok(RunDir { path: chosen.canonicalize().with_context(unusable)?, boot: xxh3_64(&boot) })
+    }
+
+    /// The memo of the node whose data directory this is, however the path is spelled.
+    pub fn memory(&self, data_dir: &Path) -> io::Result<Memo> {
+        let data_dir = data_dir.canonicalize()?;
+        let data_dir = data_dir.as_os_str().as_bytes();
+        // A container may have no machine id, but has a name.
+        let host = fs::read("/etc/machine-id").ok().filter(|id| !id.is_empty());
+        let host = host.unwrap_or_else(|| rustix::system::uname().nodename().to_bytes().into());
+        Ok(Memo {
+            machine: xxh3_64(&[&host, data_dir, self.path.as_os_str().as_bytes()].join(&0)),
+            name: format!("memo-{:032x}", xxh3_128(data_dir)),
+            run_dir: self.clone(),
+            file: None,
+        })
+    }
+
+    /// Opens a file, making it, and the folder too, if need be.
+    pub fn file(&self, name: &str) -> io::Result<File> {
+        let path = self.path.join(name);
+        let open =
+            || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path);
+        open().or_else(|_| create(&self.path).and_then(|()| open()))
+    }
+}
+
+fn create(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// The boot id, then whatever the node stored.
+pub(crate) struct Memo {
+    run_dir: RunDir,
+    name: String,
+    machine: u64,
+    /// Kept open, for there is a store before each promise. If someone empties the folder meanwhile, the
+    /// next start finds no memo and takes that for a power loss, which is safe.
+    file: Option<File>,
+}
+
+impl Memory for Memo {
+    fn machine(&self) -> u64 {
+        self.machine
+    }
+
+    fn load(&mut self) -> Option<Vec<u8>> {
+        let bytes = fs::read(self.run_dir.path.join(&self.name)).ok()?;
+        Some(bytes.strip_prefix(&self.run_dir.boot.to_le_bytes())?.into())
+    }
+
+    fn store(&mut self, memo: &[u8]) -> io::Result<()> {
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(self.run_dir.file(&self.name)?),
+        };
+        file.write_all_at(&[&self.run_dir.boot.to_le_bytes(), memo].concat(), 0)
+    }
+
+    fn delete(&mut self) -> io::Result<()> {
+        self.file = None;
+        match fs::remove_file(self.run_dir.path.join(&self.name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_memo_outlasts_a_process_and_a_wipe_but_not_a_boot() {
+        let root = tempfile::tempdir().unwrap();
+        let (run, data) = (root.path().join("run"), root.path().join("data"));
+        let open = |data: &Path| {
+            fs::create_dir_all(data).unwrap();
+            RunDir::open(Some(&run)).unwrap().memory(data).unwrap()
+        };
+        assert_eq!(open(&data).load(), None);
+        open(&data).store(b"promised").unwrap();
+
+        fs::remove_dir(&data).unwrap();
+        assert_eq!(open(&data).load().unwrap(), b"promised");
+        assert_eq!(open(&data.join("../data")).load().unwrap(), b"promised");
+        assert_eq!(open(&root.path().join("other")).load(), None);
+
+        let mut rebooted = open(&data);
+        rebooted.run_dir.boot ^= 1;
+        assert_eq!(rebooted.load(), None);
+    }
+
+    #[test]
+    fn an_emptied_folder_is_a_power_loss_on_the_same_machine() {
+        let root = tempfile::tempdir().unwrap();
+        let open =
+            |run: &str| RunDir::open(Some(&root.path().join(run))).unwrap().memory(root.path()).unwrap();
+        let mut memo = open("run");
+        memo.store(b"promised").unwrap();
+        fs::remove_dir_all(root.path().join("run")).unwrap();
+        assert_eq!(memo.load(), None);
+        memo.delete().unwrap();
+        memo.store(b"again").unwrap();
+        assert_eq!(open("run").load().unwrap(), b"again");
+        assert_eq!(open("run").machine(), memo.machine());
+        assert_ne!(open("elsewhere").machine(), memo.machine());
+    }
+}

@@ -1,0 +1,185 @@
+//! The first exchange on a link: who is calling whom, and whether their settings agree.
+//!
+//! It keeps mistakes in configuration out, and says which one was made. It proves nothing: TLS does that, and
+//! the node itself tells its cluster's messages from those of another with the same settings.
+
+use super::frame;
+use crate::logging::Throttle;
+use crate::net::Stream;
+use crate::settings::{Roster, Url};
+use crate::tls::{Credentials, Tls};
+use caulk_node::Member;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use xxhash_rust::xxh3::xxh3_128;
+
+const VERSION: u32 = 1;
+const MAX_BYTES: usize = 16 << 10;
+
+/// Each lane is a connection of its own, so that a heartbeat never queues behind a megabyte of repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Lane {
+    Prompt,
+    Bulk,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    version: u32,
+    names: Vec<String>,
+    token: u128,
+    fsync_window: Duration,
+    from: Member,
+    to: Member,
+    address: String,
+    lane: Lane,
+    process: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Welcome {
+    pub process: u64,
+    pub client_urls: Vec<String>,
+}
+
+pub(super) struct Caller {
+    pub member: Member,
+    pub lane: Lane,
+    pub process: u64,
+}
+
+/// Why a caller is turned away: a kind, for the [`Throttle`], and the words for both operators.
+type Refusal = (&'static str, String);
+
+pub(crate) struct Greeter {
+    pub(super) roster: Roster,
+    tls: Option<Tls>,
+    allowed_names: Vec<String>,
+    /// Tells this process from earlier ones of the same member.
+    process: u64,
+    pub(super) complaints: Throttle,
+}
+
+impl Greeter {
+    pub fn new(roster: Roster, tls: Option<Tls>, allowed_names: Vec<String>, process: u64) -> Greeter {
+        Greeter { roster, tls, allowed_names, process, complaints: Throttle::default() }
+    }
+
+    /// A refusal is `PermissionDenied`.
+    pub(super) async fn call(
+        &self,
+        stream: TcpStream,
+        url: &Url,
+        to: Member,
+        lane: Lane,
+    ) -> io::Result<(Box<dyn Stream>, Welcome)> {
+        let denied = |reason: String| io::Error::new(io::ErrorKind::PermissionDenied, reason);
+        let mut stream: Box<dyn Stream> = match &self.tls {
+            Some(tls) => {
+                let (stream, shown) = tls.connect(url, stream).await?;
+                self.check_common_name(&shown).map_err(|(_, reason)| denied(reason))?;
+                stream
+            }
+            None => Box::new(stream),
+        };
+        send(&mut stream, &self.hello(to, lane)).await?;
+        match receive::<Result<Welcome, String>>(&mut stream).await? {
+            Ok(welcome) => Ok((stream, welcome)),
+            Err(reason) => Err(denied(format!("it refuses this node: {}", reason.escape_debug()))),
+        }
+    }
+
+    /// `None` if the caller was turned away, and told why.
+    pub(super) async fn answer(
+        &self,
+        stream: TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<Option<(Box<dyn Stream>, Caller)>> {
+        let (mut stream, shown) = match &self.tls {
+            Some(tls) => tls.accept(stream).await?,
+            None => (Box::new(stream) as Box<dyn Stream>, Credentials::default()),
+        };
+        let hello: Hello = receive(&mut stream).await?;
+        if let Err((kind, reason)) = self.check_certificate(&hello, &shown).and_then(|()| self.check(&hello))
+        {
+            self.complaints.warn(kind, format_args!("refused a peer at {from}: {reason}"));
+            send(&mut stream, &Err::<Welcome, _>(reason)).await?;
+            return Ok(None);
+        }
+        let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
+        send(&mut stream, &Ok::<_, String>(welcome)).await?;
+        Ok(Some((stream, Caller { member: hello.from, lane: hello.lane, process: hello.process })))
+    }
+
+    fn hello(&self, to: Member, lane: Lane) -> Hello {
+        let roster = &self.roster;
+        Hello {
+            version: VERSION,
+            names: roster.names(),
+            token: xxh3_128(roster.token.as_bytes()),
+            fsync_window: roster.fsync_window,
+            from: roster.me,
+            to,
+            address: roster.address.to_string(),
+            lane,
+            process: self.process,
+        }
+    }
+
+    fn check(&self, theirs: &Hello) -> Result<(), Refusal> {
+        let ours = self.hello(theirs.from, theirs.lane);
+        let me = self.roster.name(ours.from);
+        if theirs.version != ours.version {
+            Err((
+                "version",
+                format!("the caller speaks version {}, and {me} version {VERSION}", theirs.version),
+            ))
+        } else if theirs.token != ours.token {
+            Err(("token", format!("the caller and {me} differ in --initial-cluster-token")))
+        } else if theirs.names != ours.names {
+            Err((
+                "names",
+                format!("the caller's cluster is {:?}, and {me}'s is {:?}", theirs.names, ours.names),
+            ))
+        } else if theirs.fsync_window != ours.fsync_window {
+            let (theirs, ours) = (theirs.fsync_window, ours.fsync_window);
+            Err(("window", format!("the caller's --fsync-window is {theirs:?}, and {me}'s is {ours:?}")))
+        } else if theirs.to != ours.from || !self.roster.peers().any(|peer| peer == theirs.from) {
+            Err(("member", format!("the caller's --initial-cluster gives {me}'s address to another member")))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Clients and members often share an authority, so being signed by it is not enough.
+    fn check_certificate(&self, hello: &Hello, shown: &Credentials) -> Result<(), Refusal> {
+        let Some(tls) = &self.tls else { return Ok(()) };
+        let address: Url = hello.address.parse().map_err(|reason| ("certificate", reason))?;
+        tls.could_serve(shown, &address).map_err(|error| {
+            ("certificate", format!("the caller's certificate is not that of a member at {address}: {error}"))
+        })?;
+        self.check_common_name(shown)
+    }
+
+    fn check_common_name(&self, shown: &Credentials) -> Result<(), Refusal> {
+        let name = shown.common_name().unwrap_or_default();
+        if self.allowed_names.is_empty() || self.allowed_names.contains(&name) {
+            return Ok(());
+        }
+        Err(("common name", format!("the common name {name:?} is not in --peer-cert-allowed-cn")))
+    }
+}
+
+async fn send(stream: &mut Box<dyn Stream>, value: &impl Serialize) -> io::Result<()> {
+    frame::write(stream, &[postcard::to_stdvec(value).map_err(io::Error::other)?.into()]).await
+}
+
+async fn receive<T: DeserializeOwned>(stream: &mut Box<dyn Stream>) -> io::Result<T> {
+    let bytes = frame::read(stream, MAX_BYTES).await?;
+    postcard::from_bytes(&bytes)
+        .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "its greeting is unreadable"))
+}

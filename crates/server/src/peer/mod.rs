@@ -1,0 +1,130 @@
+//! Links to the other members.
+//!
+//! A node dials each peer and only sends on that connection; it hears the peer on the one that the peer dials.
+//! So no rule is needed for who calls whom, and messages go only to the address that this node believes in.
+//! All of it runs on the node's own thread: a message is read and handled within one wake-up.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod outbound;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use handshake::Greeter;
+
+use crate::handle::Handle;
+use crate::mailbox::Mailbox;
+use crate::meters::PeerMeters;
+use crate::net::Port;
+use crate::settings::Url;
+use bytes::Bytes;
+use caulk_node::Member;
+use handshake::Lane;
+use outbound::Outbound;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+use tokio::task::spawn_local;
+
+/// How long a peer's machine may leave a connection, a greeting or sent bytes unanswered.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Event {
+    Message(Member, Bytes),
+    Link { peer: Member, up: bool },
+}
+
+pub(crate) struct Links {
+    /// Bounded by the readers, which give way to the node after each megabyte.
+    pub events: Mailbox<Event>,
+    greeter: Greeter,
+    handle: Handle,
+    /// By position. This node's own is never used.
+    peers: Vec<Peer>,
+}
+
+struct Peer {
+    address: RefCell<Url>,
+    prompt: Outbound,
+    bulk: Outbound,
+    /// Open connections from it, in the prompt lane. An old one may linger, and two processes may claim a name.
+    heard_on: Cell<usize>,
+    up: Cell<bool>,
+}
+
+impl Peer {
+    fn lane(&self, lane: Lane) -> &Outbound {
+        match lane {
+            Lane::Prompt => &self.prompt,
+            Lane::Bulk => &self.bulk,
+        }
+    }
+}
+
+impl Links {
+    /// Spawns tasks on the current thread.
+    pub fn start(greeter: Greeter, ports: Vec<Port>, handle: Handle) -> Rc<Links> {
+        let peers = greeter.roster.members.iter().map(|(_, url)| Peer {
+            address: RefCell::new(url.clone()),
+            prompt: Outbound::default(),
+            bulk: Outbound::default(),
+            heard_on: Cell::new(0),
+            up: Cell::new(false),
+        });
+        let links = Rc::new(Links { events: Mailbox::default(), peers: peers.collect(), greeter, handle });
+        for port in ports {
+            spawn_local(inbound::listen(links.clone(), port));
+        }
+        for member in links.greeter.roster.peers() {
+            for lane in [Lane::Prompt, Lane::Bulk] {
+                spawn_local(outbound::maintain(links.clone(), member, lane));
+            }
+        }
+        links
+    }
+
+    /// What is sent before this thread's tasks next run leaves in one write.
+    pub fn send(&self, to: Member, message: Bytes, bulk: bool) {
+        if !self.peer(to).lane(if bulk { Lane::Bulk } else { Lane::Prompt }).push(message) {
+            self.meters(to).sent_failures.add(1);
+        }
+    }
+
+    pub fn relocate(&self, member: Member, address: &str) {
+        let (name, peer) = (self.greeter.roster.name(member), self.peer(member));
+        let url = match address.parse::<Url>() {
+            Ok(url) => url,
+            Err(error) => return tracing::warn!("cannot follow {name} to its new address: {error}"),
+        };
+        if peer.address.replace(url.clone()) != url {
+            tracing::info!("{name} is now reached at {url}");
+            self.handle.0.members.lock()[member.position()].peer_urls = vec![url.to_string()];
+            peer.prompt.redial();
+            peer.bulk.redial();
+        }
+    }
+
+    /// A link is up while messages can pass both ways.
+    fn review(&self, member: Member) {
+        let peer = self.peer(member);
+        let up = peer.prompt.is_connected() && peer.heard_on.get() > 0;
+        if peer.up.replace(up) != up {
+            tracing::info!(
+                "the link to {} is {}",
+                self.greeter.roster.name(member),
+                if up { "up" } else { "down" }
+            );
+            self.events.post(Event::Link { peer: member, up });
+        }
+    }
+
+    fn peer(&self, member: Member) -> &Peer {
+        &self.peers[member.position()]
+    }
+
+    fn meters(&self, member: Member) -> &PeerMeters {
+        &self.handle.meters().peers[member.position()]
+    }
+}

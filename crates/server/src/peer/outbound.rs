@@ -1,0 +1,154 @@
+//! Connections that this node dials and sends on, and the queues in front of them.
+
+use super::handshake::Lane;
+use super::{Links, PATIENCE, frame};
+use crate::net::{self, Stream};
+use bytes::Bytes;
+use caulk_node::Member;
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+use tokio::io::AsyncReadExt;
+use tokio::sync::Notify;
+
+/// A queue that holds this much drops what comes next. The node's own flow control stays well below it.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// What a queued message costs beyond its bytes.
+const OVERHEAD_BYTES: usize = 64;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// It can be this long because a peer that returns calls first, and is called back at once.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// One lane to one peer.
+#[derive(Default)]
+pub(super) struct Outbound {
+    queue: RefCell<Vec<Bytes>>,
+    queued_bytes: Cell<usize>,
+    queued: Notify,
+    /// The process at the other end, while there is a connection.
+    process: Cell<Option<u64>>,
+    /// Ends a pause, or an attempt to connect that may have gone into a partition.
+    hurry: Notify,
+    hang_up: Notify,
+}
+
+impl Outbound {
+    /// Messages wait for the next attempt to connect, so that the answer to a peer's first words is not lost.
+    pub fn push(&self, message: Bytes) -> bool {
+        if self.queued_bytes.get() >= MAX_QUEUED_BYTES {
+            return false;
+        }
+        self.queued_bytes.update(|bytes| bytes + message.len() + OVERHEAD_BYTES);
+        self.queue.borrow_mut().push(message);
+        self.queued.notify_one();
+        true
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.process.get().is_some()
+    }
+
+    pub fn redial(&self) {
+        self.hang_up.notify_waiters();
+        self.hurry.notify_one();
+    }
+
+    /// A machine that lost power closed nothing. That its successor calls is the first sign of it.
+    pub fn heard_from(&self, process: u64) {
+        match self.process.get() {
+            None => self.hurry.notify_one(),
+            Some(known) if known != process => self.redial(),
+            Some(_) => {}
+        }
+    }
+
+    async fn has_messages(&self) {
+        while self.queue.borrow().is_empty() {
+            self.queued.notified().await;
+        }
+    }
+
+    fn take(&self) -> Vec<Bytes> {
+        self.queued_bytes.set(0);
+        self.queue.take()
+    }
+}
+
+/// Keeps a lane connected, for ever. The bulk lane is dialled only when there is something to send.
+pub(super) async fn maintain(links: Rc<Links>, to: Member, lane: Lane) {
+    let outbound = links.peer(to).lane(lane);
+    let mut pause = FIRST_PAUSE;
+    loop {
+        if lane == Lane::Bulk {
+            outbound.has_messages().await;
+        }
+        let began = Instant::now();
+        tokio::select! {
+            biased;
+            () = outbound.hang_up.notified() => {}
+            error = converse(&links, to, lane) => complain(&links, to, error),
+        }
+        if outbound.process.take().is_none() {
+            links.meters(to).sent_failures.add(outbound.take().len() as u64);
+        } else if began.elapsed() > LONGEST_PAUSE {
+            pause = FIRST_PAUSE;
+        }
+        links.review(to);
+        let _ = tokio::time::timeout(pause, outbound.hurry.notified()).await;
+        pause = (2 * pause).min(LONGEST_PAUSE);
+    }
+}
+
+/// One connection, from dialling to the error that ends it.
+async fn converse(links: &Links, to: Member, lane: Lane) -> io::Error {
+    let stream = match dial(links, to, lane).await {
+        Ok(stream) => stream,
+        Err(error) => return error,
+    };
+    let outbound = links.peer(to).lane(lane);
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let sending = async {
+        loop {
+            outbound.has_messages().await;
+            let messages = outbound.take();
+            if let Err(error) = frame::write(&mut writer, &messages).await {
+                links.meters(to).sent_failures.add(messages.len() as u64);
+                return error;
+            }
+            links.meters(to).sent_bytes.add(messages.iter().map(|message| message.len() as u64).sum());
+        }
+    };
+    tokio::select! {
+        biased;
+        // Nothing is ever sent this way. The read is there to notice, at once, that the peer has died.
+        _ = reader.read_u8() => io::ErrorKind::ConnectionReset.into(),
+        error = sending => error,
+    }
+}
+
+async fn dial(links: &Links, to: Member, lane: Lane) -> io::Result<Box<dyn Stream>> {
+    let outbound = links.peer(to).lane(lane);
+    let url = links.peer(to).address.borrow().clone();
+    let stream = loop {
+        tokio::select! {
+            biased;
+            stream = net::within(PATIENCE, net::connect(&url)) => break stream?,
+            () = outbound.hurry.notified() => {}
+        }
+    };
+    net::tune(&stream, PATIENCE)?;
+    let (stream, welcome) = net::within(PATIENCE, links.greeter.call(stream, &url, to, lane)).await?;
+    links.handle.0.members.lock()[to.position()].client_urls = welcome.client_urls;
+    outbound.process.set(Some(welcome.process));
+    links.review(to);
+    Ok(stream)
+}
+
+/// That a peer is down is ordinary, and said once. That it is not who it should be needs a person.
+fn complain(links: &Links, to: Member, error: io::Error) {
+    if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData) {
+        let (name, url) = (links.greeter.roster.name(to), links.peer(to).address.borrow());
+        links.greeter.complaints.warn("dial", format_args!("cannot link to {name} at {url}: {error}"));
+    }
+}

@@ -1,0 +1,165 @@
+//! `caulk serve`, from its flags to its clean stop.
+//!
+//! The calling thread serves clients, a second one drives the node and its links, and jobs come and go.
+
+use crate::driver::Launch;
+use crate::front::{Front, Offer};
+use crate::handle::{Handle, Input};
+use crate::machine::{Budget, MeteredDisk, Monotonic, RunDir};
+use crate::net::Port;
+use crate::peer::Greeter;
+use crate::process::{self, StopSignals};
+use crate::settings::{Roster, ServeArgs, Url};
+use crate::tls::Tls;
+use anyhow::{Context, Result, anyhow, ensure};
+use caulk_node::storage::{Directory, Disk};
+use caulk_node::{Machine, Role, Status};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::runtime::Builder;
+use tokio::sync::oneshot;
+
+/// How long each step of a clean stop may take. Giving up is safe: it is no worse than a crash.
+const STOP_STEP: Duration = Duration::from_secs(1);
+
+/// Runs a node until SIGTERM or Ctrl-C. It reaches its data directory through what `wrap_disk` returns.
+///
+/// It takes over the process: the logger, the signals, the umask, and what a panic does.
+pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
+    process::abort_on_panic();
+    process::raise_file_limit();
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    crate::logging::start(&args.logging);
+
+    let (config, roster) = (args.config()?, args.roster()?);
+    let (client_tls, peer_tls) = (Tls::for_client_port(&args.security)?, Tls::for_peer_port(&args.security)?);
+    check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
+    let data_dir = args.data_dir();
+    // The lock comes first, for a second start of one node would also find its ports taken, which says less.
+    let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
+    let bind = |urls: &[Url]| -> Result<Vec<Port>> {
+        urls.iter().map(|url| Port::bind(url, args.security.allow_plain_text)).collect()
+    };
+    let client_ports = bind(&args.addresses.listen_client_urls)?;
+    let monitoring_ports = bind(&args.addresses.listen_metrics_urls)?;
+    let ports = bind(&args.addresses.listen_peer_urls)?;
+    let run_dir = RunDir::open(args.run_dir.as_deref())?;
+    let directory = existing.map_or_else(|| open_data_dir(&data_dir), Ok)?;
+
+    let handle = Handle::new(&roster);
+    let meters = handle.0.meters.clone();
+    let machine = Machine {
+        disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), meters: meters.clone() }),
+        memory: Box::new(run_dir.memory(&data_dir)?),
+        clock: Arc::new(Monotonic),
+        seed: rand::random(),
+    };
+    let clients = roster.client_urls.join(",");
+    tracing::info!(
+        "caulk {}: {} has its data in {}, and clients at {clients}",
+        env!("CARGO_PKG_VERSION"),
+        args.name,
+        data_dir.display()
+    );
+    let greeter = Greeter::new(roster, peer_tls, args.security.peer_cert_allowed_cn.clone(), rand::random());
+    let budget = Budget::new(run_dir, args.storage.recovery_budget, meters);
+    let launch = Launch { config, machine, budget, greeter, ports, handle: handle.clone() };
+
+    let runtime = client_runtime(args.tuning.client_threads.into())?;
+    let result = runtime.block_on(async {
+        let front = Arc::new(Front::new(&args, client_tls, handle.clone()));
+        for (ports, offer) in [(client_ports, Offer::Everything), (monitoring_ports, Offer::Monitoring)] {
+            ports.into_iter().for_each(|port| drop(tokio::spawn(front.clone().listen(port, offer))));
+        }
+        tokio::spawn(handle.clone().deliver());
+        supervise(launch, &front).await.with_context(|| format!("cannot run on {}", data_dir.display()))
+    });
+    runtime.shutdown_background();
+    result
+}
+
+/// Locks it against other processes, and makes it if there is none.
+pub fn open_data_dir(path: &Path) -> Result<Arc<dyn Disk>> {
+    match Directory::open(path) {
+        Ok(directory) => Ok(Arc::new(directory)),
+        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(anyhow!(
+            "the data directory {} is in use by another process; nothing was changed",
+            path.display()
+        )),
+        Err(error) => {
+            Err(error).with_context(|| format!("cannot open the data directory {}", path.display()))
+        }
+    }
+}
+
+fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: bool) -> Result<()> {
+    let addresses = &args.addresses;
+    for url in addresses.listen_client_urls.iter().chain(&addresses.listen_metrics_urls) {
+        ensure!(client_tls || !url.tls, "{url} needs --cert-file and --key-file");
+    }
+    let dialled = roster.members.iter().map(|(_, url)| url);
+    for url in addresses.listen_peer_urls.iter().chain(dialled).chain([&roster.address]) {
+        ensure!(
+            peer_tls || !url.tls,
+            "{url} needs --peer-cert-file, --peer-key-file and --peer-trusted-ca-file"
+        );
+        ensure!(
+            !peer_tls || url.tls,
+            "{url} is plain text, but with --peer-cert-file all peer URLs are https"
+        );
+    }
+    Ok(())
+}
+
+fn client_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(threads).max_blocking_threads(8).thread_name("client").enable_all().build()
+}
+
+async fn supervise(launch: Launch, front: &Front) -> Result<()> {
+    let handle = launch.handle.clone();
+    let mut signals = StopSignals::catch()?;
+    let (finish, mut finished) = oneshot::channel();
+    std::thread::Builder::new().name("node".into()).spawn(|| finish.send(launch.run()))?;
+    // Ready means that it answers `/status`. To wait for a quorum would hang the start of the first member.
+    process::notify_systemd("READY=1");
+    tokio::select! {
+        result = &mut finished => return result?,
+        () = signals.next() => {}
+    }
+    process::notify_systemd("STOPPING=1");
+    let stop = async {
+        step_aside(&handle, front).await;
+        handle.0.inbox.post(Input::Stop);
+        tokio::time::timeout(STOP_STEP, finished).await
+    };
+    tokio::select! {
+        _ = stop => tracing::info!("stopped"),
+        () = signals.next() => tracing::info!("stopped at once, on a second signal"),
+    }
+    Ok(())
+}
+
+/// Leaves the cluster with a leader, and clients with their answers.
+async fn step_aside(handle: &Handle, front: &Front) {
+    front.close();
+    let status = handle.status().await;
+    if status.role == Role::Leader && status.members.len() > 1 {
+        tracing::info!("stopping: handing over leadership first");
+        handle.0.inbox.post(Input::HandOver);
+        wait_until(handle, |status| status.role != Role::Leader && status.leader.is_some()).await;
+    }
+    wait_until(handle, |status| status.pending_requests == 0).await;
+}
+
+async fn wait_until(handle: &Handle, done: impl Fn(&Status) -> bool) {
+    let began = std::time::Instant::now();
+    loop {
+        // First, so that requests which are already on their way can arrive.
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        if done(&handle.status().await) || began.elapsed() > STOP_STEP {
+            return;
+        }
+    }
+}

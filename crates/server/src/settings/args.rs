@@ -1,0 +1,217 @@
+//! The command line of `caulk serve`. Flags that etcd has keep its names and meanings.
+
+use super::units::{parse_duration, parse_millis, parse_size};
+use super::url::Url;
+use caulk_node::VerifyOnStart;
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use clap::{Arg, ArgAction};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(mut_args = like_etcd, args_override_self = true)]
+pub struct ServeArgs {
+    /// This member's name in --initial-cluster
+    #[arg(long, default_value = "default")]
+    pub name: String,
+    /// Where the log is kept [default: NAME.caulk]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// A folder in memory, shared by the nodes of this machine [default: /dev/shm/caulk-UID]
+    #[arg(long, value_name = "DIR")]
+    pub run_dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub addresses: AddressArgs,
+    #[command(flatten)]
+    pub storage: StorageArgs,
+    #[command(flatten)]
+    pub tuning: TuningArgs,
+    #[command(flatten)]
+    pub security: SecurityArgs,
+    #[command(flatten)]
+    pub logging: LoggingArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Addresses")]
+pub struct AddressArgs {
+    /// Where to listen for clients
+    #[arg(long, value_name = "URL", value_delimiter = ',', default_value = "http://127.0.0.1:2379")]
+    pub listen_client_urls: Vec<Url>,
+    /// Where clients are told to find this member [default: --listen-client-urls]
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub advertise_client_urls: Vec<Url>,
+    /// Where to listen for the other members
+    #[arg(long, value_name = "URL", value_delimiter = ',', default_value = "http://127.0.0.1:2380")]
+    pub listen_peer_urls: Vec<Url>,
+    /// Where the others find this member; a change is a move [default: its entry in --initial-cluster]
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub initial_advertise_peer_urls: Vec<Url>,
+    /// More places to listen, for /metrics, /status and the health checks alone
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub listen_metrics_urls: Vec<Url>,
+    /// All 1, 3 or 5 members, and where to dial them [default: this one alone]
+    #[arg(long, value_name = "NAME=URL", value_delimiter = ',', value_parser = parse_member)]
+    pub initial_cluster: Vec<(String, Url)>,
+    /// Members whose tokens differ refuse each other
+    #[arg(long, value_name = "TOKEN", default_value = "etcd-cluster")]
+    pub initial_cluster_token: String,
+    /// Accepted for etcd's sake, and without effect: only `caulk init` founds a cluster
+    #[arg(long, value_name = "STATE", value_parser = ["new", "existing"])]
+    pub initial_cluster_state: Option<String>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Storage and recovery")]
+pub struct StorageArgs {
+    /// How far back a disk may silently forget; 0 declares the disks honest. The same on every member
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "2s")]
+    pub fsync_window: Duration,
+    /// Recover only with the help of three serving members, or of all five
+    #[arg(long)]
+    pub strict_recovery: bool,
+    /// How much log to keep
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
+    pub retain_bytes: u64,
+    /// The size of each file of the log
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "16MiB")]
+    pub segment_bytes: u64,
+    /// How much more log may be kept for a member that is catching up
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1GiB")]
+    pub pin_bytes: u64,
+    /// The unit in which the log is fetched and scrubbed
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1MiB")]
+    pub slice_bytes: u64,
+    /// How much of the log is read before this member may vote
+    #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
+    pub verify_on_start: VerifyOnStart,
+    /// Bytes a second for repair, checkpoints and scrubbing, for all nodes that share --run-dir; 0 is no limit
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "600MB")]
+    pub recovery_budget: u64,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Timing and limits")]
+pub struct TuningArgs {
+    /// How often a leader shows that it lives
+    #[arg(long, value_name = "MS", value_parser = parse_millis, default_value = "100")]
+    pub heartbeat_interval: Duration,
+    /// How long a leader may be silent before it is replaced
+    #[arg(long, value_name = "MS", value_parser = parse_millis, default_value = "1000")]
+    pub election_timeout: Duration,
+    /// How long a request may wait for its answer
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "7s")]
+    pub request_timeout: Duration,
+    /// A busy leader starts at most one batch in this time
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "1ms")]
+    pub batch_interval: Duration,
+    /// How often an idle watch that asked for it is told the current revision
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
+    #[arg(alias = "experimental-watch-progress-notify-interval")]
+    pub watch_progress_notify_interval: Duration,
+    /// The largest request
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1.5MiB")]
+    pub max_request_bytes: u64,
+    /// The most operations in one transaction
+    #[arg(long, value_name = "N", default_value = "128")]
+    pub max_txn_ops: usize,
+    /// The most requests and streams that one client connection may have open
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "4096")]
+    pub max_concurrent_streams: u32,
+    /// Client connections beyond this many are closed at once
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "10000")]
+    pub max_client_connections: u32,
+    /// Threads that serve clients
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256), default_value = "1")]
+    pub client_threads: u16,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct SecurityArgs {
+    /// Allow http:// on addresses other than loopback. Whoever can reach one is then an administrator
+    #[arg(long)]
+    pub allow_plain_text: bool,
+    /// The certificate shown to clients. This and the other files are read afresh for each connection
+    #[arg(long, value_name = "FILE", requires = "key_file")]
+    pub cert_file: Option<PathBuf>,
+    /// The key of --cert-file
+    #[arg(long, value_name = "FILE", requires = "cert_file")]
+    pub key_file: Option<PathBuf>,
+    /// Clients must show a certificate from one of these authorities
+    #[arg(long, value_name = "FILE", requires = "cert_file")]
+    pub trusted_ca_file: Option<PathBuf>,
+    /// Implied by --trusted-ca-file, and an error without it
+    #[arg(long)]
+    pub client_cert_auth: bool,
+    /// Clients' certificates that are revoked
+    #[arg(long, value_name = "FILE", requires = "trusted_ca_file")]
+    pub client_crl_file: Option<PathBuf>,
+    /// The common names of the client certificates that may run `init` and `recover`
+    #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "root")]
+    pub admin_cert_allowed_cn: Vec<String>,
+    /// The certificate shown to other members. It must be valid for this member's advertised peer address
+    #[arg(long, value_name = "FILE", requires = "peer_key_file", requires = "peer_trusted_ca_file")]
+    pub peer_cert_file: Option<PathBuf>,
+    /// The key of --peer-cert-file
+    #[arg(long, value_name = "FILE", requires = "peer_cert_file")]
+    pub peer_key_file: Option<PathBuf>,
+    /// Other members must show a certificate from one of these authorities
+    #[arg(long, value_name = "FILE", requires = "peer_cert_file")]
+    pub peer_trusted_ca_file: Option<PathBuf>,
+    /// Implied by --peer-trusted-ca-file, and an error without it
+    #[arg(long)]
+    pub peer_client_cert_auth: bool,
+    /// Members' certificates that are revoked
+    #[arg(long, value_name = "FILE", requires = "peer_cert_file")]
+    pub peer_crl_file: Option<PathBuf>,
+    /// Other members' certificates must bear one of these common names
+    #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "peer_cert_file")]
+    pub peer_cert_allowed_cn: Vec<String>,
+    /// The oldest version of TLS to accept
+    #[arg(long, value_name = "VERSION", value_parser = ["TLS1.2", "TLS1.3"], default_value = "TLS1.2")]
+    pub tls_min_version: String,
+    /// The cipher suites allowed in TLS 1.2, by their IANA names [default: all that are supported]
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub cipher_suites: Vec<String>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub struct LoggingArgs {
+    /// The least that is worth a line on standard error
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    #[arg(value_parser = PossibleValuesParser::new(["debug", "info", "warn", "error"]).try_map(|level| level.parse::<tracing::Level>()))]
+    pub log_level: tracing::Level,
+    /// Lines for people, or for programs
+    #[arg(long, value_name = "FORMAT", value_parser = ["console", "json"], default_value = "console")]
+    pub log_format: String,
+}
+
+/// Any flag can be given as `CAULK_FLAG_NAME`, and a switch as `--switch=false`.
+fn like_etcd(arg: Arg) -> Arg {
+    let Some(long) = arg.get_long() else { return arg };
+    let variable = format!("CAULK_{}", long.to_uppercase().replace('-', "_"));
+    let arg = arg.env(variable).hide_env(true);
+    if !matches!(arg.get_action(), ArgAction::SetTrue) {
+        return arg;
+    }
+    let arg = arg.action(ArgAction::Set).value_parser(BoolishValueParser::new()).value_name("BOOL");
+    let arg = arg.num_args(0..=1).require_equals(true).default_missing_value("true");
+    arg.required(false).default_value("false").hide_default_value(true).hide_possible_values(true)
+}
+
+fn parse_member(text: &str) -> Result<(String, Url), String> {
+    match text.split_once('=') {
+        Some((name, url)) if !name.trim().is_empty() => Ok((name.trim().into(), url.parse()?)),
+        _ => Err("expected NAME=URL, such as n1=http://127.0.0.1:2380".into()),
+    }
+}
+
+fn verify_on_start() -> impl TypedValueParser<Value = VerifyOnStart> {
+    PossibleValuesParser::new(["tail", "budget", "full"]).map(|how| match how.as_str() {
+        "tail" => VerifyOnStart::Tail,
+        "full" => VerifyOnStart::Full,
+        _ => VerifyOnStart::Budget,
+    })
+}

@@ -1,0 +1,166 @@
+//! From a command line to settings that agree with each other, before anything is touched.
+
+mod args;
+pub mod units;
+mod url;
+
+pub use args::ServeArgs;
+pub(crate) use args::{LoggingArgs, SecurityArgs};
+pub use url::Url;
+
+use anyhow::{Context, Result, ensure};
+use caulk_node::{Config, Member};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// A name is kept in the metadata and sent in every handshake.
+const MAX_NAME_BYTES: usize = 128;
+
+/// The cluster as this member's command line describes it.
+#[derive(Clone, Debug)]
+pub(crate) struct Roster {
+    /// Sorted by name, each with the address at which this member dials it.
+    pub members: Vec<(String, Url)>,
+    pub me: Member,
+    pub address: Url,
+    pub client_urls: Vec<String>,
+    pub token: String,
+    pub fsync_window: Duration,
+}
+
+impl Roster {
+    pub fn names(&self) -> Vec<String> {
+        self.members.iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn name(&self, member: Member) -> &str {
+        &self.members[member.position()].0
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = Member> {
+        (0..self.members.len()).map(Member::new).filter(|&member| member != self.me)
+    }
+}
+
+impl ServeArgs {
+    pub fn data_dir(&self) -> PathBuf {
+        self.data_dir.clone().unwrap_or_else(|| format!("{}.caulk", self.name).into())
+    }
+
+    /// What the node is told.
+    pub fn config(&self) -> Result<Config> {
+        let (roster, storage, tuning) = (self.roster()?, &self.storage, &self.tuning);
+        ensure!(!tuning.heartbeat_interval.is_zero(), "--heartbeat-interval must not be zero");
+        ensure!(
+            tuning.election_timeout >= 5 * tuning.heartbeat_interval,
+            "--election-timeout must be at least five times --heartbeat-interval"
+        );
+        ensure!(!tuning.request_timeout.is_zero(), "--request-timeout must not be zero");
+        ensure!(tuning.max_request_bytes <= 256 << 20, "--max-request-bytes must be at most 256MiB");
+        for (flag, bytes) in [("segment", storage.segment_bytes), ("slice", storage.slice_bytes)] {
+            ensure!((16_000..=1 << 30).contains(&bytes), "--{flag}-bytes must be between 16KB and 1GiB");
+        }
+        Ok(Config {
+            fsync_window: storage.fsync_window,
+            strict_recovery: storage.strict_recovery,
+            heartbeat_interval: tuning.heartbeat_interval,
+            election_timeout: tuning.election_timeout,
+            request_timeout: tuning.request_timeout,
+            batch_interval: tuning.batch_interval,
+            segment_bytes: storage.segment_bytes,
+            retain_bytes: storage.retain_bytes,
+            pin_bytes: storage.pin_bytes,
+            slice_bytes: storage.slice_bytes.next_multiple_of(4096),
+            verify_on_start: storage.verify_on_start,
+            max_txn_ops: tuning.max_txn_ops,
+            // etcd's floor.
+            watch_progress_interval: tuning.watch_progress_notify_interval.max(Duration::from_millis(100)),
+            ..Config::new(roster.names(), roster.me, roster.address.to_string())
+        })
+    }
+
+    pub(crate) fn roster(&self) -> Result<Roster> {
+        let (name, addresses) = (&self.name, &self.addresses);
+        let advertised = addresses.initial_advertise_peer_urls.first();
+        let mut members = addresses.initial_cluster.clone();
+        if members.is_empty() {
+            members.push((name.clone(), advertised.unwrap_or(&addresses.listen_peer_urls[0]).clone()));
+        }
+        // etcd lets a member have several addresses. The first is used.
+        members.sort_by(|a, b| a.0.cmp(&b.0));
+        members.dedup_by(|a, b| a.0 == b.0);
+        let size = members.len();
+        ensure!(matches!(size, 1 | 3 | 5), "--initial-cluster names {size} members; a cluster has 1, 3 or 5");
+        for (position, (name, url)) in members.iter().enumerate() {
+            ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "a name has 1 to {MAX_NAME_BYTES} bytes");
+            ensure!(
+                members[..position].iter().all(|(_, other)| other != url),
+                "--initial-cluster gives two members the address {url}"
+            );
+        }
+        let me = members.iter().position(|(member, _)| member == name);
+        let me = me.with_context(|| format!("--name {name} is not in --initial-cluster"))?;
+        let client_urls = match &addresses.advertise_client_urls[..] {
+            [] => &addresses.listen_client_urls,
+            urls => urls,
+        };
+        Ok(Roster {
+            me: Member::new(me),
+            address: advertised.unwrap_or(&members[me].1).clone(),
+            client_urls: client_urls.iter().map(Url::to_string).collect(),
+            token: addresses.initial_cluster_token.clone(),
+            fsync_window: self.storage.fsync_window,
+            members,
+        })
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Serve {
+        #[command(flatten)]
+        args: ServeArgs,
+    }
+
+    pub fn parse(line: &str) -> ServeArgs {
+        Serve::parse_from(std::iter::once("serve").chain(line.split_whitespace())).args
+    }
+
+    #[test]
+    fn the_flags_defaults_are_the_nodes() {
+        let defaults = Config::new(vec!["default".into()], Member::new(0), "http://127.0.0.1:2380".into());
+        assert_eq!(format!("{:?}", parse("").config().unwrap()), format!("{defaults:?}"));
+    }
+
+    #[test]
+    fn members_are_sorted_by_name() {
+        let config = parse("--name b --initial-cluster c=h:3,b=h:2,a=h:1,b=h:4").config().unwrap();
+        assert_eq!(config.names, ["a", "b", "c"]);
+        assert_eq!((config.me, config.address.as_str()), (Member::new(1), "http://h:2"));
+    }
+
+    #[test]
+    fn switches_take_a_value_as_etcds_do() {
+        assert!(!parse("").storage.strict_recovery);
+        assert!(parse("--strict-recovery").storage.strict_recovery);
+        assert!(!parse("--strict-recovery=false").storage.strict_recovery);
+    }
+
+    #[test]
+    fn contradictions_are_named() {
+        for (line, complaint) in [
+            ("--name a --initial-cluster a=h:1,b=h:2", "names 2 members"),
+            ("--name z --initial-cluster a=h:1", "--name z is not in"),
+            ("--name a --initial-cluster a=h:1,b=h:1,c=h:3", "two members the address"),
+            ("--election-timeout 200", "five times"),
+            ("--segment-bytes 12", "--segment-bytes must be"),
+        ] {
+            let error = parse(line).config().unwrap_err().to_string();
+            assert!(error.contains(complaint), "{line}: {error}");
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! TLS for both ports, and for the programs that dial them.
+//!
+//! The files are read at every handshake, so a certificate is rotated by replacing them.
+
+use crate::logging::Throttle;
+use crate::net::Stream;
+use crate::settings::{SecurityArgs, Url};
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// One party's files.
+#[derive(Clone, Default)]
+pub(crate) struct Files {
+    pub certificate: Option<PathBuf>,
+    pub key: Option<PathBuf>,
+    /// With these, a server demands a certificate, as etcd does.
+    pub authorities: Option<PathBuf>,
+    pub revoked: Option<PathBuf>,
+}
+
+pub(crate) struct Tls {
+    files: Files,
+    provider: Arc<CryptoProvider>,
+    /// What is offered through ALPN.
+    protocols: Vec<Vec<u8>>,
+    loaded: Mutex<Arc<Loaded>>,
+    complaints: Throttle,
+}
+
+struct Loaded {
+    contents: Contents,
+    server: Option<Arc<ServerConfig>>,
+    client: Option<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)>,
+}
+
+/// Each of the [`Files`], in their order.
+type Contents = [Option<Vec<u8>>; 4];
+
+/// The certificates that the other side showed, already verified against the authorities. There may be none.
+#[derive(Default)]
+pub(crate) struct Credentials(Vec<CertificateDer<'static>>);
+
+impl Credentials {
+    pub fn common_name(&self) -> Option<String> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(self.0.first()?).ok()?;
+        Some(certificate.subject().iter_common_name().next()?.as_str().ok()?.into())
+    }
+}
+
+impl Tls {
+    pub fn for_client_port(args: &SecurityArgs) -> Result<Option<Tls>> {
+        ensure!(
+            !args.client_cert_auth || args.trusted_ca_file.is_some(),
+            "--client-cert-auth needs --trusted-ca-file"
+        );
+        let files = Files {
+            certificate: args.cert_file.clone(),
+            key: args.key_file.clone(),
+            authorities: args.trusted_ca_file.clone(),
+            revoked: args.client_crl_file.clone(),
+        };
+        let wanted = files.certificate.is_some();
+        wanted.then(|| Tls::new(files, provider(args)?, &["h2", "http/1.1"])).transpose()
+    }
+
+    pub fn for_peer_port(args: &SecurityArgs) -> Result<Option<Tls>> {
+        let wanted = args.peer_cert_file.is_some();
+        ensure!(
+            wanted || !args.peer_client_cert_auth,
+            "--peer-client-cert-auth needs --peer-trusted-ca-file"
+        );
+        let files = Files {
+            certificate: args.peer_cert_file.clone(),
+            key: args.peer_key_file.clone(),
+            authorities: args.peer_trusted_ca_file.clone(),
+            revoked: args.peer_crl_file.clone(),
+        };
+        wanted.then(|| Tls::new(files, provider(args)?, &[])).transpose()
+    }
+
+    /// Offers no protocol: the client port tells HTTP/1.1 from HTTP/2 by the first bytes.
+    pub fn for_dialling(files: Files) -> Result<Tls> {
+        Tls::new(files, ring(), &[])
+    }
+
+    fn new(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
+        let nothing = Loaded { contents: Contents::default(), server: None, client: None };
+        let tls = Tls {
+            files,
+            provider: Arc::new(provider),
+            protocols: protocols.iter().map(|name| name.as_bytes().into()).collect(),
+            loaded: Mutex::new(Arc::new(nothing)),
+            complaints: Throttle::default(),
+        };
+        tls.reload()?;
+        Ok(tls)
+    }
+
+    pub async fn accept(&self, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
+        let config = self.current().server.clone().expect("a port's TLS has a certificate");
+        let stream = TlsAcceptor::from(config).accept(stream).await?;
+        let shown = Credentials(stream.get_ref().1.peer_certificates().unwrap_or_default().into());
+        Ok((Box::new(stream), shown))
+    }
+
+    pub async fn connect(&self, url: &Url, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
+        let (config, _) = self.client()?;
+        let stream = TlsConnector::from(config).connect(server_name(url)?, stream).await?;
+        let shown = Credentials(stream.get_ref().1.peer_certificates().unwrap_or_default().into());
+        Ok((Box::new(stream), shown))
+    }
+
+    /// Whether a caller's certificate would also pass for the server at `url`. A mere client's does not.
+    pub fn could_serve(&self, credentials: &Credentials, url: &Url) -> io::Result<()> {
+        let (own, issuers) = credentials.0.split_first().ok_or_else(|| io::Error::other("no certificate"))?;
+        let verified =
+            self.client()?.1.verify_server_cert(own, issuers, &server_name(url)?, &[], UnixTime::now());
+        verified.map(drop).map_err(io::Error::other)
+    }
+
+    fn client(&self) -> io::Result<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)> {
+        self.current()
+            .client
+            .clone()
+            .ok_or_else(|| io::Error::other("no authority is trusted; name one with --cacert"))
+    }
+
+    /// Half way through a rotation the key may not match the certificate. The last good pair serves till it does.
+    fn current(&self) -> Arc<Loaded> {
+        if let Err(error) = self.reload() {
+            self.complaints
+                .warn("reload", format_args!("keeping the TLS files that were last read: {error:#}"));
+        }
+        self.loaded.lock().clone()
+    }
+
+    fn reload(&self) -> Result<()> {
+        let read = |path: &Option<PathBuf>| {
+            let read = |path: &PathBuf| {
+                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+            };
+            path.as_ref().map(read).transpose()
+        };
+        let Files { certificate, key, authorities, revoked } = &self.files;
+        let contents = [read(certificate)?, read(key)?, read(authorities)?, read(revoked)?];
+        if self.loaded.lock().contents != contents {
+            let names = [certificate, key, authorities, revoked].into_iter().flatten();
+            let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
+            let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
+            *self.loaded.lock() = Arc::new(loaded);
+        }
+        Ok(())
+    }
+
+    fn load(&self, contents: Contents) -> Result<Loaded> {
+        let [certificate, key, authorities, revoked] = &contents;
+        let identity = match (certificate, key) {
+            (Some(certificate), Some(key)) => Some((
+                certificates(certificate)?,
+                PrivateKeyDer::from_pem_slice(key).context("no private key")?,
+            )),
+            _ => None,
+        };
+        let trust = authorities.as_ref().map(|pem| Trust::parse(pem, revoked.as_deref())).transpose()?;
+        let server =
+            identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;
+        let client = trust.map(|trust| self.client_config(identity, trust)).transpose()?;
+        Ok(Loaded { contents, server, client })
+    }
+
+    fn server_config(&self, (chain, key): &Identity, trust: Option<&Trust>) -> Result<Arc<ServerConfig>> {
+        let verifier = match trust {
+            Some(Trust { roots, revoked }) => {
+                let verifier =
+                    WebPkiClientVerifier::builder_with_provider(roots.clone(), self.provider.clone());
+                verifier.with_crls(revoked.clone()).allow_unknown_revocation_status().build()?
+            }
+            None => WebPkiClientVerifier::no_client_auth(),
+        };
+        let builder = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()?;
+        let mut config =
+            builder.with_client_cert_verifier(verifier).with_single_cert(chain.clone(), key.clone_key())?;
+        config.alpn_protocols = self.protocols.clone();
+        // A resumed session would skip the check that its certificate has not expired.
+        config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
+    }
+
+    fn client_config(
+        &self,
+        identity: Option<Identity>,
+        trust: Trust,
+    ) -> Result<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)> {
+        let verifier = WebPkiServerVerifier::builder_with_provider(trust.roots, self.provider.clone());
+        let verifier = verifier.with_crls(trust.revoked).allow_unknown_revocation_status().build()?;
+        let builder = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_safe_default_protocol_versions()?;
+        let builder = builder.with_webpki_verifier(verifier.clone());
+        let config = match identity {
+            Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
+            None => builder.with_no_client_auth(),
+        };
+        Ok((Arc::new(config), verifier))
+    }
+}
+
+type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
+
+struct Trust {
+    roots: Arc<RootCertStore>,
+    revoked: Vec<CertificateRevocationListDer<'static>>,
+}
+
+impl Trust {
+    fn parse(authorities: &[u8], revoked: Option<&[u8]>) -> Result<Trust> {
+        let mut roots = RootCertStore::empty();
+        for authority in certificates(authorities)? {
+            roots.add(authority)?;
+        }
+        let revoked = match revoked {
+            None => Vec::new(),
+            Some(bytes) => {
+                match CertificateRevocationListDer::pem_slice_iter(bytes).collect::<Result<Vec<_>, _>>() {
+                    Ok(lists) if !lists.is_empty() => lists,
+                    // etcd takes DER here as well.
+                    _ => vec![bytes.to_vec().into()],
+                }
+            }
+        };
+        Ok(Trust { roots: Arc::new(roots), revoked })
+    }
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
+    let found = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!found.is_empty(), "no certificate in PEM form");
+    Ok(found)
+}
+
+fn server_name(url: &Url) -> io::Result<ServerName<'static>> {
+    url.host.clone().try_into().map_err(io::Error::other)
+}
+
+#[expect(deprecated, reason = "it lacks post-quantum key exchange, but builds with a C compiler alone")]
+fn ring() -> CryptoProvider {
+    rustls::crypto::ring::default_provider()
+}
+
+/// Leaving out every suite of TLS 1.2 leaves out that version.
+fn provider(args: &SecurityArgs) -> Result<CryptoProvider> {
+    let mut provider = ring();
+    let name = |suite: &rustls::SupportedCipherSuite| suite.suite().as_str().unwrap_or_default();
+    for wanted in &args.cipher_suites {
+        let known =
+            provider.cipher_suites.iter().any(|suite| name(suite).replace("TLS13_", "TLS_") == *wanted);
+        ensure!(known, "--cipher-suites: {wanted} is not supported");
+    }
+    provider.cipher_suites.retain(|suite| {
+        let allowed =
+            args.cipher_suites.is_empty() || args.cipher_suites.iter().any(|wanted| wanted == name(suite));
+        suite.version() == &version::TLS13 || (args.tls_min_version == "TLS1.2" && allowed)
+    });
+    Ok(provider)
+}
