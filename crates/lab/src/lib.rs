@@ -1,8 +1,10 @@
 //! Faulty disk, simulator, chaos runs, drills and benchmarks for caulk.
 
 pub mod bench;
+pub mod clients;
 pub mod cluster;
 pub mod compare;
+pub mod history;
 pub mod disk;
 pub mod full_log;
 pub mod load;

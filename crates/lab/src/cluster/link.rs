@@ -1,25 +1,17 @@
 //! A proxy for the connections that one node makes to another, so that a network can fail on loopback.
 
+use super::BACKGROUND;
 use anyhow::Result;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::LazyLock;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
 const BUFFER_BYTES: usize = 16 << 10;
-
-/// The proxies have threads of their own, so that a busy or blocked caller is not a network fault.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name("links").enable_all().build().expect("threads for the links")
-});
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Link {
@@ -45,9 +37,9 @@ impl Proxy {
         let listener = std::net::TcpListener::bind((ip, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
-        let _context = RUNTIME.enter();
+        let _context = BACKGROUND.enter();
         let (link, changes) = watch::channel(Link::Open);
-        let task = RUNTIME.spawn(accept(TcpListener::from_std(listener)?, target, changes));
+        let task = BACKGROUND.spawn(accept(TcpListener::from_std(listener)?, target, changes));
         Ok(Proxy { address, link, task })
     }
 

@@ -20,13 +20,21 @@ use link::Proxy;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
 
 /// Promise 5: service resumes within this time of enough nodes being healthy.
 pub const PROMISED_RECOVERY: Duration = Duration::from_secs(30);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Proxies and clients have threads of their own, so that they go on while the caller blocks.
+pub static BACKGROUND: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+    Builder::new_multi_thread().worker_threads(threads).enable_all().build().expect("background threads")
+});
 
 #[derive(Clone, Debug)]
 pub struct Options {

@@ -1,0 +1,180 @@
+//! The clients of the KV service.
+
+use super::keys::{self, RECORDED};
+use super::{CALL_TIMEOUT, IMPATIENCE, Shared, outcome_of};
+use crate::history::{Answer, Call, Id, Key, Outcome, ReadBack, ReadMode, Request, Revision};
+use anyhow::{Result, ensure};
+use caulk_server::proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
+use caulk_server::proto::etcdserverpb::kv_client::KvClient;
+use caulk_server::proto::etcdserverpb::{
+    CompactionRequest, Compare, DeleteRangeRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
+    TxnResponse, request_op, response_op,
+};
+use caulk_server::proto::mvccpb::KeyValue;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::task::JoinSet;
+use tonic::Status;
+use tonic::transport::Channel;
+
+const REGISTERS: u8 = 4;
+/// For each node.
+const MAX_NOTES_UNANSWERED: usize = 512;
+/// How many revisions back the past is read.
+pub const PAST: Revision = 2000;
+
+/// Writes through one node at a steady rate, whether or not earlier writes have been answered. So the first
+/// moment at which the cluster would take a write is not missed.
+pub async fn keep_noting(shared: Arc<Shared>, node: usize) {
+    let mut unanswered = JoinSet::new();
+    loop {
+        while unanswered.try_join_next().is_some() {}
+        if unanswered.len() < MAX_NOTES_UNANSWERED {
+            let shared = shared.clone();
+            unanswered.spawn(async move { call(&shared, node, Request::Note, CALL_TIMEOUT).await });
+        }
+        shared.rest().await;
+    }
+}
+
+pub async fn use_registers(shared: Arc<Shared>) {
+    let mut last_seen = [0; REGISTERS as usize];
+    loop {
+        let register = rand::random_range(0..REGISTERS);
+        let modified = &mut last_seen[usize::from(register)];
+        let request = match rand::random_range(0..10) {
+            0..3 => Request::Read { register, mode: ReadMode::Linearizable },
+            3 => Request::Read { register, mode: ReadMode::Serializable },
+            4..6 => Request::Write { register, guard: None, delete: rand::random_ratio(1, 4) },
+            _ => Request::Write { register, guard: Some(*modified), delete: rand::random_ratio(1, 8) },
+        };
+        if let Ok((_, answer)) = call(&shared, shared.any_node(), request, IMPATIENCE).await {
+            *modified =
+                if answer.wrote { answer.revision } else { answer.seen.map_or(0, |cell| cell.modified) };
+        }
+        shared.rest().await;
+    }
+}
+
+/// Reads at old revisions, and now and then compacts the oldest of them away.
+pub async fn read_the_past(shared: Arc<Shared>) {
+    loop {
+        let newest = shared.progress.lock().last_written;
+        if newest > PAST && rand::random_ratio(1, 100) {
+            let request = CompactionRequest { revision: newest - PAST * 3 / 4, physical: false };
+            let _ = shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).compact(request)).await;
+        }
+        let mode = ReadMode::At((newest - rand::random_range(0..PAST)).max(1));
+        let request = Request::Read { register: rand::random_range(0..REGISTERS), mode };
+        let _ = call(&shared, shared.any_node(), request, IMPATIENCE).await;
+        shared.rest().await;
+    }
+}
+
+/// The call is in the record before it is sent, so one that is abandoned half way stays there as unknown.
+pub async fn call(
+    shared: &Shared,
+    node: usize,
+    request: Request,
+    timeout: Duration,
+) -> Result<(Id, Answer), Status> {
+    let sent = shared.now();
+    let id = {
+        let calls = &mut shared.history.lock().calls;
+        calls.push(Call { node, sent, request, outcome: Outcome::Unknown });
+        calls.len() - 1
+    };
+    let result = send(shared, node, id, request, timeout).await;
+    let at = shared.now();
+    shared.history.lock().calls[id].outcome =
+        result.as_ref().map_or_else(outcome_of, |&answer| Outcome::Answered { at, answer });
+    let answer = result?;
+    if answer.wrote {
+        let mut progress = shared.progress.lock();
+        progress.writes_acknowledged += 1;
+        progress.last_write_sent = progress.last_write_sent.max(Some(shared.start + sent));
+        progress.last_written = progress.last_written.max(answer.revision);
+    }
+    Ok((id, answer))
+}
+
+async fn send(
+    shared: &Shared,
+    node: usize,
+    id: Id,
+    request: Request,
+    timeout: Duration,
+) -> Result<Answer, Status> {
+    let mut kv = KvClient::new(shared.channel(node));
+    let (header, wrote, pair) = match request {
+        Request::Note => {
+            (shared.answer(timeout, kv.put(keys::put(Key::Ledger(id), id))).await?.header, true, None)
+        }
+        Request::Read { register, mode } => {
+            let mut range = keys::get(keys::spell(Key::Register(register)));
+            range.serializable = mode == ReadMode::Serializable;
+            if let ReadMode::At(revision) = mode {
+                range.revision = revision;
+            }
+            let mut response = shared.answer(timeout, kv.range(range)).await?;
+            (response.header, false, response.kvs.pop().map(|pair| (register, pair)))
+        }
+        Request::Write { register, guard, delete } => {
+            let response = shared.answer(timeout, kv.txn(write(id, register, guard, delete))).await?;
+            (response.header, response.succeeded, first_read(&response).map(|pair| (register, pair.clone())))
+        }
+    };
+    let seen = pair.map(|(register, pair)| keys::cell_of(Key::Register(register), &pair)).transpose();
+    let seen =
+        seen.inspect_err(|error| shared.complain(error)).map_err(|_| Status::internal("a bad answer"))?;
+    Ok(Answer { revision: revision_of(header), wrote, seen })
+}
+
+fn write(id: Id, register: u8, guard: Option<Revision>, delete: bool) -> TxnRequest {
+    let key = keys::spell(Key::Register(register));
+    let compare = guard.map(|revision| Compare {
+        key: key.clone(),
+        target: CompareTarget::Mod.into(),
+        target_union: Some(TargetUnion::ModRevision(revision)),
+        ..Default::default()
+    });
+    let read = request_op::Request::RequestRange(keys::get(key.clone()));
+    let change = match delete {
+        true => request_op::Request::RequestDeleteRange(DeleteRangeRequest { key, ..Default::default() }),
+        false => request_op::Request::RequestPut(keys::put(Key::Register(register), id)),
+    };
+    let note = request_op::Request::RequestPut(keys::put(Key::Ledger(id), id));
+    let op = |request| RequestOp { request: Some(request) };
+    TxnRequest {
+        compare: compare.into_iter().collect(),
+        success: vec![op(read.clone()), op(change), op(note)],
+        failure: vec![op(read)],
+    }
+}
+
+fn first_read(response: &TxnResponse) -> Option<&KeyValue> {
+    match response.responses.first()?.response.as_ref()? {
+        response_op::Response::ResponseRange(range) => range.kvs.first(),
+        _ => None,
+    }
+}
+
+fn revision_of(header: Option<ResponseHeader>) -> Revision {
+    header.map_or(0, |header| header.revision)
+}
+
+/// The second read is serializable, so that it shows this node's own copy and not the leader's.
+pub async fn read_back(shared: &Shared, node: usize, channel: &Channel) -> Result<()> {
+    let mut kv = KvClient::new(channel.clone()).max_decoding_message_size(usize::MAX);
+    let newest = revision_of(shared.answer(CALL_TIMEOUT, kv.range(keys::get(RECORDED.into()))).await?.header);
+    let all = RangeRequest { serializable: true, ..keys::get_all(RECORDED) };
+    let response = shared.answer(CALL_TIMEOUT, kv.range(all)).await?;
+    let revision = revision_of(response.header);
+    ensure!(revision >= newest, "its own state is at revision {revision}, and the cluster's at {newest}");
+    let decode =
+        |pair: &KeyValue| keys::key_of(&pair.key).and_then(|key| Ok((key, keys::cell_of(key, pair)?)));
+    let cells =
+        response.kvs.iter().filter_map(|pair| decode(pair).map_err(|e| shared.complain(e)).ok()).collect();
+    shared.history.lock().read_backs.push(ReadBack { node, revision, cells });
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! The clients of the log service: one appends, each time naming its last receipt, and one reads behind it.
+
+use super::{CALL_TIMEOUT, IMPATIENCE, Shared, keys, outcome_of};
+use crate::history::{Append, Id, Outcome, Page, Receipt};
+use anyhow::{Context, Result, ensure};
+use caulk_server::proto::log::check_response::Verdict;
+use caulk_server::proto::log::log_client::LogClient;
+use caulk_server::proto::log::{self as wire, AppendRequest, CheckRequest, ReadRequest};
+use std::sync::Arc;
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+pub async fn append(shared: Arc<Shared>) {
+    let mut after = None;
+    loop {
+        let id = {
+            let appends = &mut shared.history.lock().appends;
+            appends.push(Append { sent: shared.now(), outcome: Outcome::Unknown });
+            appends.len() - 1
+        };
+        let request = AppendRequest { data: backwards(&keys::value(id)).into(), after: after.clone() };
+        let outcome = match shared
+            .answer(IMPATIENCE, LogClient::new(shared.any_channel()).append(request))
+            .await
+        {
+            Ok(response) => {
+                after = response.receipt;
+                let receipt = receipt_of(after.as_ref()).map_err(|error| shared.complain(error));
+                receipt.map_or(Outcome::Unknown, |answer| Outcome::Answered { at: shared.now(), answer })
+            }
+            Err(status) if status.code() == Code::FailedPrecondition => {
+                shared.complain(format!("receipt {:?} is contradicted: {}", after.take(), status.message()));
+                Outcome::Refused
+            }
+            Err(status) => outcome_of(&status),
+        };
+        shared.history.lock().appends[id].outcome = outcome;
+        shared.rest().await;
+    }
+}
+
+pub async fn follow(shared: Arc<Shared>) {
+    let mut from = 0;
+    loop {
+        let node = shared.any_node();
+        match read_page(&shared, node, &shared.channel(node), from).await {
+            Ok(page) => from = page.covers.end,
+            Err(status) if status.code() == Code::OutOfRange => from = 0,
+            Err(_) => {}
+        }
+        tokio::time::sleep(shared.rest * 5).await;
+    }
+}
+
+/// Reads all that is retained, and asks about the newest receipt, which vouches for all before it.
+pub async fn read_back(shared: &Shared, node: usize, channel: &Channel) -> Result<()> {
+    let newest = shared.history.lock().appends.iter().rev().find_map(|append| match append.outcome {
+        Outcome::Answered { answer, .. } => Some(answer),
+        _ => None,
+    });
+    let Some(newest) = newest else { return Ok(()) };
+    let receipt = Some(wire::Receipt { index: newest.index, hash: newest.hash.to_vec().into() });
+    let mut client = LogClient::new(channel.clone());
+    let verdict = shared.answer(CALL_TIMEOUT, client.check(CheckRequest { receipt })).await?.verdict();
+    if !matches!(verdict, Verdict::InHistory | Verdict::Trimmed) {
+        shared.complain(format!("node {node} says {verdict:?} of {newest:?}"));
+        return Ok(());
+    }
+    let mut from = 0;
+    while from <= newest.index {
+        let next = read_page(shared, node, channel, from).await?.covers.end;
+        ensure!(next > from, "its log ends at {next}, before {newest:?}");
+        from = next;
+    }
+    Ok(())
+}
+
+async fn read_page(shared: &Shared, node: usize, channel: &Channel, from: u64) -> Result<Page, Status> {
+    let mut client = LogClient::new(channel.clone()).max_decoding_message_size(usize::MAX);
+    let response = shared.answer(IMPATIENCE * 2, client.read(ReadRequest { from, limit: 0 })).await?;
+    let decode = |record: &wire::Record| -> Result<(Receipt, Id)> {
+        Ok((receipt_of(record.receipt.as_ref())?, keys::id_of(&backwards(&record.data))?))
+    };
+    let records: Vec<_> = response
+        .records
+        .iter()
+        .filter_map(|record| decode(record).map_err(|e| shared.complain(e)).ok())
+        .collect();
+    // From zero means from wherever the log has been trimmed to, which only the first record can tell.
+    let first = records.first().map_or(response.next, |(receipt, _)| receipt.index);
+    let page = Page { node, covers: if from == 0 { first } else { from }..response.next, records };
+    shared.history.lock().pages.push(page.clone());
+    Ok(page)
+}
+
+fn receipt_of(receipt: Option<&wire::Receipt>) -> Result<Receipt> {
+    let receipt = receipt.context("a record with no receipt")?;
+    Ok(Receipt { index: receipt.index, hash: receipt.hash[..].try_into().context("a receipt's hash")? })
+}
+
+/// A record is a value spelt backwards, so that a search of the files for a value does not find a record.
+fn backwards(bytes: &[u8]) -> Vec<u8> {
+    bytes.iter().rev().copied().collect()
+}

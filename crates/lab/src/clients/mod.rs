@@ -1,0 +1,258 @@
+//! Clients that keep a real cluster busy through its public interface, and record all that they send and get.
+//!
+//! They take no notice of faults: they call any node, dead or alive, and never retry a write.
+
+mod keys;
+mod kv;
+mod leases;
+mod log;
+mod watches;
+
+pub use keys::value;
+
+use crate::cluster::{BACKGROUND, Cluster, PROMISED_RECOVERY, poll};
+use crate::history::{History, Outcome, Request, Revision};
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::task::JoinSet;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Response, Status};
+
+/// Longer than a node's own limit, so that its answer is heard if it gives one.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// A client that works in sequence moves on to another node after this.
+const IMPATIENCE: Duration = Duration::from_secs(1);
+const BULK_IN_FLIGHT: usize = 128;
+const VIOLATIONS_SHOWN: usize = 10;
+
+/// The errors after which a write is promised not to have happened.
+const REFUSALS: [&str; 5] = [
+    "etcdserver: no leader",
+    "etcdserver: not leader",
+    "etcdserver: too many requests",
+    "etcdserver: mvcc: database space exceeded",
+    "etcdserver: corrupt cluster",
+];
+
+pub struct Clients {
+    shared: Arc<Shared>,
+    /// Stopped first, so that the watchers can be seen to catch up.
+    writers: JoinSet<()>,
+    watchers: JoinSet<()>,
+}
+
+struct Shared {
+    start: Instant,
+    /// How long a client rests between two calls.
+    rest: Duration,
+    nodes: Mutex<Vec<Channel>>,
+    history: Mutex<History>,
+    progress: Mutex<Progress>,
+}
+
+/// How the clients are faring.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    pub answered: u64,
+    pub writes_acknowledged: u64,
+    pub errors: u64,
+    pub last_error: String,
+    /// Answers of `DATA_LOSS`.
+    pub losses_reported: u64,
+    /// When the latest write that has been acknowledged was sent.
+    last_write_sent: Option<Instant>,
+    last_written: Revision,
+    /// The watcher that follows the writes has seen all before this.
+    watched: Revision,
+}
+
+impl Clients {
+    /// Clients that do nothing until they are told to.
+    pub fn idle(cluster: &Cluster, rest: Duration) -> Result<Clients> {
+        let nodes = cluster.endpoints().into_iter().map(channel).collect::<Result<_>>()?;
+        let (history, progress) = Default::default();
+        let shared = Shared { start: Instant::now(), rest, nodes: Mutex::new(nodes), history, progress };
+        Ok(Clients { shared: Arc::new(shared), writers: JoinSet::new(), watchers: JoinSet::new() })
+    }
+
+    /// Starts the load: about ten writes for each `rest`, and reads, leases, locks and watches beside them.
+    pub fn start(&mut self) {
+        let _context = BACKGROUND.enter();
+        let shared = || self.shared.clone();
+        for node in 0..self.shared.nodes.lock().len() {
+            self.writers.spawn(kv::keep_noting(shared(), node));
+            self.writers.spawn(kv::use_registers(shared()));
+        }
+        self.writers.spawn(kv::read_the_past(shared()));
+        self.writers.spawn(log::append(shared()));
+        self.writers.spawn(log::follow(shared()));
+        for _ in 0..2 {
+            self.writers.spawn(leases::hold_leases(shared()));
+            self.writers.spawn(leases::hold_locks(shared()));
+        }
+        self.watchers.spawn(watches::follow(shared()));
+        self.watchers.spawn(watches::replay(shared()));
+    }
+
+    /// Calls one more node from now on, as well as all the earlier ones.
+    pub fn add_endpoint(&mut self, endpoint: String) -> Result<()> {
+        let mut nodes = self.shared.nodes.lock();
+        nodes.push(channel(endpoint)?);
+        self.writers.spawn_on(kv::keep_noting(self.shared.clone(), nodes.len() - 1), BACKGROUND.handle());
+        Ok(())
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.shared.progress.lock().clone()
+    }
+
+    /// Whether a write that was sent after `moment` has been acknowledged.
+    pub fn wrote_since(&self, moment: Instant) -> bool {
+        self.shared.progress.lock().last_write_sent.is_some_and(|sent| sent > moment)
+    }
+
+    /// Waits, as long as promise 5 allows, for the load to get a new write acknowledged.
+    pub fn wait_for_write(&self) -> Result<Duration> {
+        let start = Instant::now();
+        poll(PROMISED_RECOVERY, || self.wrote_since(start).then(|| start.elapsed())).with_context(|| {
+            format!("no write for {PROMISED_RECOVERY:?}; the last error: {}", self.progress().last_error)
+        })
+    }
+
+    /// Makes one write through a node, and returns its value, which is like no other.
+    pub fn write(&self, node: usize) -> Result<Vec<u8>, Status> {
+        let (id, _) = BACKGROUND.block_on(kv::call(&self.shared, node, Request::Note, CALL_TIMEOUT))?;
+        Ok(value(id))
+    }
+
+    /// Makes that many writes, as fast as the cluster takes them, and returns their values.
+    pub fn write_many(&self, writes: usize) -> Result<Vec<Vec<u8>>, Status> {
+        let write = |_| kv::call(&self.shared, self.shared.any_node(), Request::Note, CALL_TIMEOUT);
+        let answers = stream::iter(0..writes).map(write).buffered(BULK_IN_FLIGHT);
+        BACKGROUND.block_on(answers.map_ok(|(id, _)| value(id)).try_collect())
+    }
+
+    /// Ends the load, reads everything back from every node, and returns the violations in the record.
+    /// If there are any, the record is written into the cluster's directory.
+    pub fn finish(&mut self, cluster: &Cluster) -> Result<Vec<String>> {
+        BACKGROUND.block_on(self.wind_down(cluster.endpoints()))?;
+        let history = self.shared.history.lock();
+        let mut violations = history.violations();
+        if !violations.is_empty() {
+            save(&history, &violations, &cluster.dir().join("history.txt"))?;
+            violations.truncate(VIOLATIONS_SHOWN);
+        }
+        Ok(violations)
+    }
+
+    async fn wind_down(&mut self, endpoints: Vec<String>) -> Result<()> {
+        let shared = &self.shared;
+        self.writers.shutdown().await;
+        if !self.watchers.is_empty() {
+            watches::expect_caught_up(shared).await;
+        }
+        self.watchers.shutdown().await;
+        let nodes: Vec<_> = endpoints.into_iter().map(channel).collect::<Result<_>>()?;
+        leases::expect_all_expired(shared, &nodes[0]).await;
+        for (node, channel) in nodes.iter().enumerate() {
+            let failed = || format!("reading back from node {node}");
+            insist(async || kv::read_back(shared, node, channel).await).await.with_context(failed)?;
+            insist(async || log::read_back(shared, node, channel).await).await.with_context(failed)?;
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn now(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    fn channel(&self, node: usize) -> Channel {
+        self.nodes.lock()[node].clone()
+    }
+
+    fn any_node(&self) -> usize {
+        rand::random_range(0..self.nodes.lock().len())
+    }
+
+    fn any_channel(&self) -> Channel {
+        self.channel(self.any_node())
+    }
+
+    async fn rest(&self) {
+        tokio::time::sleep(self.rest.mul_f64(rand::random_range(0.0..2.0))).await;
+    }
+
+    fn complain(&self, violation: impl std::fmt::Display) {
+        self.history.lock().complaints.push(format!("at {:.3?}: {violation}", self.now()));
+    }
+
+    /// Waits for a call's answer, and counts it.
+    async fn answer<T>(
+        &self,
+        timeout: Duration,
+        call: impl Future<Output = Result<Response<T>, Status>>,
+    ) -> Result<T, Status> {
+        let result = tokio::time::timeout(timeout, call).await;
+        let mut progress = self.progress.lock();
+        match &result {
+            Ok(Ok(_)) => progress.answered += 1,
+            // Asking for what was compacted or has expired is the client's own doing, and so is impatience.
+            Ok(Err(status)) if matches!(status.code(), Code::OutOfRange | Code::NotFound) => {}
+            Err(_) if timeout < CALL_TIMEOUT => {}
+            Ok(Err(status)) => progress.count_error(status),
+            Err(_) => progress.count_error(&no_answer()),
+        }
+        result.unwrap_or_else(|_| Err(no_answer())).map(Response::into_inner)
+    }
+}
+
+impl Progress {
+    fn count_error(&mut self, status: &Status) {
+        self.errors += 1;
+        self.losses_reported += u64::from(status.code() == Code::DataLoss);
+        self.last_error = format!("{:?}: {}", status.code(), status.message());
+    }
+}
+
+fn no_answer() -> Status {
+    Status::deadline_exceeded("no answer")
+}
+
+fn outcome_of<T>(error: &Status) -> Outcome<T> {
+    if REFUSALS.contains(&error.message()) { Outcome::Refused } else { Outcome::Unknown }
+}
+
+fn channel(endpoint: String) -> Result<Channel> {
+    let _context = BACKGROUND.enter();
+    Ok(Endpoint::from_shared(endpoint)?.connect_timeout(IMPATIENCE).connect_lazy())
+}
+
+/// Tries again for as long as service may take to resume.
+async fn insist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match attempt().await {
+            Ok(done) => return Ok(done),
+            Err(error) if start.elapsed() > PROMISED_RECOVERY => {
+                bail!("after {PROMISED_RECOVERY:?}: {error:#}")
+            }
+            Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    }
+}
+
+fn save(history: &History, violations: &[String], path: &Path) -> Result<()> {
+    let mut file = std::io::BufWriter::new(std::fs::File::create(path)?);
+    violations.iter().try_for_each(|violation| writeln!(file, "{violation}"))?;
+    history.calls.iter().enumerate().try_for_each(|(id, call)| writeln!(file, "{id} {call:?}"))?;
+    history.appends.iter().enumerate().try_for_each(|(id, append)| writeln!(file, "{id} {append:?}"))?;
+    history.watches.iter().try_for_each(|watch| writeln!(file, "{watch:?}"))?;
+    Ok(file.flush()?)
+}

@@ -1,0 +1,92 @@
+//! The watchers: one follows the writes from node to node, and one keeps asking for the past again.
+
+use super::keys::{self, RECORDED};
+use super::kv::PAST;
+use super::{IMPATIENCE, Shared, insist};
+use crate::history::{Event, Revision, Watch};
+use anyhow::{Context, Result, ensure};
+use caulk_server::proto::etcdserverpb::watch_client::WatchClient;
+use caulk_server::proto::etcdserverpb::watch_request::RequestUnion;
+use caulk_server::proto::etcdserverpb::{WatchCreateRequest, WatchRequest};
+use caulk_server::proto::mvccpb::{self, event::EventType};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+use tonic::codegen::tokio_stream::{self, StreamExt};
+
+const BETWEEN_REPLAYS: Duration = Duration::from_secs(1);
+
+pub async fn follow(shared: Arc<Shared>) {
+    loop {
+        let seen = |revision| {
+            shared.progress.lock().watched = revision;
+            true
+        };
+        let from = shared.progress.lock().watched.max(1);
+        let _ = watch(&shared, from, seen).await;
+        shared.rest().await;
+    }
+}
+
+pub async fn replay(shared: Arc<Shared>) {
+    loop {
+        let newest = shared.progress.lock().last_written;
+        let _ = watch(&shared, (newest - rand::random_range(0..PAST)).max(1), |next| next <= newest).await;
+        sleep(BETWEEN_REPLAYS).await;
+    }
+}
+
+pub async fn expect_caught_up(shared: &Shared) {
+    let caught_up = async || {
+        let progress = shared.progress.lock().clone();
+        ensure!(progress.watched > progress.last_written, "{progress:?}");
+        Ok(())
+    };
+    if let Err(error) = insist(caught_up).await {
+        shared.complain(format!("the watcher never saw the last write, {error}"));
+    }
+}
+
+/// Records one watch, on any node, until it breaks or falls silent, or `go_on` says no. That is told each
+/// revision from which a new watch would resume.
+async fn watch(shared: &Shared, from: Revision, mut go_on: impl FnMut(Revision) -> bool) -> Result<()> {
+    let node = shared.any_node();
+    let range = keys::get_all(RECORDED);
+    let create = WatchCreateRequest {
+        key: range.key,
+        range_end: range.range_end,
+        start_revision: from,
+        prev_kv: true,
+        ..Default::default()
+    };
+    let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+    let requests = tokio_stream::once(request).chain(tokio_stream::pending());
+    let mut client = WatchClient::new(shared.channel(node)).max_decoding_message_size(usize::MAX);
+    let mut responses = shared.answer(IMPATIENCE, client.watch(requests)).await?;
+    let slot = {
+        let watches = &mut shared.history.lock().watches;
+        watches.push(Watch { node, from, events: Vec::new() });
+        watches.len() - 1
+    };
+    while let Some(response) = timeout(IMPATIENCE, responses.message()).await?? {
+        if response.canceled {
+            go_on(response.compact_revision.max(from));
+            break;
+        }
+        let events: Result<Vec<_>> = response.events.iter().map(event_of).collect();
+        let events = events.inspect_err(|error| shared.complain(error))?;
+        shared.history.lock().watches[slot].events.extend(&events);
+        if events.last().is_some_and(|last| !go_on(last.revision + 1)) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn event_of(event: &mvccpb::Event) -> Result<Event> {
+    let pair = event.kv.as_ref().context("an event with no key")?;
+    let key = keys::key_of(&pair.key)?;
+    let cell = (event.r#type() == EventType::Put).then(|| keys::cell_of(key, pair)).transpose()?;
+    let previous = event.prev_kv.as_ref().map(|pair| keys::cell_of(key, pair)).transpose()?;
+    Ok(Event { revision: pair.mod_revision, key, cell, previous })
+}
