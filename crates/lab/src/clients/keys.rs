@@ -5,18 +5,15 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb::{PutRequest, RangeRequest};
 use caulk_server::proto::mvccpb::KeyValue;
-use rand::distr::Alphanumeric;
-use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
 
 /// The registers and the ledger lie under this.
 pub const RECORDED: &str = "kv/";
 
 /// A value that names its write and can be told from any alteration of it. A few span several blocks.
 pub fn value(id: Id) -> Vec<u8> {
-    let mut random = SmallRng::seed_from_u64(id as u64);
-    let length = if random.random_ratio(1, 100) { 9000 } else { random.random_range(20..200) };
-    format!("{id}:").bytes().chain(random.sample_iter(Alphanumeric).take(length)).collect()
+    let mut random = fastrand::Rng::with_seed(id as u64);
+    let length = if random.u8(..100) == 0 { 9000 } else { random.usize(20..200) };
+    format!("{id}:").bytes().chain((0..length).map(|_| random.alphanumeric() as u8)).collect()
 }
 
 pub fn id_of(bytes: &[u8]) -> Result<Id> {

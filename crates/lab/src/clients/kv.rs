@@ -40,13 +40,13 @@ pub async fn keep_noting(shared: Arc<Shared>, node: usize) {
 pub async fn use_registers(shared: Arc<Shared>) {
     let mut last_seen = [0; REGISTERS as usize];
     loop {
-        let register = rand::random_range(0..REGISTERS);
+        let register = fastrand::u8(..REGISTERS);
         let modified = &mut last_seen[usize::from(register)];
-        let request = match rand::random_range(0..10) {
+        let request = match fastrand::u8(..10) {
             0..3 => Request::Read { register, mode: ReadMode::Linearizable },
             3 => Request::Read { register, mode: ReadMode::Serializable },
-            4..6 => Request::Write { register, guard: None, delete: rand::random_ratio(1, 4) },
-            _ => Request::Write { register, guard: Some(*modified), delete: rand::random_ratio(1, 8) },
+            4..6 => Request::Write { register, guard: None, delete: fastrand::u8(..4) == 0 },
+            _ => Request::Write { register, guard: Some(*modified), delete: fastrand::u8(..8) == 0 },
         };
         if let Ok((_, answer)) = call(&shared, shared.any_node(), request, IMPATIENCE).await {
             *modified =
@@ -60,12 +60,12 @@ pub async fn use_registers(shared: Arc<Shared>) {
 pub async fn read_the_past(shared: Arc<Shared>) {
     loop {
         let newest = shared.progress.lock().last_written;
-        if newest > PAST && rand::random_ratio(1, 100) {
+        if newest > PAST && fastrand::u8(..100) == 0 {
             let request = CompactionRequest { revision: newest - PAST * 3 / 4, physical: false };
             let _ = shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).compact(request)).await;
         }
-        let mode = ReadMode::At((newest - rand::random_range(0..PAST)).max(1));
-        let request = Request::Read { register: rand::random_range(0..REGISTERS), mode };
+        let mode = ReadMode::At((newest - fastrand::i64(0..PAST)).max(1));
+        let request = Request::Read { register: fastrand::u8(..REGISTERS), mode };
         let _ = call(&shared, shared.any_node(), request, IMPATIENCE).await;
         shared.rest().await;
     }

@@ -43,7 +43,7 @@ async fn hold_lease(shared: &Shared) -> Result<()> {
     let key = Bytes::from(format!("{LEASED}{:x}", lease.id));
     let put = PutRequest { key: key.clone(), lease: lease.id, ..Default::default() };
     shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).put(put)).await?;
-    let (last_renewal, revoke) = (rand::random_range(0..40), rand::random());
+    let (last_renewal, revoke) = (fastrand::u32(..40), fastrand::bool());
     let mut revoked = false;
     for look in 0.. {
         if look <= last_renewal && look % 4 == 0 {

@@ -178,7 +178,7 @@ impl Shared {
     }
 
     fn any_node(&self) -> usize {
-        rand::random_range(0..self.nodes.lock().len())
+        fastrand::usize(..self.nodes.lock().len())
     }
 
     fn any_channel(&self) -> Channel {
@@ -186,7 +186,7 @@ impl Shared {
     }
 
     async fn rest(&self) {
-        tokio::time::sleep(self.rest.mul_f64(rand::random_range(0.0..2.0))).await;
+        tokio::time::sleep(self.rest.mul_f64(2.0 * fastrand::f64())).await;
     }
 
     fn complain(&self, violation: impl std::fmt::Display) {

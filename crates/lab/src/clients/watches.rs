@@ -31,7 +31,7 @@ pub async fn follow(shared: Arc<Shared>) {
 pub async fn replay(shared: Arc<Shared>) {
     loop {
         let newest = shared.progress.lock().last_written;
-        let _ = watch(&shared, (newest - rand::random_range(0..PAST)).max(1), |next| next <= newest).await;
+        let _ = watch(&shared, (newest - fastrand::i64(0..PAST)).max(1), |next| next <= newest).await;
         sleep(BETWEEN_REPLAYS).await;
     }
 }

@@ -23,8 +23,8 @@ pub struct Subnet {
 impl Subnet {
     pub fn claim() -> Result<Subnet> {
         for _ in 0..ATTEMPTS {
-            let prefix = [rand::random_range(1..255), rand::random()];
-            let port = rand::random_range(PORTS) & !1;
+            let prefix = [fastrand::u8(1..255), fastrand::u8(..)];
+            let port = fastrand::u16(PORTS) & !1;
             let hold = |port| TcpListener::bind((Ipv4Addr::new(127, prefix[0], prefix[1], OWN_HOST), port));
             if let (Ok(client), Ok(peer)) = (hold(port), hold(port + 1)) {
                 return Ok(Subnet { prefix, port, hosts_given: 0, _claim: [client, peer] });

@@ -5,14 +5,14 @@
 
 mod address;
 mod children;
-pub mod damage;
 mod link;
 mod node;
 
 pub use children::{caulk, program};
 pub use link::Link;
-pub use node::{Backup, Node, Program};
+pub use node::{Node, Program};
 
+use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
 use address::Subnet;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Role, State, Status};
@@ -166,6 +166,18 @@ impl Cluster {
         nodes.iter().try_for_each(|&i| self[i].power_loss())
     }
 
+    /// The same, with disks that `forget` the syncs that they dropped in that much time before it.
+    pub fn forgetful_power_loss(
+        &mut self,
+        nodes: &[usize],
+        forget: Duration,
+        remains: Remains,
+    ) -> Result<()> {
+        self.crash(nodes);
+        let loss = PowerLoss { at: wall_clock(), forget, remains };
+        nodes.iter().try_for_each(|&i| self[i].lose_power(loss, &mut Rng::new()).map(drop))
+    }
+
     /// Puts a blank machine with new addresses in a member's place, not yet started, and returns the old
     /// one as it is. The new one's links have no proxies.
     pub fn replace(&mut self, i: usize) -> Result<Node> {
@@ -221,6 +233,26 @@ impl Cluster {
     pub fn wait_until_serving(&self, nodes: &[usize]) -> Result<Duration> {
         let serving = |status: &Status| status.state == State::Serving && status.damage.is_empty();
         self.wait_for(nodes, "serving", PROMISED_RECOVERY, serving)
+    }
+
+    /// Waits until each node is serving, has read all its files and found no damage, and holds no permit.
+    pub fn wait_until_whole(&self) -> Result<Duration> {
+        let whole = |status: &Status| {
+            status.state == State::Serving
+                && status.verified
+                && status.damage.is_empty()
+                && status.permits.is_empty()
+        };
+        self.wait_for(&self.all(), "serving, verified, no damage, no permits", PROMISED_RECOVERY, whole)
+    }
+
+    /// Stops every node, and has `caulk inspect` look at its files.
+    pub fn stop_and_inspect(&mut self) -> Result<()> {
+        self.nodes.iter_mut().try_for_each(Node::check_alive)?;
+        for node in &mut self.nodes {
+            node.stop();
+        }
+        self.nodes.iter().try_for_each(Node::inspect)
     }
 
     /// Waits until the status of each of these nodes passes `test`, and says how long that took.

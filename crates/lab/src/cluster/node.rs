@@ -1,8 +1,9 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
 use super::children::{built, caulk, tethered};
-use super::damage::Files;
-use anyhow::{Context, Result, ensure};
+use crate::disk::damage::{self, Backup, Files, Harm, Spot};
+use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power, wall_clock};
+use anyhow::{Context, Result, bail, ensure};
 use caulk_node::Status;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
@@ -14,7 +15,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
-use tempfile::TempDir;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -43,19 +43,17 @@ pub struct Node {
     pub launcher: Vec<String>,
     pub data_dir: PathBuf,
     pub run_dir: PathBuf,
+    /// Where the faulty disk keeps its journal and takes its orders.
+    pub side_dir: PathBuf,
     /// All that its processes have printed, and between their lines what the harness did to them.
     pub log: PathBuf,
     pub client_address: SocketAddr,
     pub peer_address: SocketAddr,
     /// Its `--initial-cluster`.
     pub peers: BTreeMap<String, SocketAddr>,
-    home: PathBuf,
     process: Option<Child>,
     paused: bool,
 }
-
-/// A copy of a data directory.
-pub struct Backup(TempDir);
 
 impl Node {
     /// A machine whose files are under `home`. Its peer port is the one after its client port.
@@ -68,11 +66,11 @@ impl Node {
             launcher: Vec::new(),
             data_dir: home.join("data"),
             run_dir: home.join("run"),
+            side_dir: home.join("side"),
             log: home.with_added_extension("log"),
             client_address,
             peer_address: SocketAddr::new(client_address.ip(), client_address.port() + 1),
             peers: BTreeMap::new(),
-            home: home.to_owned(),
             process: None,
             paused: false,
         })
@@ -102,6 +100,9 @@ impl Node {
         command.arg("--data-dir").arg(&self.data_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
         command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
+        if self.program == Program::Lab {
+            command.arg("--side-dir").arg(&self.side_dir);
+        }
         command.args(&self.args);
         Ok(command)
     }
@@ -126,6 +127,15 @@ impl Node {
         self.process.as_mut()?.try_wait().ok()?
     }
 
+    /// Nothing that the harness does to a node's disk or links may make its process exit.
+    pub fn check_alive(&mut self) -> Result<()> {
+        let Some(status) = self.exited() else { return Ok(()) };
+        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let last_words = log.rfind("panicked at").and_then(|at| log.get(at..)).or(log.lines().last());
+        let last_words: Vec<_> = last_words.unwrap_or_default().lines().take(2).collect();
+        bail!("{} ended by itself, with {status}: {}", self.name, last_words.join(" "))
+    }
+
     /// SIGKILL.
     pub fn crash(&mut self) {
         if self.end(Signal::KILL).is_some() {
@@ -140,11 +150,24 @@ impl Node {
         self.end(Signal::TERM)
     }
 
-    /// SIGKILL and an emptied run directory. Where nodes share a machine, crash them all first.
+    /// [`Node::lose_power`] with an honest disk, which may lose any part of what was not synced.
     pub fn power_loss(&mut self) -> Result<()> {
+        let rng = &mut Rng::new();
+        let loss = PowerLoss { at: wall_clock(), forget: Duration::ZERO, remains: Remains::random(rng) };
+        self.lose_power(loss, rng).map(drop)
+    }
+
+    /// SIGKILL, an emptied run directory and, for a [`Program::Lab`], what the loss does to the disk. Where
+    /// nodes share a machine, crash them all first.
+    pub fn lose_power(&mut self, loss: PowerLoss, rng: &mut Rng) -> Result<Aftermath> {
         self.crash();
-        self.note("power loss");
-        empty(&self.run_dir)
+        empty(&self.run_dir)?;
+        let aftermath = lose_power(&self.disk()?, loss, rng)?;
+        self.note(format_args!(
+            "power loss, forgetting {:?}, {:?}: {aftermath:?}",
+            loss.forget, loss.remains
+        ));
+        Ok(aftermath)
     }
 
     pub fn pause(&mut self) {
@@ -173,30 +196,53 @@ impl Node {
         Ok(())
     }
 
-    /// The data directory, to search or to damage.
-    pub fn files(&self) -> Files<'_> {
-        Files::of(self)
+    /// The data directory, to search, copy, damage or steer.
+    pub fn disk(&self) -> Result<Folder> {
+        Ok(Folder::new(&self.data_dir, &self.side_dir)?)
+    }
+
+    /// Makes the disk of a [`Program::Lab`] misbehave, until it is told otherwise.
+    pub fn steer(&self, faults: Faults) -> Result<()> {
+        self.note(format_args!("{faults:?}"));
+        Ok(self.disk()?.steer(&faults)?)
+    }
+
+    /// Where a value lies in files of one kind.
+    pub fn locate(&self, files: Files, value: &[u8]) -> Result<Vec<Spot>> {
+        Ok(damage::find(&self.disk()?, files, value)?)
+    }
+
+    pub fn harm(&self, harm: &Harm, spot: &Spot) -> Result<()> {
+        self.note(format_args!("{harm:?} at {spot}"));
+        Ok(harm.apply(&self.disk()?, spot)?)
+    }
+
+    pub fn ruin_metadata(&self, rng: &mut Rng) -> Result<()> {
+        self.note("ruin every copy of the metadata");
+        Ok(damage::ruin_metadata(&self.disk()?, rng)?)
     }
 
     /// Leaves the data directory empty.
     pub fn wipe(&self) -> Result<()> {
         self.note("wipe");
-        empty(&self.data_dir)
+        Ok(damage::wipe(&self.disk()?)?)
     }
 
-    /// Copies the data directory. Stop or pause the node first.
-    pub fn back_up(&self) -> Result<Backup> {
+    /// Copies the data directory as it is at one moment, with the process paused meanwhile.
+    pub fn back_up(&mut self) -> Result<Backup> {
         self.note("back up");
-        let copy = tempfile::Builder::new().prefix("backup-").tempdir_in(&self.home)?;
-        copy_files(&self.data_dir, copy.path())?;
-        Ok(Backup(copy))
+        let (disk, was_paused) = (self.disk()?, self.paused);
+        self.pause();
+        let backup = Backup::take(&disk);
+        if !was_paused {
+            self.resume();
+        }
+        Ok(backup?)
     }
 
-    /// Puts a copy in the place of the data directory's files.
     pub fn restore(&self, backup: &Backup) -> Result<()> {
-        self.note("restore a backup");
-        empty(&self.data_dir)?;
-        copy_files(backup.0.path(), &self.data_dir)
+        self.note("put an old copy back");
+        Ok(backup.put_back(&self.disk()?)?)
     }
 
     pub fn describe(&self) -> String {
@@ -251,16 +297,6 @@ fn empty(dir: &Path) -> Result<()> {
             // Nodes that share a machine may lose power on several threads at once.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             other => other.with_context(|| format!("removing {}", path.display()))?,
-        }
-    }
-    Ok(())
-}
-
-fn copy_files(from: &Path, to: &Path) -> Result<()> {
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        if entry.file_type()?.is_file() {
-            fs::copy(entry.path(), to.join(entry.file_name()))?;
         }
     }
     Ok(())
