@@ -1,1 +1,78 @@
-fn main() {}
+//! The project's chores: `cargo xtask --help`.
+
+mod tools;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+#[derive(Parser)]
+#[command(name = "cargo xtask")]
+enum Task {
+    /// Fetch what the tests need, build both programs, and run every test
+    Test {
+        /// For `cargo test`, such as a part of a test's name
+        #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
+        args: Vec<String>,
+    },
+    /// Check formatting, and run clippy with its warnings as errors
+    Lint,
+}
+
+fn main() -> Result<()> {
+    match Task::parse() {
+        Task::Test { args } => test(&args),
+        Task::Lint => lint(),
+    }
+}
+
+/// Everything is built once, in release mode: the tests run the programs that users run, and whole clusters.
+/// Assertions and overflow checks stay on there.
+fn test(args: &[String]) -> Result<()> {
+    let python = tools::python_packages()?;
+    run(cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]))?;
+    let mut test = cargo(["test", "--release", "--locked", "--workspace", "--no-fail-fast"]);
+    test.args(args).env("CAULK_TEST_BIN", target_dir().join("release")).env("CAULK_TEST_PYTHON", python);
+    if std::env::var_os("RUST_TEST_THREADS").is_none() {
+        // Tests on real processes mostly wait, so a small machine runs several. They also share one disk.
+        let threads = std::thread::available_parallelism()?.get().clamp(4, 12);
+        test.env("RUST_TEST_THREADS", threads.to_string());
+    }
+    run(test)
+}
+
+fn lint() -> Result<()> {
+    run(cargo(["fmt", "--all", "--check"]))?;
+    run(cargo(["clippy", "--locked", "--workspace", "--all-targets", "--", "--deny", "warnings"]))
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask lies in the workspace")
+}
+
+/// This program is `debug/xtask` in it, wherever cargo has been told to put it.
+fn target_dir() -> PathBuf {
+    let program = std::env::current_exe().expect("a program knows its path");
+    program.ancestors().nth(2).expect("cargo built this program").into()
+}
+
+fn cargo<const N: usize>(args: [&str; N]) -> Command {
+    let mut command = Command::new(env!("CARGO"));
+    command.args(args).current_dir(root());
+    // `cargo run` sets these for this program. Some build scripts watch them, and would run again.
+    let ours = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(ours)) {
+        command.env_remove(name);
+    }
+    command
+}
+
+fn run(mut command: Command) -> Result<()> {
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    eprintln!("$ {line}");
+    let status = command.status().with_context(|| format!("cannot run {line}"))?;
+    ensure!(status.success(), "{line} failed: {status}");
+    Ok(())
+}
