@@ -8,6 +8,7 @@ pub mod disk;
 pub mod full_log;
 pub mod history;
 pub mod load;
+pub mod node;
 pub mod page;
 pub mod usage;
 

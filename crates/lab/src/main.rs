@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, compare, full_log};
+use caulk_lab::{Findings, bench, compare, full_log, node};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -20,6 +20,7 @@ enum Command {
     Bench(bench::Args),
     Compare(compare::Args),
     FullLog(full_log::Args),
+    Node(Box<node::Args>),
 }
 
 fn main() -> Result<ExitCode> {
@@ -28,6 +29,7 @@ fn main() -> Result<ExitCode> {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
+        Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),
     }
 }
 

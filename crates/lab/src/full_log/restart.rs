@@ -1,8 +1,8 @@
 //! What a restart reads, how long a cold one takes, how much memory it all needs, and what a flipped bit costs.
 
 use super::{Figure, Subject};
-use crate::cluster::damage::{CHECKPOINTS, Place, SEGMENTS};
 use crate::cluster::{Node, PROMISED_RECOVERY};
+use crate::disk::damage::{Files, Harm, Spot};
 use crate::load::{self, State};
 use crate::usage::{Usage, evict};
 use anyhow::{Context, Result, ensure};
@@ -50,7 +50,7 @@ pub(super) async fn measure(subject: &mut Subject) -> Result<Vec<Figure>> {
     cluster.wait_for(&all, "its state loaded", PATIENCE, |status| status.loaded)?;
     figures.push(peak("peak memory in restarting", cluster.pids())?);
 
-    for (kind, name) in [(SEGMENTS, "the log"), (CHECKPOINTS, "a checkpoint")] {
+    for (kind, name) in [(Files::Segments, "the log"), (Files::Checkpoints, "a checkpoint")] {
         let fetched = flip_and_repair(subject, kind)? as f64 / 1e3;
         figures.push(
             Figure::new(format!("fetched for a bit flipped in {name}, kB"), fetched).at_most(FLIP_REPAIR_KB),
@@ -79,19 +79,19 @@ fn read_before_voting(node: &mut Node) -> Result<[Figure; 2]> {
 }
 
 /// Returns the bytes that a follower of an idle cluster fetches once it has found the flip.
-fn flip_and_repair(subject: &mut Subject, kind: &str) -> Result<u64> {
+fn flip_and_repair(subject: &mut Subject, kind: Files) -> Result<u64> {
     let cluster = &mut subject.cluster;
     cluster.wait_until_serving(&cluster.all())?;
     let victim = cluster.all_but(&[cluster.wait_for_leader()?])[0];
     cluster[victim].crash();
-    let files = cluster[victim].files().list(kind)?;
+    let files = kind.on(&cluster[victim].disk()?)?;
     // The newest two segments are the spare and the log's end. The one before holds ordinary writes.
     let chosen = match kind {
-        SEGMENTS => files.iter().nth_back(2),
+        Files::Segments => files.iter().nth_back(2),
         _ => files.iter().max_by_key(|(_, length)| length),
     };
-    let (file, length) = chosen.with_context(|| format!("too few files begin with {kind}"))?;
-    cluster[victim].files().flip_bit(&Place::new(file, length * 7 / 8), 0)?;
+    let (file, length) = chosen.with_context(|| format!("too few {kind:?}"))?;
+    cluster[victim].harm(&Harm::Flip(0), &Spot { file: file.clone(), offset: length * 7 / 8 })?;
 
     cluster[victim].start()?;
     let mended =

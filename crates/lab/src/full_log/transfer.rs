@@ -1,8 +1,8 @@
 //! Repairs and transfers that race trimming: the log moves on at full rate while a slow link carries them.
 
 use super::{Args, Figure, Subject};
-use crate::cluster::damage::SEGMENTS;
 use crate::cluster::{Cluster, Link};
+use crate::disk::damage::{Files, Harm, Spot};
 use crate::load::Pace;
 use anyhow::{Context, Result};
 use caulk_node::{State, Status};
@@ -60,8 +60,8 @@ fn settle(cluster: &mut Cluster) -> Result<()> {
     let down: Vec<_> = cluster.all().into_iter().filter(|&i| cluster[i].pid().is_none()).collect();
     cluster.start(&down)?;
     cluster.all().into_iter().try_for_each(|i| wait_until_whole(cluster, i))?;
-    let enough =
-        || cluster[RECEIVER].files().list(SEGMENTS).ok().filter(|all| all.len() >= MISSING_SEGMENTS + 2);
+    let disk = cluster[RECEIVER].disk()?;
+    let enough = || Files::Segments.on(&disk).ok().filter(|all| all.len() >= MISSING_SEGMENTS + 2);
     crate::cluster::poll(PATIENCE, enough).map(drop).context("--transfer-log-size holds too few segments")
 }
 
@@ -72,14 +72,10 @@ fn race(cluster: &mut Cluster, need: Need, mishap: Option<Mishap>) -> Result<(Du
         Need::Transfer => cluster[RECEIVER].wipe()?,
         Need::Repair => {
             // The newest, apart from the spare and the log's end: trimming does not make these needless at once.
-            let files = cluster[RECEIVER].files();
-            let segments = files.list(SEGMENTS)?;
-            segments
-                .iter()
-                .rev()
-                .skip(2)
-                .take(MISSING_SEGMENTS)
-                .try_for_each(|(name, _)| files.remove(name))?;
+            let segments = Files::Segments.on(&cluster[RECEIVER].disk()?)?;
+            for (file, _) in segments.into_iter().rev().skip(2).take(MISSING_SEGMENTS) {
+                cluster[RECEIVER].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
+            }
         }
     }
     let peers = cluster.all_but(&[RECEIVER]);

@@ -1,0 +1,110 @@
+//! A majority that plain Raft would trust has lost acknowledged writes, and must not go on without them.
+
+use crate::story::{Landmark, Story, WINDOW};
+use anyhow::{Result, ensure};
+use caulk_lab::disk::Remains;
+use caulk_lab::disk::damage::{Backup, Files};
+
+fn expect_forgotten(story: &Story, node: usize, value: &[u8]) -> Result<()> {
+    ensure!(story[node].locate(Files::Segments, value)?.is_empty(), "the disk was to forget the write");
+    Ok(())
+}
+
+#[test]
+fn three_that_forgot_their_newest_writes_do_not_elect_among_themselves() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    let value = story.clients.write(a)?;
+    story.forgetful_power_loss(&[a, b, c], WINDOW, Remains::Nothing)?;
+    [a, b, c].iter().try_for_each(|&node| expect_forgotten(&story, node, &value))?;
+    story.cut_off(&[d, e]);
+    story.start(&[a, b, c])?;
+    story.expect_waiting(&[a, b, c], &[d, e])?;
+    story.heal();
+    story.expect_writes("the survivors were back")?;
+    story.finish()
+}
+
+/// Two lag while three take writes. Two of those three crash, and `spoil` ends the third, which then returns
+/// with only the laggards. It is given a write that they lack, and a copy from before it.
+fn returns_with_only_the_laggards(
+    spoil: impl Fn(&mut Story, usize, &Landmark, &Backup) -> Result<()>,
+) -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    let backup = story[c].back_up()?;
+    story.cut_off(&[d, e]);
+    story.expect_writes("two were cut off")?;
+    let landmark = story.landmark(&[a, b, c])?;
+    story.crash(&[a, b, c]);
+    spoil(&mut story, c, &landmark, &backup)?;
+    story.heal();
+    story.start(&[c])?;
+    story.expect_waiting(&[c], &[a, b])?;
+    story.start(&[a, b])?;
+    story.expect_writes("the other two returned")?;
+    story.finish()
+}
+
+#[test]
+fn damaged_after_a_crash_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, landmark, _| story.flip(&[node], landmark))
+}
+
+#[test]
+fn damaged_after_a_power_loss_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, landmark, _| {
+        story.power_loss(&[node])?;
+        story.flip(&[node], landmark)
+    })
+}
+
+#[test]
+fn wiped_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, _, _| {
+        story.power_loss(&[node])?;
+        story[node].wipe()
+    })
+}
+
+#[test]
+fn wiped_with_its_memo_left_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, _, _| story[node].wipe())
+}
+
+#[test]
+fn with_dropped_fsyncs_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, landmark, _| {
+        story.forgetful_power_loss(&[node], WINDOW, Remains::Nothing)?;
+        expect_forgotten(story, node, &landmark.value)
+    })
+}
+
+#[test]
+fn restored_from_a_copy_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, _, backup| {
+        story.power_loss(&[node])?;
+        story[node].restore(backup)
+    })
+}
+
+#[test]
+fn restored_from_a_copy_with_its_memo_left_among_laggards() -> Result<()> {
+    returns_with_only_the_laggards(|story, node, _, backup| story[node].restore(backup))
+}
+
+/// But for the one entry, these three would elect at once, as in `all_five_crash_and_three_return`.
+#[test]
+fn nodes_with_known_damage_neither_vote_nor_stand() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [a, _, c, d, e] = story.cast()?;
+    let landmark = story.landmark(&all)?;
+    story.crash(&all);
+    story.flip(&[c, d, e], &landmark)?;
+    story.start(&[c, d, e])?;
+    story.expect_refusal(&[c, d, e], "damage", |status| !status.damage.is_empty())?;
+    story.expect_no_votes(&[c, d, e])?;
+    story.start(&[a])?;
+    story.expect_writes("an intact copy returned")?;
+    story.finish()
+}

@@ -1,0 +1,15 @@
+//! What must happen when real nodes fail under load, one short story at a time.
+//!
+//! Every story that ends well ends the same way ([`story::Story::finish`]): all nodes serve, every
+//! acknowledged write is read back from each, the clients' record breaks no promise, and `caulk inspect` finds
+//! every disk whole. A story that fails keeps its nodes' logs and files, and says where.
+
+mod bad_input;
+mod damaged_outages;
+mod forgetting;
+mod loss;
+mod outages;
+mod replacement;
+mod running_damage;
+mod story;
+mod trimming;

@@ -1,0 +1,129 @@
+//! Nodes stop and come back, and their disks are honest.
+
+use crate::story::Story;
+use anyhow::Result;
+use caulk_node::State;
+
+fn three_lose_power_and_return(returning: usize) -> Result<()> {
+    let mut story = Story::begin()?;
+    let [leader, b, c, _, _] = story.cast()?;
+    let rack = [b, leader, c];
+    story.power_loss(&rack)?;
+    story.start(&rack[..returning])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
+#[test]
+fn three_lose_power_and_all_return() -> Result<()> {
+    three_lose_power_and_return(3)
+}
+
+#[test]
+fn three_lose_power_and_two_return() -> Result<()> {
+    three_lose_power_and_return(2)
+}
+
+#[test]
+fn three_lose_power_and_one_returns() -> Result<()> {
+    three_lose_power_and_return(1)
+}
+
+#[test]
+fn two_survivors_refuse_until_a_third_returns() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [leader, b, c, d, e] = story.cast()?;
+    story.power_loss(&[c, d, e])?;
+    story.expect_refusal(&[leader, b], "no quorum", |status| !status.takes_writes)?;
+    story.start(&[e])?;
+    story.expect_writes("the third's return")?;
+    story.finish()
+}
+
+#[test]
+fn all_five_crash_and_three_return() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [_, _, c, d, e] = story.cast()?;
+    story.crash(&all);
+    story.start(&[c, d, e])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
+#[test]
+fn all_five_lose_power_and_wait_for_the_fifth() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [a, b, c, d, e] = story.cast()?;
+    story.power_loss(&all)?;
+    story.start(&[a, b, c, d])?;
+    story.expect_waiting(&[a, b, c, d], &[e])?;
+    story.start(&[e])?;
+    story.expect_writes("the fifth's return")?;
+    story.finish()
+}
+
+#[test]
+fn with_disks_declared_honest_any_three_resume() -> Result<()> {
+    let mut story = Story::begin_with(5, &["--fsync-window", "0"])?;
+    let all @ [_, _, c, d, e] = story.cast()?;
+    story.power_loss(&all)?;
+    story.start(&[c, d, e])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
+#[test]
+fn strict_recovery_does_not_believe_two_survivors() -> Result<()> {
+    let mut story = Story::begin_with(5, &["--strict-recovery"])?;
+    let [a, b, c, _, _] = story.cast()?;
+    story.power_loss(&[a, b, c])?;
+    story.start(&[a])?;
+    story.expect_waiting(&[a], &[b, c])?;
+    story.start(&[b, c])?;
+    story.expect_writes("all five answered")?;
+    story.finish()
+}
+
+#[test]
+fn a_paused_leader_is_replaced_and_serves_nothing_stale() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [leader, ..] = story.cast::<5>()?;
+    story[leader].pause();
+    story.expect_writes("the pause")?;
+    story[leader].resume();
+    story.write_segments(1)?;
+    story.finish()
+}
+
+#[test]
+fn a_leader_cut_off_with_one_follower_is_replaced() -> Result<()> {
+    let story = Story::begin()?;
+    let [leader, b, ..] = story.cast::<5>()?;
+    story.cut_off(&[leader, b]);
+    story.expect_writes("the cut")?;
+    story.write_segments(1)?;
+    story.finish()
+}
+
+#[test]
+fn of_three_members_one_that_lost_power_needs_both_peers() -> Result<()> {
+    let mut story = Story::begin_with(3, &[])?;
+    let [a, b, _] = story.cast()?;
+    story.power_loss(&[a])?;
+    story.expect_writes("the leader's end")?;
+    story.crash(&[b]);
+    story.start(&[a])?;
+    story.expect_refusal(&[a], "waiting", |status| status.state == State::Waiting)?;
+    story.start(&[b])?;
+    story.expect_writes("all three answered")?;
+    story.finish()
+}
+
+#[test]
+fn a_single_member_trusts_its_disk() -> Result<()> {
+    let mut story = Story::begin_with(1, &[])?;
+    story.forgetful_power_loss(&[0], Default::default(), caulk_lab::disk::Remains::Patchwork)?;
+    story.start(&[0])?;
+    story.expect_writes("its return")?;
+    story.finish()
+}

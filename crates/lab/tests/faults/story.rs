@@ -1,0 +1,221 @@
+//! The words that the stories are told in.
+
+use anyhow::{Context, Result, ensure};
+use caulk_lab::clients::Clients;
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use caulk_lab::disk::Faults;
+use caulk_lab::disk::damage::{Files, Harm, Spot};
+use caulk_node::{Role, State, Status};
+use parking_lot::{Condvar, Mutex};
+use std::ops::{Deref, DerefMut, RangeInclusive};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+/// The default `--fsync-window`.
+pub const WINDOW: Duration = Duration::from_secs(2);
+/// Long enough for a wrong election to be held, its permits to age and a write to be taken.
+pub const LONG_ENOUGH: Duration = Duration::from_secs(5);
+/// For work that has no promised time, and must only finish.
+pub const EVENTUALLY: Duration = Duration::from_secs(120);
+
+const REST: Duration = Duration::from_millis(25);
+const CORES_FOR_A_STORY: usize = 3;
+
+pub struct Story {
+    cluster: Cluster,
+    pub clients: Clients,
+    /// Declared last, so that it is given up after the nodes have gone.
+    _turn: Turn,
+    ended_well: bool,
+}
+
+/// An acknowledged write, to aim damage at.
+pub struct Landmark {
+    pub value: Vec<u8>,
+    /// Its entry is one of these.
+    pub indexes: RangeInclusive<u64>,
+}
+
+impl Story {
+    /// Five nodes under load, with a few segments of log behind them.
+    pub fn begin() -> Result<Story> {
+        Story::begin_with(5, &[])
+    }
+
+    pub fn begin_with(nodes: usize, flags: &[&str]) -> Result<Story> {
+        let mut story = Story::begin_idle(nodes, flags)?;
+        story.clients.start();
+        story.write_segments(3)?;
+        Ok(story)
+    }
+
+    /// The disks drop every sync, which does no harm until a power loss is told to forget.
+    pub fn begin_idle(nodes: usize, flags: &[&str]) -> Result<Story> {
+        let _turn = Turn::take();
+        let args = ["--segment-bytes", "524288"].iter().chain(flags).map(|&flag| flag.to_owned()).collect();
+        let cluster = Cluster::found(&Options {
+            nodes,
+            program: Program::Lab,
+            args,
+            links: true,
+            ..Options::default()
+        })?;
+        let story = Story { clients: Clients::idle(&cluster, REST)?, cluster, _turn, ended_well: false };
+        story.all().iter().try_for_each(|&i| story[i].steer(lying_disk()))?;
+        story.wait_until_whole()?;
+        Ok(story)
+    }
+
+    /// All the nodes, the leader first, once there is nothing wrong with any.
+    pub fn cast<const N: usize>(&self) -> Result<[usize; N]> {
+        self.wait_until_whole()?;
+        let leader = self.wait_for_leader()?;
+        Ok(std::array::from_fn(|i| (leader + i) % N))
+    }
+
+    /// Lets the load run until the log is longer by this many segments.
+    pub fn write_segments(&self, segments: usize) -> Result<()> {
+        let leader = &self[self.wait_for_leader()?];
+        let newest = || Files::Segments.on(&leader.disk().ok()?).ok()?.pop();
+        for _ in 0..segments {
+            let before = newest();
+            poll(EVENTUALLY, || (newest() > before).then_some(())).context("the log does not grow")?;
+        }
+        Ok(())
+    }
+
+    /// Makes a write, and waits until it is committed on each of these nodes.
+    pub fn landmark(&self, nodes: &[usize]) -> Result<Landmark> {
+        let before = self[nodes[0]].status()?.commit_index;
+        let value = self.clients.write(nodes[0])?;
+        let after = self[self.wait_for_leader()?].status()?.last_index;
+        self.wait_for(nodes, "the write", PROMISED_RECOVERY, |status| status.commit_index >= after)?;
+        Ok(Landmark { value, indexes: before + 1..=after })
+    }
+
+    /// The middle of a landmark's value in a node's log.
+    pub fn spot(&self, node: usize, landmark: &Landmark) -> Result<Spot> {
+        let start = self[node].locate(Files::Segments, &landmark.value)?.pop();
+        let start = start.with_context(|| format!("{}'s log lacks the value", self[node].name))?;
+        Ok(Spot { offset: start.offset + landmark.value.len() as u64 / 2, ..start })
+    }
+
+    pub fn flip(&self, nodes: &[usize], landmark: &Landmark) -> Result<()> {
+        nodes.iter().try_for_each(|&i| self[i].harm(&Harm::Flip(3), &self.spot(i, landmark)?))
+    }
+
+    /// Promise 5.
+    pub fn expect_writes(&self, when: &str) -> Result<()> {
+        let took = self.clients.wait_for_write().with_context(|| when.to_owned())?;
+        println!(
+            "{}: writes resumed {took:.2?} after {when}",
+            std::thread::current().name().unwrap_or_default()
+        );
+        Ok(())
+    }
+
+    /// No write is taken, from now until [`LONG_ENOUGH`] after these nodes reach the state, and they stay in it.
+    pub fn expect_refusal(&self, nodes: &[usize], what: &str, test: impl Fn(&Status) -> bool) -> Result<()> {
+        let start = Instant::now();
+        self.wait_for(nodes, what, PROMISED_RECOVERY, &test)?;
+        sleep(LONG_ENOUGH);
+        ensure!(!self.clients.wrote_since(start), "a write was acknowledged while nodes should show: {what}");
+        self.wait_for(nodes, what, PROMISED_RECOVERY, &test).map(drop)
+    }
+
+    /// They refuse, name only absent nodes as those that they wait for, and take no part in elections.
+    pub fn expect_waiting(&self, nodes: &[usize], absent: &[usize]) -> Result<()> {
+        let is_absent = |name: &String| absent.iter().any(|&i| self[i].name == *name);
+        self.expect_refusal(nodes, "waiting for the absent", |status| {
+            let names = &status.waiting_for;
+            status.state == State::Waiting && !names.is_empty() && names.iter().all(is_absent)
+        })?;
+        self.expect_no_votes(nodes)
+    }
+
+    /// Promise 4, for the whole life of these processes.
+    pub fn expect_no_votes(&self, nodes: &[usize]) -> Result<()> {
+        for &i in nodes {
+            let Status { name, role, counters, .. } = self[i].status()?;
+            let kept_out = role == Role::Follower && counters.votes_cast == 0 && counters.campaigns == 0;
+            ensure!(kept_out, "{name} took part in an election: {role:?}, {counters:?}");
+        }
+        Ok(())
+    }
+
+    /// Brings back whoever is missing, and checks everything.
+    pub fn finish(mut self) -> Result<()> {
+        self.heal();
+        let down: Vec<_> = self.all().into_iter().filter(|&i| self[i].pid().is_none()).collect();
+        self.start(&down)?;
+        self.wait_until_whole()?;
+        let violations = self.clients.finish(&self.cluster)?;
+        ensure!(violations.is_empty(), "{}", violations.join("\n"));
+        ensure!(
+            self.clients.progress().losses_reported == 0,
+            "a client was told of a loss, and there was none"
+        );
+        self.stop_and_inspect()?;
+        self.end()
+    }
+
+    /// For a story that rightly ends in refusal.
+    pub fn end(mut self) -> Result<()> {
+        self.all().into_iter().try_for_each(|i| self[i].check_alive())?;
+        self.ended_well = true;
+        Ok(())
+    }
+}
+
+pub fn lying_disk() -> Faults {
+    Faults { dropped_syncs: 1.0, ..Faults::default() }
+}
+
+impl Deref for Story {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl DerefMut for Story {
+    fn deref_mut(&mut self) -> &mut Cluster {
+        &mut self.cluster
+    }
+}
+
+impl Drop for Story {
+    fn drop(&mut self) {
+        if !self.ended_well {
+            for i in self.all() {
+                self[i].check_alive().unwrap_or_else(|error| eprintln!("{error}"));
+            }
+            eprintln!("at the end:\n{}\nlogs and files: {}", self.describe(), self.cluster.keep().display());
+        }
+    }
+}
+
+/// A story is five processes and their clients, so fewer run at once than the test harness has threads.
+struct Turn;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ONE_ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn take() -> Turn {
+        let most =
+            std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_FOR_A_STORY));
+        let mut running = RUNNING.lock();
+        ONE_ENDED.wait_while(&mut running, |running| *running >= most);
+        *running += 1;
+        Turn
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock() -= 1;
+        ONE_ENDED.notify_one();
+    }
+}

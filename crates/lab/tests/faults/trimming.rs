@@ -1,0 +1,132 @@
+//! The log is trimmed all the time, so the state rests on checkpoints, and repairs race the trimming.
+
+use crate::loss::expect_lost;
+use crate::story::{EVENTUALLY, Story};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::Link;
+use caulk_lab::disk::damage::{Files, Harm, Spot};
+use caulk_node::{State, Status};
+
+const RETAIN_BYTES: u64 = 2 << 20;
+/// With the values' usual size, a state of some megabytes: several times the log that is retained.
+const BULK_WRITES: usize = 40_000;
+/// On each link, a little more than the load writes.
+const SLOW: Link = Link::Slow { bytes_per_second: 1_500_000 };
+
+/// Under load, with a large state. Returns values from all over it, which are no longer in any log.
+fn begin() -> Result<(Story, Vec<Vec<u8>>)> {
+    let mut story = Story::begin_idle(5, &["--retain-bytes", &RETAIN_BYTES.to_string()])?;
+    let values = story.clients.write_many(BULK_WRITES)?;
+    let written = story[story.wait_for_leader()?].status()?.last_index;
+    story.clients.start();
+    story.wait_for(&story.all(), "trimmed", EVENTUALLY, |status| status.first_index > written)?;
+    Ok((story, values.into_iter().skip(BULK_WRITES / 4).step_by(BULK_WRITES / 8).collect()))
+}
+
+fn flip_in_checkpoints(story: &Story, node: usize, value: &[u8]) -> Result<()> {
+    let spots = story[node].locate(Files::Checkpoints, value)?;
+    ensure!(!spots.is_empty(), "no checkpoint of {} holds the value", story[node].name);
+    spots.iter().try_for_each(|spot| story[node].harm(&Harm::Flip(1), spot))
+}
+
+#[test]
+fn a_different_chunk_of_the_checkpoint_damaged_on_each_of_five() -> Result<()> {
+    let (mut story, values) = begin()?;
+    let all = story.cast::<5>()?;
+    story.power_loss(&all)?;
+    all.iter().try_for_each(|&node| flip_in_checkpoints(&story, node, &values[node]))?;
+    story.start(&all)?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
+#[test]
+fn three_return_without_their_checkpoints() -> Result<()> {
+    let (mut story, _) = begin()?;
+    let [a, b, c, _, _] = story.cast()?;
+    story.power_loss(&[a, b, c])?;
+    for node in [a, b, c] {
+        for (file, _) in Files::Checkpoints.on(&story[node].disk()?)? {
+            story[node].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
+        }
+    }
+    story.start(&[a, b, c])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
+#[test]
+fn the_same_chunk_ruined_on_all_five_is_a_loss() -> Result<()> {
+    let (mut story, values) = begin()?;
+    let all = story.cast::<5>()?;
+    story.power_loss(&all)?;
+    all.iter().try_for_each(|&node| flip_in_checkpoints(&story, node, &values[0]))?;
+    story.start(&all)?;
+    expect_lost(&story, |_| true)?;
+    story.end()
+}
+
+/// A follower is wiped and refilled over slow links. `midway` is given it and the node that has sent it most.
+fn transfer(midway: impl Fn(&mut Story, usize, usize) -> Result<()>) -> Result<()> {
+    let (mut story, _) = begin()?;
+    let [.., receiver] = story.cast::<5>()?;
+    story.power_loss(&[receiver])?;
+    story[receiver].wipe()?;
+    story.set_border(&[receiver], SLOW);
+    story.start(&[receiver])?;
+    story.wait_for(&[receiver], "a first megabyte", EVENTUALLY, |status| {
+        status.counters.bytes_fetched > 1 << 20
+    })?;
+    let served = |&node: &usize| story[node].status().map_or(0, |status| status.counters.bytes_served);
+    let source = story.all_but(&[receiver]).into_iter().max_by_key(served).context("no peers")?;
+    midway(&mut story, receiver, source)?;
+    story.expect_writes("the middle of the transfer")?;
+    let done = |status: &Status| status.state == State::Serving && status.loaded && status.damage.is_empty();
+    println!("the transfer ended {:.2?} later", story.wait_for(&[receiver], "serving", EVENTUALLY, done)?);
+    story.finish()
+}
+
+#[test]
+fn a_transfer_over_slow_links_finishes() -> Result<()> {
+    transfer(|_, _, _| Ok(()))
+}
+
+#[test]
+fn a_transfer_outlives_its_source() -> Result<()> {
+    transfer(|story, _, source| story.power_loss(&[source]))
+}
+
+#[test]
+fn a_transfer_outlives_its_receivers_power_loss() -> Result<()> {
+    transfer(|story, receiver, _| {
+        story.power_loss(&[receiver])?;
+        story.start(&[receiver])
+    })
+}
+
+#[test]
+fn a_repair_over_slow_links_finishes_although_its_entries_are_trimmed() -> Result<()> {
+    let (mut story, _) = begin()?;
+    let [.., node] = story.cast::<5>()?;
+    story.crash(&[node]);
+    for (file, _) in Files::Segments.on(&story[node].disk()?)? {
+        story[node].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
+    }
+    story.set_border(&[node], SLOW);
+    story.start(&[node])?;
+    story
+        .wait_for(&[node], "serving", EVENTUALLY, |status| status.state == State::Serving && status.loaded)?;
+    story.finish()
+}
+
+#[test]
+fn a_dead_peer_does_not_stop_the_trimming_and_catches_up_afterwards() -> Result<()> {
+    let (mut story, _) = begin()?;
+    let [a, b, c, d, dead] = story.cast()?;
+    story.crash(&[dead]);
+    for _ in 0..2 {
+        let end = story[a].status()?.last_index;
+        story.wait_for(&[a, b, c, d], "trimmed", EVENTUALLY, |status| status.first_index > end)?;
+    }
+    story.finish()
+}
