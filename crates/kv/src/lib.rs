@@ -1,5 +1,38 @@
-//! Revisions, transactions, leases and watches.
+//! Revisions, transactions, leases and watches, with etcd's meanings.
+//!
+//! One copy of the [`Store`] *executes* a [`Command`], which gives a response and the command's [`Effects`].
+//! Every other copy only *applies* those effects, read back from a log. The store holds the newest version
+//! of each key and nothing else: effects say what they replaced, so history is a read of the log, from which
+//! a [`Rewind`] makes a [`Past`] and [`Watchers`] catch up.
+//!
+//! This crate knows of the log only that an entry has a [`Place`] in it.
 
 mod api;
+mod checkpoint;
+mod codec;
+mod command;
+mod effects;
+mod epochs;
+mod execute;
+mod keys;
+mod leases;
+mod past;
+mod read;
+mod recent;
+mod record;
+mod store;
+mod tree;
+mod watch;
 
 pub use api::*;
+pub use checkpoint::Loader;
+pub use codec::Malformed;
+pub use effects::{Deed, Effects, Prior};
+pub use epochs::Epoch;
+pub use execute::Moment;
+pub use past::{Past, Rewind};
+pub use read::Halt;
+pub use recent::Recent;
+pub use record::{Change, Place, Record};
+pub use store::Store;
+pub use watch::{CatchUp, Delivery, Watchers};

@@ -1,0 +1,117 @@
+//! The store as a sequence of chunks, byte for byte the same wherever the same entries were applied.
+//!
+//! ```text
+//! first chunk  1 revision compacted clock leases keys epochs
+//! then         2 (lease ttl deadline fresh?)*      in order of id
+//! then         3 (revision place body)*            in order of key
+//! ```
+//!
+//! A chunk ends where the hash of an id or key says, so a stretch of keys that has not changed gives the same
+//! chunks in the next checkpoint, and a node that has them need not fetch them again.
+
+use crate::api::{LeaseId, Revision};
+use crate::codec::{Malformed, Sink, Source};
+use crate::epochs::Epochs;
+use crate::leases::{Lease, MAX_TTL_SECONDS};
+use crate::record::Record;
+use crate::store::Store;
+use crate::tree::{Item, Tree};
+use xxhash_rust::xxh3::xxh3_64;
+
+const SUMMARY: u8 = 1;
+const LEASES: u8 = 2;
+const KEYS: u8 = 3;
+
+impl Store {
+    /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now.
+    pub fn chunks(&self, chunk_bytes: u64) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
+        let mut summary = vec![SUMMARY];
+        summary.signed(self.revision.0);
+        summary.signed(self.compacted.0 + 1);
+        summary.number(self.clock);
+        summary.number(self.lease_count());
+        summary.number(self.key_count());
+        self.epochs.encode(&mut summary);
+
+        let leases = cut(self.leases.by_id.clone(), LEASES, chunk_bytes, |lease, out| {
+            out.signed(lease.id.0);
+            out.signed(lease.ttl_seconds);
+            out.number(lease.deadline);
+            out.number(lease.fresh.into());
+            xxh3_64(&lease.id.0.to_le_bytes())
+        });
+        let keys = cut(self.keys.clone(), KEYS, chunk_bytes, |record, out| {
+            record.encode(out);
+            xxh3_64(record.key())
+        });
+        std::iter::once(summary).chain(leases).chain(keys)
+    }
+}
+
+/// `encode` writes an item and returns a hash of its key.
+fn cut<T: Item>(
+    tree: Tree<T>,
+    kind: u8,
+    chunk_bytes: u64,
+    encode: fn(&T, &mut Vec<u8>) -> u64,
+) -> impl Iterator<Item = Vec<u8>> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let mut chunk = vec![kind];
+        for item in tree.slice(done..tree.len()) {
+            let before = chunk.len();
+            let hash = encode(item, &mut chunk);
+            done += 1;
+            // Each byte has the same chance of ending the chunk, whatever the size of the items.
+            if hash % chunk_bytes.max(1) < (chunk.len() - before) as u64
+                || chunk.len() as u64 >= 4 * chunk_bytes
+            {
+                break;
+            }
+        }
+        (chunk.len() > 1).then_some(chunk)
+    })
+}
+
+/// Makes a store from its chunks, given in order.
+#[derive(Default)]
+pub struct Loader {
+    store: Store,
+    /// How many leases and keys the first chunk announced.
+    expected: Option<(u64, u64)>,
+}
+
+impl Loader {
+    pub fn push(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        let (&kind, rest) = chunk.split_first().ok_or(Malformed)?;
+        let (from, store) = (&mut Source(rest), &mut self.store);
+        match (kind, self.expected) {
+            (SUMMARY, None) => {
+                store.revision = Revision(from.natural()?);
+                store.compacted = Revision(from.natural()? - 1);
+                store.clock = from.number()?;
+                self.expected = Some((from.number()?, from.number()?));
+                store.epochs = Epochs::decode(from)?;
+            }
+            (LEASES, Some(_)) if store.key_count() == 0 => {
+                while !from.is_empty() {
+                    let (id, ttl_seconds) = (LeaseId(from.signed()?), from.natural()?.min(MAX_TTL_SECONDS));
+                    let (deadline, fresh) = (from.number()?, from.number()? != 0);
+                    store.leases.insert(Lease { id, ttl_seconds, deadline, fresh, keys: Tree::default() });
+                }
+            }
+            (KEYS, Some(_)) => {
+                while !from.is_empty() {
+                    store.set(Record::decode(from)?);
+                }
+            }
+            _ => return Err(Malformed),
+        }
+        if from.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+
+    pub fn finish(self) -> Result<Store, Malformed> {
+        let whole = self.expected == Some((self.store.lease_count(), self.store.key_count()));
+        if whole { Ok(self.store) } else { Err(Malformed) }
+    }
+}

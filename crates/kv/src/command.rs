@@ -1,0 +1,128 @@
+//! What can be told from a command alone: whether it is well formed, and what it may do.
+
+use crate::api::{Command, Error, Keys, Op, Operand, Txn};
+use std::collections::BTreeSet;
+
+impl Command {
+    /// The checks that etcd makes before it looks at the store, in its order.
+    pub fn validate(&self, max_txn_ops: usize) -> Result<(), Error> {
+        let Command::Op(op) = self else { return Ok(()) };
+        op.validate(max_txn_ops)?;
+        if let Op::Txn(txn) = op {
+            Writes::of(&txn.success)?;
+            Writes::of(&txn.failure)?;
+        }
+        Ok(())
+    }
+
+    /// Whether [`Store::read`](crate::Store::read) can answer it. A time to live changes nothing either, but
+    /// only the copy that executes knows the time.
+    pub fn is_read(&self) -> bool {
+        match self {
+            Command::Op(op) => !op.any(&|op| matches!(op, Op::Put(_) | Op::Delete(_))),
+            Command::Leases | Command::Hash(_) => true,
+            _ => false,
+        }
+    }
+
+    /// Whether it is to be refused while the disks are full.
+    pub fn may_grow(&self) -> bool {
+        match self {
+            Command::Op(op) => op.any(&|op| matches!(op, Op::Put(_))),
+            command => matches!(command, Command::Grant { .. }),
+        }
+    }
+
+    /// The size of its keys and values.
+    pub fn bytes(&self) -> usize {
+        if let Command::Op(op) = self { op.bytes() } else { 0 }
+    }
+}
+
+impl Txn {
+    /// The operations of both branches.
+    pub(crate) fn ops(&self) -> impl Iterator<Item = &Op> {
+        self.success.iter().chain(&self.failure)
+    }
+}
+
+impl Op {
+    fn any(&self, test: &impl Fn(&Op) -> bool) -> bool {
+        if let Op::Txn(txn) = self { txn.ops().any(|op| op.any(test)) } else { test(self) }
+    }
+
+    fn bytes(&self) -> usize {
+        let of = |keys: &Keys| keys.key.len() + keys.end.len();
+        match self {
+            Op::Range(range) => of(&range.keys),
+            Op::Put(put) => put.key.len() + put.value.len(),
+            Op::Delete(delete) => of(&delete.keys),
+            Op::Txn(txn) => {
+                let compares = txn.compares.iter().map(|compare| match &compare.operand {
+                    Operand::Value(value) => of(&compare.keys) + value.len(),
+                    _ => of(&compare.keys),
+                });
+                compares.chain(txn.ops().map(Op::bytes)).sum()
+            }
+        }
+    }
+
+    fn validate(&self, max_ops: usize) -> Result<(), Error> {
+        match self {
+            Op::Range(range) if range.keys.key.is_empty() => Err(Error::EmptyKey),
+            Op::Delete(delete) if delete.keys.key.is_empty() => Err(Error::EmptyKey),
+            Op::Put(put) if put.key.is_empty() => Err(Error::EmptyKey),
+            Op::Put(put) if put.ignore_value && !put.value.is_empty() => Err(Error::ValueProvided),
+            Op::Put(put) if put.ignore_lease && put.lease.0 != 0 => Err(Error::LeaseProvided),
+            Op::Txn(txn) => {
+                let ops = txn.compares.len().max(txn.success.len()).max(txn.failure.len());
+                let left = max_ops.checked_sub(ops).ok_or(Error::TooManyOps)?;
+                if txn.compares.iter().any(|compare| compare.keys.key.is_empty()) {
+                    return Err(Error::EmptyKey);
+                }
+                txn.ops().try_for_each(|op| op.validate(left))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The keys that one branch of a transaction may write.
+#[derive(Default)]
+struct Writes<'a> {
+    puts: BTreeSet<&'a [u8]>,
+    deletes: Vec<&'a Keys>,
+}
+
+impl<'a> Writes<'a> {
+    /// Refuses a branch that writes a key twice. etcd's check misses two cases, and so must ours: a deletion
+    /// "to the end", and one in a nested transaction that follows the nested put.
+    fn of(ops: &'a [Op]) -> Result<Writes<'a>, Error> {
+        let mut writes = Writes::default();
+        for op in ops {
+            if let Op::Delete(delete) = op
+                && !delete.keys.is_open_ended()
+            {
+                writes.deletes.push(&delete.keys);
+            }
+        }
+        for op in ops {
+            if let Op::Txn(txn) = op {
+                let (success, failure) = (Writes::of(&txn.success)?, Writes::of(&txn.failure)?);
+                success.puts.union(&failure.puts).try_for_each(|key| writes.put(key))?;
+                writes.deletes.extend(success.deletes.into_iter().chain(failure.deletes));
+            }
+        }
+        for op in ops {
+            if let Op::Put(put) = op {
+                writes.put(&put.key)?;
+            }
+        }
+        Ok(writes)
+    }
+
+    fn put(&mut self, key: &'a [u8]) -> Result<(), Error> {
+        let alone = self.puts.insert(key) && !self.deletes.iter().any(|keys| keys.contains(key));
+        if alone { Ok(()) } else { Err(Error::DuplicateKey) }
+    }
+}

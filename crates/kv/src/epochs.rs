@@ -1,0 +1,82 @@
+//! How much history the log holds.
+//!
+//! To undo a change one needs the version that it replaced. Copying that into every entry would double the
+//! log; only pointing at it would fail once the older entry is trimmed. So the log is divided into epochs,
+//! and a change points at what it replaced if that lies in its own epoch or the [`REACH`] before, and carries
+//! a copy otherwise. After a trim, history begins `REACH` epochs into what is left.
+
+use crate::api::Revision;
+use crate::codec::{Malformed, Sink, Source};
+use crate::record::Place;
+use bytes::Bytes;
+use std::sync::Arc;
+
+const REACH: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Epoch {
+    pub start: Place,
+    /// The log's own name for that place. Opaque to the store.
+    pub anchor: Bytes,
+    /// The store's revision as the epoch began.
+    pub(crate) revision: Revision,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Epochs {
+    /// Those that are wholly in the log, oldest first.
+    list: Arc<Vec<Epoch>>,
+    /// Every change above this revision can be read from the log and undone.
+    pub floor: Revision,
+    /// The start of the last epoch that called for a checkpoint.
+    pub checkpointed: Place,
+}
+
+impl Epochs {
+    pub fn start(&self) -> Place {
+        self.list.last().map_or(0, |epoch| epoch.start)
+    }
+
+    /// A version above this revision is near enough to be pointed at.
+    pub fn horizon(&self) -> Revision {
+        self.list.iter().nth_back(REACH).map_or(self.floor, |epoch| epoch.revision.max(self.floor))
+    }
+
+    /// The epochs to whose start the log can be trimmed and still leave some history.
+    pub fn trim_points(&self) -> &[Epoch] {
+        &self.list[..self.list.len().saturating_sub(REACH)]
+    }
+
+    pub fn begin(&mut self, epoch: Epoch, checkpoint: bool) {
+        if checkpoint {
+            self.checkpointed = epoch.start;
+        }
+        Arc::make_mut(&mut self.list).push(epoch);
+    }
+
+    pub fn trim(&mut self, to: Place, current: Revision) {
+        Arc::make_mut(&mut self.list).retain(|epoch| epoch.start >= to);
+        self.floor = self.floor.max(self.list.get(REACH).map_or(current, |epoch| epoch.revision));
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.signed(self.floor.0);
+        out.number(self.checkpointed);
+        out.number(self.list.len() as u64);
+        for epoch in self.list.iter() {
+            out.number(epoch.start);
+            out.bytes(&epoch.anchor);
+            out.signed(epoch.revision.0);
+        }
+    }
+
+    pub fn decode(from: &mut Source) -> Result<Epochs, Malformed> {
+        let (floor, checkpointed) = (Revision(from.natural()?), from.number()?);
+        let mut list = Vec::new();
+        for _ in 0..from.number()? {
+            let (start, anchor) = (from.number()?, Bytes::copy_from_slice(from.bytes()?));
+            list.push(Epoch { start, anchor, revision: Revision(from.natural()?) });
+        }
+        Ok(Epochs { list: Arc::new(list), floor, checkpointed })
+    }
+}

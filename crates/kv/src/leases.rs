@@ -1,0 +1,134 @@
+//! Leases, and the keys that hang on them.
+//!
+//! Deadlines are readings of the *lease clock*: milliseconds that are part of the replicated state and pass
+//! only while the cluster has a working leader. An outage therefore uses up none of a lease.
+
+use crate::api::LeaseId;
+use crate::tree::{Item, Tree};
+use std::sync::Arc;
+
+/// etcd's limits.
+pub(crate) const MIN_TTL_SECONDS: i64 = 2;
+pub(crate) const MAX_TTL_SECONDS: i64 = 9_000_000_000;
+
+#[derive(Clone)]
+pub(crate) struct Lease {
+    pub id: LeaseId,
+    pub ttl_seconds: i64,
+    pub deadline: u64,
+    /// Granted or renewed since the last change of leader.
+    pub fresh: bool,
+    pub keys: Tree<Arc<[u8]>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Leases {
+    pub by_id: Tree<Lease>,
+    /// One item for each lease.
+    by_deadline: Tree<(u64, LeaseId)>,
+}
+
+impl Leases {
+    pub fn get(&self, id: LeaseId) -> Option<&Lease> {
+        self.by_id.get(&id)
+    }
+
+    /// Deadlines and their leases, soonest first.
+    pub fn deadlines(&self) -> impl Iterator<Item = (u64, LeaseId)> {
+        self.by_deadline.iter().copied()
+    }
+
+    pub fn insert(&mut self, lease: Lease) {
+        self.revoke(lease.id);
+        self.by_deadline.insert((lease.deadline, lease.id));
+        self.by_id.insert(lease);
+    }
+
+    pub fn grant(&mut self, id: LeaseId, ttl_seconds: i64, clock: u64) {
+        let deadline = deadline(clock, ttl_seconds);
+        self.insert(Lease { id, ttl_seconds, deadline, fresh: true, keys: Tree::default() });
+    }
+
+    pub fn renew(&mut self, id: LeaseId, clock: u64) {
+        self.restart(id, clock, true);
+    }
+
+    /// A holder may need a while to find the new leader, so its lease starts afresh; but only once for each
+    /// renewal, or a string of elections would keep a dead holder's lease alive.
+    pub fn change_leader(&mut self, clock: u64) {
+        let fresh: Vec<LeaseId> =
+            self.by_id.iter().filter(|lease| lease.fresh).map(|lease| lease.id).collect();
+        fresh.into_iter().for_each(|id| self.restart(id, clock, false));
+    }
+
+    fn restart(&mut self, id: LeaseId, clock: u64, fresh: bool) {
+        if let Some(lease) = self.by_id.get_mut(&id) {
+            self.by_deadline.remove(&(lease.deadline, id));
+            lease.deadline = deadline(clock, lease.ttl_seconds);
+            lease.fresh = fresh;
+            self.by_deadline.insert((lease.deadline, id));
+        }
+    }
+
+    pub fn revoke(&mut self, id: LeaseId) {
+        if let Some(lease) = self.by_id.remove(&id) {
+            self.by_deadline.remove(&(lease.deadline, id));
+        }
+    }
+
+    /// Notes that `key` has gone from one lease to another. Either may be none.
+    pub fn reattach(&mut self, key: &[u8], from: LeaseId, to: LeaseId) {
+        if from == to {
+            return;
+        }
+        if let Some(lease) = self.by_id.get_mut(&from) {
+            lease.keys.remove(key);
+        }
+        if let Some(lease) = self.by_id.get_mut(&to) {
+            lease.keys.insert(key.into());
+        }
+    }
+}
+
+fn deadline(clock: u64, ttl_seconds: i64) -> u64 {
+    clock + ttl_seconds.cast_unsigned() * 1000
+}
+
+impl Item for Lease {
+    type Key = LeaseId;
+    type Fence = LeaseId;
+
+    fn key(&self) -> &LeaseId {
+        &self.id
+    }
+
+    fn fence(&self) -> LeaseId {
+        self.id
+    }
+}
+
+impl Item for (u64, LeaseId) {
+    type Key = Self;
+    type Fence = Self;
+
+    fn key(&self) -> &Self {
+        self
+    }
+
+    fn fence(&self) -> Self {
+        *self
+    }
+}
+
+impl Item for Arc<[u8]> {
+    type Key = [u8];
+    type Fence = Self;
+
+    fn key(&self) -> &[u8] {
+        self
+    }
+
+    fn fence(&self) -> Self {
+        self.clone()
+    }
+}

@@ -1,0 +1,60 @@
+//! Keys as they were at an old revision: a snapshot of the present, with the changes since then undone.
+
+use crate::api::{Keys, Revision};
+use crate::record::Record;
+use crate::store::Store;
+use crate::tree::Tree;
+use std::sync::Arc;
+
+/// A fact that never goes out of date. A clone costs O(1).
+#[derive(Clone)]
+pub struct Past {
+    revision: Revision,
+    keys: Keys,
+    /// Right only within `keys`.
+    pub(crate) tree: Tree<Record>,
+}
+
+impl Past {
+    pub fn covers(&self, keys: &Keys, revision: Revision) -> bool {
+        self.revision == revision && self.keys.covers(keys)
+    }
+}
+
+/// Makes a [`Past`]. Show it every change after the old revision, oldest first: a key's first change tells
+/// what the key was, and the rest do not matter.
+pub struct Rewind {
+    past: Past,
+    undone: Tree<Arc<[u8]>>,
+}
+
+impl Rewind {
+    pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
+        Rewind {
+            past: Past { revision, keys: keys.detached(), tree: store.keys.clone() },
+            undone: Tree::default(),
+        }
+    }
+
+    pub fn wants(&self, key: &[u8]) -> bool {
+        self.past.keys.contains(key) && self.undone.get(key).is_none()
+    }
+
+    /// Only for a key that it `wants`.
+    pub fn undo(&mut self, key: &[u8], previous: Option<Record>) {
+        self.undone.insert(key.into());
+        match previous {
+            Some(previous) => self.past.tree.insert(previous),
+            None => self.past.tree.remove(key),
+        };
+    }
+
+    /// Whether no later change can matter.
+    pub fn is_done(&self) -> bool {
+        self.past.keys.is_single() && self.undone.len() == 1
+    }
+
+    pub fn finish(self) -> Past {
+        self.past
+    }
+}

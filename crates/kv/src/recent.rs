@@ -1,0 +1,60 @@
+//! The newest changes, kept in memory so that a watch or a read from a moment ago needs no disk.
+
+use crate::api::{Keys, Revision};
+use crate::past::{Past, Rewind};
+use crate::record::Change;
+use crate::store::Store;
+use std::collections::VecDeque;
+
+pub struct Recent {
+    /// Every change above `floor`, in order.
+    changes: VecDeque<Change>,
+    floor: Revision,
+    bytes: u64,
+}
+
+impl Recent {
+    /// For the changes that follow `revision`.
+    pub fn new(revision: Revision) -> Recent {
+        Recent { changes: VecDeque::new(), floor: revision, bytes: 0 }
+    }
+
+    pub fn push(&mut self, change: Change) {
+        self.bytes += change.bytes();
+        self.changes.push_back(change);
+    }
+
+    /// Forgets the oldest revisions. Apart from `push`, so that watchers can be shown each change first.
+    pub fn shrink_to(&mut self, bytes: u64) {
+        while let Some(change) =
+            self.changes.pop_front_if(|change| self.bytes > bytes || change.record.revision() == self.floor)
+        {
+            self.bytes -= change.bytes();
+            self.floor = change.record.revision();
+        }
+        if self.changes.capacity() > 4 * self.changes.len().max(1024) {
+            self.changes.shrink_to(2 * self.changes.len());
+        }
+    }
+
+    pub(crate) fn holds_from(&self, first: Revision) -> bool {
+        first > self.floor
+    }
+
+    /// The changes of revision `first` and later, if they are all here.
+    pub(crate) fn from(&self, first: Revision) -> Option<impl Iterator<Item = &Change>> {
+        let start = self.changes.partition_point(|change| change.record.revision() < first);
+        self.holds_from(first).then(|| self.changes.range(start..))
+    }
+
+    /// `store` must be the state after the last change pushed.
+    pub fn rewind(&self, store: &Store, keys: &Keys, revision: Revision) -> Option<Past> {
+        let mut rewind = Rewind::new(store, keys, revision);
+        for change in self.from(Revision(revision.0 + 1))? {
+            if rewind.wants(change.record.key()) {
+                rewind.undo(change.record.key(), change.previous.clone());
+            }
+        }
+        Some(rewind.finish())
+    }
+}

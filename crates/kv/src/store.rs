@@ -1,0 +1,149 @@
+//! The replicated state, and the only code that changes it.
+
+use crate::api::{Error, LeaseId, Revision};
+use crate::codec::Malformed;
+use crate::effects::{Deed, Effects, Prior};
+use crate::epochs::{Epoch, Epochs};
+use crate::leases::Leases;
+use crate::record::{Change, Place, Record};
+use crate::tree::Tree;
+use std::time::Duration;
+
+/// A clone is a snapshot, and costs O(1).
+#[derive(Clone)]
+pub struct Store {
+    pub(crate) keys: Tree<Record>,
+    /// The size of the records in `keys`.
+    pub(crate) key_bytes: u64,
+    pub(crate) leases: Leases,
+    /// The lease clock, in milliseconds.
+    pub(crate) clock: u64,
+    pub(crate) revision: Revision,
+    /// What clients have compacted: -1 at first, as in etcd. The log's own limit is `epochs.floor`.
+    pub(crate) compacted: Revision,
+    pub(crate) epochs: Epochs,
+}
+
+impl Default for Store {
+    fn default() -> Store {
+        Store {
+            keys: Tree::default(),
+            key_bytes: 0,
+            leases: Leases::default(),
+            clock: 0,
+            revision: Revision(1),
+            compacted: Revision(-1),
+            epochs: Epochs::default(),
+        }
+    }
+}
+
+impl Store {
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    pub fn key_count(&self) -> u64 {
+        self.keys.len() as u64
+    }
+
+    pub fn lease_count(&self) -> u64 {
+        self.leases.by_id.len() as u64
+    }
+
+    /// About the size of a checkpoint.
+    pub fn bytes(&self) -> u64 {
+        self.key_bytes + 32 * self.lease_count()
+    }
+
+    pub fn lease_clock(&self) -> Duration {
+        Duration::from_millis(self.clock)
+    }
+
+    /// The lease that ends first, and when by the lease clock.
+    pub fn next_expiry(&self) -> Option<(Duration, LeaseId)> {
+        self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
+    }
+
+    pub fn epoch_start(&self) -> Place {
+        self.epochs.start()
+    }
+
+    /// The epochs to whose start the log may be trimmed, oldest first.
+    pub fn trim_points(&self) -> &[Epoch] {
+        self.epochs.trim_points()
+    }
+
+    /// The oldest revision that a watch can start from.
+    pub(crate) fn oldest_event(&self) -> Revision {
+        self.compacted.max(Revision(self.epochs.floor.0 + 1))
+    }
+
+    pub(crate) fn check_readable(&self, revision: Revision) -> Result<(), Error> {
+        if revision > self.revision {
+            Err(Error::FutureRevision)
+        } else if revision.0 > 0 && revision < self.compacted.max(self.epochs.floor) {
+            Err(Error::Compacted)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Does what the copy that executed the command did. Effects that do not follow on from this state
+    /// change nothing.
+    pub fn apply(&mut self, effects: &Effects, mut observe: impl FnMut(Change)) -> Result<(), Malformed> {
+        if effects.revision.0 != self.revision.0 + i64::from(!effects.changes.is_empty()) {
+            return Err(Malformed);
+        }
+        for (record, _) in &effects.changes {
+            let previous = self.set(record.clone());
+            observe(Change { record: record.clone(), previous });
+        }
+        self.conclude(effects);
+        Ok(())
+    }
+
+    /// To be called at the first entry of each new leader.
+    pub fn apply_leader_change(&mut self) {
+        self.leases.change_leader(self.clock);
+    }
+
+    /// The log before `to` is no longer kept.
+    pub fn apply_trim(&mut self, to: Place) {
+        self.epochs.trim(to, self.revision);
+    }
+
+    /// Puts or deletes one key, and returns the version that it had.
+    pub(crate) fn set(&mut self, record: Record) -> Option<Record> {
+        let previous = if record.is_deletion() {
+            self.keys.remove(record.key())
+        } else {
+            self.key_bytes += record.bytes();
+            self.keys.insert(record.clone())
+        };
+        self.key_bytes -= previous.as_ref().map_or(0, Record::bytes);
+        let lease = previous.as_ref().map(|previous| previous.header().lease).unwrap_or_default();
+        self.leases.reattach(record.key(), lease, record.header().lease);
+        previous
+    }
+
+    /// All of an entry's effects but its changes to keys.
+    pub(crate) fn conclude(&mut self, effects: &Effects) {
+        self.revision = effects.revision;
+        self.clock = effects.clock;
+        if effects.changes.iter().any(|(_, prior)| matches!(prior, Prior::Forgotten)) {
+            self.epochs.floor = self.revision;
+        }
+        match &effects.deed {
+            Deed::None | Deed::Opaque(_) => {}
+            Deed::Grant { lease, ttl_seconds } => self.leases.grant(*lease, *ttl_seconds, self.clock),
+            Deed::Renew(lease) => self.leases.renew(*lease, self.clock),
+            Deed::Revoke(lease) => self.leases.revoke(*lease),
+            Deed::Compact(revision) => self.compacted = *revision,
+            Deed::Epoch { checkpoint, anchor } => {
+                let epoch = Epoch { start: effects.place, anchor: anchor.clone(), revision: self.revision };
+                self.epochs.begin(epoch, *checkpoint);
+            }
+        }
+    }
+}

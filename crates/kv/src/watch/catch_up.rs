@@ -1,0 +1,102 @@
+//! How watchers that are behind become live again. Those that can share one pass over history do.
+
+use super::index::Index;
+use super::{State, Watchers};
+use crate::api::{Revision, WatchNews};
+use crate::recent::Recent;
+use crate::record::Change;
+use crate::store::Store;
+use std::collections::BTreeSet;
+
+/// A request for history. Read on from `first` as far as is convenient, and give it back to
+/// [`Watchers::finish_catch_up`].
+pub struct CatchUp {
+    pub first: Revision,
+    members: Vec<u64>,
+    index: Index,
+    /// The members that asked for previous values.
+    with_previous: Index,
+}
+
+impl CatchUp {
+    pub fn wants(&self, key: &[u8]) -> bool {
+        self.index.watchers_of(key).next().is_some()
+    }
+
+    /// If not, the cost of finding `Change::previous` can be spared.
+    pub fn wants_previous(&self, key: &[u8]) -> bool {
+        self.with_previous.watchers_of(key).next().is_some()
+    }
+}
+
+impl Watchers {
+    /// For the watchers that `advance` had to leave behind. They take turns at choosing where the read begins,
+    /// so that one from long ago does not hold up the rest.
+    pub fn start_catch_up(&mut self) -> Option<CatchUp> {
+        self.turn = *self.ready.range(self.turn + 1..).next().or(self.ready.first())?;
+        let first = self.watchers[&self.turn].next;
+        self.enlist(|next| next >= first)
+    }
+
+    /// `changes` are all those that it wants, from its `first` revision to the one before `next`.
+    pub fn finish_catch_up<'a>(
+        &mut self,
+        catch_up: CatchUp,
+        changes: impl Iterator<Item = &'a Change>,
+        next: Revision,
+    ) {
+        // A compaction that came in between has hidden previous values that the members may rely on.
+        let outdated = catch_up.first < self.compacted;
+        let next = if outdated { catch_up.first } else { next };
+        self.show(changes.filter(|_| !outdated), &catch_up.index, State::CatchingUp);
+        for number in catch_up.members {
+            if self.watchers.get(&number).is_some_and(|watcher| watcher.state == State::CatchingUp) {
+                self.resume(number, next);
+            }
+        }
+    }
+
+    /// The streams that depend on this catch-up's first revision.
+    pub fn streams_of(&self, catch_up: &CatchUp) -> BTreeSet<u64> {
+        let members = catch_up.members.iter().filter_map(|number| self.watchers.get(number));
+        members.filter(|watcher| watcher.next == catch_up.first).map(|watcher| watcher.stream).collect()
+    }
+
+    pub(super) fn catch_up_from_memory(&mut self, store: &Store, recent: &Recent) {
+        let oldest = store.oldest_event();
+        for number in std::mem::take(&mut self.ready) {
+            let watcher = &self.watchers[&number];
+            let (stream_id, watch) = (watcher.stream, watcher.watch.id);
+            let stream = self.streams.get_mut(&stream_id).expect("a watcher ends with its stream");
+            if watcher.next < oldest {
+                self.remove(number);
+                self.send(stream_id, WatchNews::Compacted { watch, oldest });
+            } else if stream.unsent >= self.window {
+                stream.blocked.insert(number);
+            } else {
+                self.ready.insert(number);
+            }
+        }
+        if let Some(catch_up) = self.enlist(|next| recent.holds_from(next)) {
+            let changes = recent.from(catch_up.first).expect("its members were chosen so");
+            self.finish_catch_up(catch_up, changes, Revision(self.revision.0 + 1));
+        }
+    }
+
+    /// Takes the ready watchers whose next revision passes `test`.
+    fn enlist(&mut self, test: impl Fn(Revision) -> bool) -> Option<CatchUp> {
+        let members: Vec<u64> =
+            self.ready.extract_if(.., |number| test(self.watchers[number].next)).collect();
+        let first = members.iter().map(|number| self.watchers[number].next).min()?;
+        let (mut index, mut with_previous) = (Index::default(), Index::default());
+        for &number in &members {
+            let watcher = self.watchers.get_mut(&number).expect("it was ready");
+            watcher.state = State::CatchingUp;
+            index.insert(&watcher.watch.keys, number);
+            if watcher.watch.prev_kv {
+                with_previous.insert(&watcher.watch.keys, number);
+            }
+        }
+        Some(CatchUp { first, members, index, with_previous })
+    }
+}

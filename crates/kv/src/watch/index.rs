@@ -1,0 +1,66 @@
+//! Finds the watchers of a key without asking each of them.
+//!
+//! A range is filed under a prefix that all its keys share. Most ranges *are* prefixes, and in practice those
+//! have few different lengths, so a key costs one look-up for each length in use.
+
+use crate::api::Keys;
+use bytes::Bytes;
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub(super) struct Index {
+    singles: Shelf,
+    /// By the length of the prefix.
+    ranges: BTreeMap<usize, Shelf>,
+}
+
+type Shelf = BTreeMap<Bytes, BTreeMap<u64, Keys>>;
+
+impl Index {
+    pub fn is_empty(&self) -> bool {
+        self.singles.is_empty() && self.ranges.is_empty()
+    }
+
+    pub fn insert(&mut self, keys: &Keys, watcher: u64) {
+        let prefix = prefix(keys);
+        let shelf =
+            if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
+        shelf.entry(prefix).or_default().insert(watcher, keys.clone());
+    }
+
+    pub fn remove(&mut self, keys: &Keys, watcher: u64) {
+        let prefix = prefix(keys);
+        let shelf =
+            if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
+        if let Some(watchers) = shelf.get_mut(&prefix) {
+            watchers.remove(&watcher);
+            if watchers.is_empty() {
+                shelf.remove(&prefix);
+            }
+        }
+        if shelf.is_empty() && !keys.is_single() {
+            self.ranges.remove(&prefix.len());
+        }
+    }
+
+    pub fn watchers_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
+        let ranges = self.ranges.range(..=key.len()).filter_map(|(&len, shelf)| shelf.get(&key[..len]));
+        let near = self.singles.get(key).into_iter().chain(ranges).flatten();
+        near.filter(|(_, keys)| keys.contains(key)).map(|(&watcher, _)| watcher)
+    }
+}
+
+fn prefix(keys: &Keys) -> Bytes {
+    let Keys { key, end } = keys;
+    if keys.is_single() {
+        return key.clone();
+    }
+    if keys.is_open_ended() {
+        return Bytes::new();
+    }
+    let shared = key.iter().zip(end).take_while(|(a, b)| a == b).count();
+    // The keys from "ab…" up to "ac" all begin with "ab".
+    let one_more = end.len() == shared + 1
+        && key.get(shared).is_some_and(|&byte| end[shared].checked_sub(1) == Some(byte));
+    key.slice(..shared + usize::from(one_more))
+}

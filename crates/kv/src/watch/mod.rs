@@ -1,0 +1,336 @@
+//! Watches: which stream is told of which change, in what order, and how fast.
+//!
+//! A watcher is *live* while it has been told everything, and is then shown each change as it is applied. When
+//! its stream has too much unsent, it falls *behind*, which costs one number: the next revision that it needs.
+//! It later catches up from the changes in memory, or from a [`CatchUp`] that the caller reads from the log.
+
+mod catch_up;
+mod index;
+
+pub use catch_up::CatchUp;
+
+use crate::api::{Event, Revision, Watch, WatchId, WatchNews, WatchRequest, WatchResponse};
+use crate::recent::Recent;
+use crate::record::Change;
+use crate::store::Store;
+use bytes::Bytes;
+use index::Index;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+const MAX_WATCHERS: usize = 1 << 20;
+
+/// What any message counts for against its stream's window, apart from its events.
+const MESSAGE_WEIGHT: u64 = 64;
+
+/// Report `weight` to [`Watchers::handle_sent`] once the message has left.
+#[derive(Debug)]
+pub struct Delivery {
+    pub stream: u64,
+    pub response: WatchResponse,
+    pub weight: u64,
+}
+
+pub struct Watchers {
+    /// A stream with this much unsent is given no further revision.
+    window: u64,
+    /// Live watchers have been shown every change up to here.
+    revision: Revision,
+    compacted: Revision,
+    streams: BTreeMap<u64, Stream>,
+    /// By a number that is never used again, unlike the client's id.
+    watchers: BTreeMap<u64, Watcher>,
+    numbered: u64,
+    index: Index,
+    /// The watchers that are `Behind` and whose streams have room, or had it when last looked at.
+    ready: BTreeSet<u64>,
+    /// The watcher that the last catch-up from the log began with.
+    turn: u64,
+    /// The streams that wait for an answer to a progress request.
+    asking: BTreeSet<u64>,
+    out: VecDeque<Delivery>,
+}
+
+#[derive(Default)]
+struct Stream {
+    watchers: BTreeMap<WatchId, u64>,
+    next_id: i64,
+    unsent: u64,
+    /// The watchers that are `Behind` and wait for room.
+    blocked: BTreeSet<u64>,
+}
+
+struct Watcher {
+    stream: u64,
+    watch: Watch,
+    state: State,
+    /// It needs nothing older. Not kept up while it is live.
+    next: Revision,
+    /// Whole revisions that are about to become a message, and their weight.
+    gathered: (Vec<Arc<Event>>, u64),
+    /// It has had no events since the last periodic progress.
+    quiet: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Live,
+    Behind,
+    /// Part of a `CatchUp`.
+    CatchingUp,
+}
+
+impl Watchers {
+    pub fn new(window: u64) -> Watchers {
+        Watchers {
+            window,
+            revision: Revision(0),
+            compacted: Revision(0),
+            streams: BTreeMap::new(),
+            watchers: BTreeMap::new(),
+            numbered: 0,
+            index: Index::default(),
+            ready: BTreeSet::new(),
+            turn: 0,
+            asking: BTreeSet::new(),
+            out: VecDeque::new(),
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.watchers.len()
+    }
+
+    /// How far live watchers have got.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    pub fn streams(&self) -> impl Iterator<Item = u64> {
+        self.streams.keys().copied()
+    }
+
+    pub fn poll(&mut self) -> Option<Delivery> {
+        self.out.pop_front()
+    }
+
+    /// Brings watchers up to `store`, as far as that needs no disk. `recent` must end where `store` stands.
+    pub fn advance(&mut self, store: &Store, recent: &Recent) {
+        let first = Revision(self.revision.0 + 1);
+        if store.revision >= first {
+            self.revision = store.revision;
+            match recent.from(first) {
+                _ if self.index.is_empty() => {}
+                Some(changes) => {
+                    let index = std::mem::take(&mut self.index);
+                    self.show(changes, &index, State::Live);
+                    self.index = index;
+                }
+                None => self.leave_live_behind(first),
+            }
+        }
+        self.compacted = store.compacted;
+        self.catch_up_from_memory(store, recent);
+        self.answer_progress_requests();
+    }
+
+    /// "Now" is the revision of the last `advance`; call that again afterwards.
+    pub fn handle_request(&mut self, stream: u64, request: WatchRequest) {
+        let known = self.streams.entry(stream).or_default();
+        match request {
+            WatchRequest::Create(watch) => {
+                if let Err(reason) = self.create(stream, watch) {
+                    self.send(stream, WatchNews::Refused { reason });
+                }
+            }
+            WatchRequest::Cancel(id) => {
+                if let Some(&number) = known.watchers.get(&id) {
+                    self.remove(number);
+                    self.send(stream, WatchNews::Canceled(id));
+                }
+            }
+            WatchRequest::Progress => _ = self.asking.insert(stream),
+        }
+    }
+
+    /// Call `advance` afterwards.
+    pub fn handle_sent(&mut self, stream: u64, weight: u64) {
+        if let Some(stream) = self.streams.get_mut(&stream) {
+            stream.unsent = stream.unsent.saturating_sub(weight);
+            if stream.unsent <= self.window / 2 {
+                self.ready.extend(std::mem::take(&mut stream.blocked));
+            }
+        }
+    }
+
+    pub fn close(&mut self, stream: u64) {
+        self.asking.remove(&stream);
+        for number in
+            self.streams.remove(&stream).into_iter().flat_map(|stream| stream.watchers.into_values())
+        {
+            self.remove(number);
+        }
+    }
+
+    /// Tells the watchers that asked for it, and have had no events since the last call, how far they are.
+    pub fn notify_progress(&mut self) {
+        let mut due = Vec::new();
+        for watcher in self.watchers.values_mut() {
+            let quiet = std::mem::replace(&mut watcher.quiet, true);
+            let current = watcher.state == State::Live && watcher.watch.start <= self.revision;
+            let room = self.streams[&watcher.stream].unsent < self.window;
+            if watcher.watch.progress_notify && quiet && current && room {
+                due.push((watcher.stream, watcher.watch.id));
+            }
+        }
+        due.into_iter().for_each(|(stream, id)| self.send(stream, WatchNews::Progress(Some(id))));
+    }
+
+    /// The reasons for a refusal are etcd's words.
+    fn create(&mut self, stream_id: u64, mut watch: Watch) -> Result<(), &'static str> {
+        watch.keys = watch.keys.detached();
+        if watch.keys.key.is_empty() {
+            watch.keys.key = Bytes::from_static(&[0]);
+        }
+        let (stream, keys) = (self.streams.entry(stream_id).or_default(), &watch.keys);
+        if watch.start.0 < 0 {
+            return Err("etcdserver: mvcc: required revision has been compacted");
+        } else if !keys.is_single() && !keys.is_open_ended() && keys.key >= keys.end {
+            return Err("mvcc: watcher range is empty");
+        } else if watch.id.0 != 0 && stream.watchers.contains_key(&watch.id) {
+            return Err("mvcc: duplicate watch ID provided on the WatchStream");
+        } else if self.watchers.len() >= MAX_WATCHERS {
+            return Err("etcdserver: too many requests");
+        }
+        if watch.id.0 == 0 {
+            while stream.watchers.contains_key(&WatchId(stream.next_id)) {
+                stream.next_id += 1;
+            }
+            watch.id = WatchId(stream.next_id);
+            stream.next_id += 1;
+        }
+        self.numbered += 1;
+        stream.watchers.insert(watch.id, self.numbered);
+        self.index.insert(&watch.keys, self.numbered);
+        self.send(stream_id, WatchNews::Created(watch.id));
+
+        let next = if watch.start.0 == 0 { Revision(self.revision.0 + 1) } else { watch.start };
+        let watcher = Watcher {
+            stream: stream_id,
+            watch,
+            state: State::Live,
+            next,
+            gathered: (Vec::new(), 0),
+            quiet: true,
+        };
+        self.watchers.insert(self.numbered, watcher);
+        self.resume(self.numbered, next);
+        Ok(())
+    }
+
+    fn remove(&mut self, number: u64) {
+        let Some(watcher) = self.watchers.remove(&number) else { return };
+        self.index.remove(&watcher.watch.keys, number);
+        self.ready.remove(&number);
+        if let Some(stream) = self.streams.get_mut(&watcher.stream) {
+            stream.watchers.remove(&watcher.watch.id);
+            stream.blocked.remove(&number);
+        }
+    }
+
+    /// The watcher has been shown all that it needs below `next`.
+    fn resume(&mut self, number: u64, next: Revision) {
+        let watcher = self.watchers.get_mut(&number).expect("the caller has just seen it");
+        watcher.next = watcher.next.max(next);
+        watcher.state = if watcher.next > self.revision { State::Live } else { State::Behind };
+        if watcher.state == State::Behind {
+            self.ready.insert(number);
+        }
+    }
+
+    /// The store has jumped ahead: the changes from `first` on are to be had only from the log.
+    fn leave_live_behind(&mut self, first: Revision) {
+        let live = self.watchers.iter().filter(|(_, watcher)| watcher.state == State::Live);
+        for number in live.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.resume(number, first);
+        }
+    }
+
+    /// Shows whole revisions to those of `index` that are in `state`. One whose stream fills falls behind.
+    fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change>, index: &Index, state: State) {
+        let mut told = Vec::new();
+        for change in changes {
+            let (revision, mut event) = (change.record.revision(), None);
+            for number in index.watchers_of(change.record.key()) {
+                let Some(watcher) = self.watchers.get_mut(&number) else { continue };
+                let filtered = if change.record.is_deletion() {
+                    watcher.watch.no_deletes
+                } else {
+                    watcher.watch.no_puts
+                };
+                if watcher.state != state || revision < watcher.next || filtered {
+                    continue;
+                }
+                let stream = self.streams.get_mut(&watcher.stream).expect("a watcher ends with its stream");
+                if watcher.gathered.0.last().is_none_or(|last| last.kv.mod_revision < revision) {
+                    if stream.unsent >= self.window {
+                        (watcher.state, watcher.next) = (State::Behind, revision);
+                        stream.blocked.insert(number);
+                        continue;
+                    }
+                    if watcher.gathered.1 >= self.window / 4 {
+                        self.out.extend(watcher.take_message(self.revision));
+                    }
+                }
+                if watcher.gathered.0.is_empty() {
+                    told.push(number);
+                }
+                let weight = if watcher.watch.prev_kv { change.bytes() } else { change.record.bytes() };
+                stream.unsent += weight;
+                watcher.gathered.1 += weight;
+                watcher
+                    .gathered
+                    .0
+                    .push(event.get_or_insert_with(|| Arc::new(change.to_event(self.compacted))).clone());
+            }
+        }
+        for number in told {
+            self.out.extend(
+                self.watchers.get_mut(&number).and_then(|watcher| watcher.take_message(self.revision)),
+            );
+        }
+    }
+
+    /// A request waits for the stream's watchers to catch up. If one starts in the future it gets no answer.
+    fn answer_progress_requests(&mut self) {
+        for id in std::mem::take(&mut self.asking) {
+            let stream = &self.streams[&id];
+            let mut watchers = stream.watchers.values().map(|number| &self.watchers[number]);
+            if watchers.clone().any(|watcher| watcher.watch.start > self.revision) {
+                continue;
+            }
+            if stream.unsent < self.window && watchers.all(|watcher| watcher.state == State::Live) {
+                self.send(id, WatchNews::Progress(None));
+            } else {
+                self.asking.insert(id);
+            }
+        }
+    }
+
+    fn send(&mut self, stream: u64, news: WatchNews) {
+        self.streams.entry(stream).or_default().unsent += MESSAGE_WEIGHT;
+        let response = WatchResponse { revision: self.revision, news };
+        self.out.push_back(Delivery { stream, response, weight: MESSAGE_WEIGHT });
+    }
+}
+
+impl Watcher {
+    fn take_message(&mut self, revision: Revision) -> Option<Delivery> {
+        let (events, weight) = std::mem::take(&mut self.gathered);
+        self.quiet = false;
+        (!events.is_empty()).then(|| {
+            let news = WatchNews::Events { watch: self.watch.id, prev_kv: self.watch.prev_kv, events };
+            Delivery { stream: self.stream, response: WatchResponse { revision, news }, weight }
+        })
+    }
+}

@@ -1,0 +1,297 @@
+//! Keeps the state up with the committed log.
+//!
+//! Entries that are still in memory are applied on the node's own thread. Loading a checkpoint and replaying
+//! the log from disk are jobs, one at a time and each of bounded size, so that the next can take the priority
+//! that the node has by then.
+
+use super::Finished;
+use super::outbox::Outbox;
+use super::state::{Duties, State};
+use crate::api::{Level, Output};
+use crate::config::Config;
+use crate::job::{Pace, Priority};
+use crate::replica::Replica;
+use bytes::Bytes;
+use caulk_consensus::{Identity, Time};
+use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
+use caulk_storage::{ReadError, Reader, entries};
+
+const SLICES_PER_STEP: u64 = 4;
+const SLICES_PER_JOB: u64 = 32;
+/// About a second of changes at the usual rate.
+const SLICES_OF_RECENT_CHANGES: u64 = 8;
+
+pub(super) struct Applier {
+    state: Option<State>,
+    /// Ends where `state` stands.
+    recent: Recent,
+    /// A checkpoint that is partly read, between two jobs.
+    loading: Option<Box<Loading>>,
+    working: bool,
+    /// The state exists, and is not held up by anything but the arrival of entries.
+    loaded: bool,
+    /// After a failure, nothing is tried before this.
+    retry_at: Time,
+    wake: Time,
+    /// When a fresh checkpoint may next be offered to a replica that wants one.
+    offer_at: Time,
+    complained: bool,
+}
+
+pub(super) struct Loading {
+    at: Identity,
+    loader: Loader,
+    chunks: Box<dyn Iterator<Item = Result<Bytes, ReadError>> + Send>,
+}
+
+/// How far a job got.
+#[derive(Default)]
+pub(super) struct Progress {
+    loading: Option<Box<Loading>>,
+    state: Option<Box<State>>,
+    duties: Box<Duties>,
+    failure: Option<Failure>,
+}
+
+enum Failure {
+    Unreadable(ReadError),
+    Malformed(Identity),
+}
+
+impl Applier {
+    pub fn new() -> Applier {
+        Applier {
+            state: None,
+            recent: Recent::new(Revision::default()),
+            loading: None,
+            working: false,
+            loaded: false,
+            retry_at: Time::ZERO,
+            wake: Time::ZERO,
+            offer_at: Time::ZERO,
+            complained: false,
+        }
+    }
+
+    pub fn state(&self) -> Option<&State> {
+        self.state.as_ref()
+    }
+
+    pub fn recent(&self) -> &Recent {
+        &self.recent
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.loaded
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.wake
+    }
+
+    pub fn shrink_recent(&mut self, config: &Config) {
+        self.recent.shrink_to(SLICES_OF_RECENT_CHANGES * config.slice_bytes);
+    }
+
+    /// `known` gives the effects of an entry that this node executed itself.
+    pub fn step(
+        &mut self,
+        config: &Config,
+        replica: &mut Replica,
+        out: &mut Outbox,
+        known: impl FnMut(Identity) -> Option<Effects>,
+    ) {
+        self.wake = Time::MAX;
+        if self.working {
+            return;
+        }
+        let now = replica.now();
+        if now < self.retry_at {
+            self.wake = self.retry_at;
+            return;
+        }
+        if self.state.is_none() && self.loading.is_none() && replica.rebuild_from() == Some(Identity::GENESIS)
+        {
+            self.adopt(State::new(Store::default(), Identity::GENESIS));
+        }
+        let follows = self.apply_from_memory(config, replica, out, known);
+        if !follows {
+            self.start_job(config, replica, out);
+        }
+        if self.loaded != follows {
+            self.loaded = follows;
+            replica.set_loaded(follows);
+        }
+        if let Some(state) = self.state.as_ref().filter(|state| state.at != Identity::GENESIS)
+            && replica.wants_checkpoint()
+        {
+            if now >= self.offer_at {
+                self.offer_at = now + config.election_timeout;
+                replica.write_checkpoint(state.at, Box::new(state.store.chunks(config.chunk_bytes)));
+            }
+            self.wake = self.wake.min(self.offer_at);
+        }
+    }
+
+    /// Returns false if the state is missing, or what it needs next is not in memory and not on its way there.
+    fn apply_from_memory(
+        &mut self,
+        config: &Config,
+        replica: &mut Replica,
+        out: &mut Outbox,
+        mut known: impl FnMut(Identity) -> Option<Effects>,
+    ) -> bool {
+        let Some(state) = &mut self.state else { return false };
+        let (commit, mut duties) = (replica.commit(), Duties::default());
+        let enough = state.at.end + SLICES_PER_STEP * config.slice_bytes;
+        let (mut follows, mut failure) = (true, None);
+        while follows && state.at.index < commit.index && state.at.end < enough {
+            let Some(batch) = replica.recent(state.at) else {
+                follows = replica.end() == state.at && commit.end < enough;
+                break;
+            };
+            for entry in entries(&batch).take_while(|entry| entry.identity.index <= commit.index) {
+                let observe = |change| self.recent.push(change);
+                if state.apply(&entry, known(entry.identity), &mut duties, observe).is_err() {
+                    (follows, failure) = (false, Some(Failure::Malformed(entry.identity)));
+                    break;
+                }
+            }
+        }
+        if follows && state.at.end >= enough {
+            self.wake = Time::ZERO;
+        }
+        self.conclude(duties, failure, config, replica, out);
+        follows
+    }
+
+    fn start_job(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
+        let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
+        let priority = match replica.leader() {
+            Some((leader, _)) if leader == config.me => Priority::Quorum { lacking_bytes: 0 },
+            Some(_) => Priority::Repair,
+            // This node may be elected, but no election happens before the repairs that make a quorum.
+            None => Priority::Quorum { lacking_bytes: u64::MAX },
+        };
+        let slice = config.slice_bytes;
+        if let Some(state) = self.state.clone().filter(|state| replica.holds_after(state.at)) {
+            let commit = replica.commit();
+            out.spawn("replay", priority, move |pace| {
+                Finished::Applying(replay(state, &reader, commit, slice, pace))
+            });
+        } else if let Some(loading) =
+            self.loading.take().or_else(|| self.begin_loading(&reader, replica, out))
+        {
+            out.spawn("load", priority, move |pace| Finished::Applying(loading.go_on(slice, pace)));
+        } else {
+            return;
+        }
+        self.working = true;
+    }
+
+    /// A state that the log no longer leads on from makes way first: there may not be memory for two.
+    fn begin_loading(
+        &mut self,
+        reader: &Reader,
+        replica: &Replica,
+        out: &mut Outbox,
+    ) -> Option<Box<Loading>> {
+        let at = replica.rebuild_from().filter(|&at| at != Identity::GENESIS)?;
+        if self.state.as_ref().is_some_and(|state| state.at.index >= at.index) {
+            return None;
+        }
+        if let Some(old) = self.state.take() {
+            out.discard(old);
+        }
+        Some(Box::new(Loading { at, loader: Loader::default(), chunks: Box::new(reader.checkpoint(at)) }))
+    }
+
+    pub fn finish(&mut self, progress: Progress, config: &Config, replica: &mut Replica, out: &mut Outbox) {
+        (self.working, self.wake, self.loading) = (false, Time::ZERO, progress.loading);
+        if let Some(old) = progress.state.and_then(|state| self.adopt(*state)) {
+            out.discard(old);
+        }
+        self.conclude(*progress.duties, progress.failure, config, replica, out);
+    }
+
+    fn adopt(&mut self, state: State) -> Option<State> {
+        self.recent = Recent::new(state.store.revision());
+        self.state.replace(state)
+    }
+
+    fn conclude(
+        &mut self,
+        duties: Duties,
+        failure: Option<Failure>,
+        config: &Config,
+        replica: &mut Replica,
+        out: &mut Outbox,
+    ) {
+        if let Some((at, store)) = duties.checkpoint {
+            replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)));
+        }
+        if let Some(to) = duties.trim {
+            replica.handle_trim(to);
+        }
+        let Some(failure) = failure else { return };
+        self.retry_at = replica.now() + config.heartbeat_interval;
+        self.wake = self.retry_at;
+        match failure {
+            Failure::Unreadable(ReadError::Suspect(suspect)) => replica.handle_suspect(suspect),
+            Failure::Malformed(at) if !std::mem::replace(&mut self.complained, true) => {
+                let text = format!(
+                    "cannot apply {at:?}: {Malformed}. Nothing is lost, but this node's state stops there; run the \
+                     version that the other members run"
+                );
+                out.push(Output::Notice { level: Level::Error, text });
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Loading {
+    fn go_on(mut self: Box<Self>, slice: u64, pace: &mut dyn Pace) -> Progress {
+        let (at, mut bytes) = (self.at, 0);
+        let failed = |failure| Progress { failure: Some(failure), ..Progress::default() };
+        while bytes < SLICES_PER_JOB * slice {
+            let chunk = match self.chunks.next() {
+                Some(Ok(chunk)) => chunk,
+                Some(Err(error)) => return failed(Failure::Unreadable(error)),
+                None => {
+                    let Ok(store) = self.loader.finish() else { return failed(Failure::Malformed(at)) };
+                    return Progress { state: Some(Box::new(State::new(store, at))), ..Progress::default() };
+                }
+            };
+            pace.spend(chunk.len() as u64);
+            bytes += chunk.len() as u64;
+            if self.loader.push(&chunk).is_err() {
+                return failed(Failure::Malformed(at));
+            }
+        }
+        Progress { loading: Some(self), ..Progress::default() }
+    }
+}
+
+fn replay(mut state: State, reader: &Reader, commit: Identity, slice: u64, pace: &mut dyn Pace) -> Progress {
+    let (start, mut duties) = (state.at.end, Box::<Duties>::default());
+    let mut run = || {
+        while state.at.end < commit.end.min(start + SLICES_PER_JOB * slice) {
+            pace.spend(slice.min(commit.end - state.at.end));
+            let batch = match reader.batch(state.at, commit.end, slice) {
+                Ok(batch) => batch,
+                // More may have been fetched since this reader was made.
+                Err(ReadError::Absent) if state.at.end > start => break,
+                Err(error) => return Err(Failure::Unreadable(error)),
+            };
+            for entry in entries(&batch) {
+                state
+                    .apply(&entry, None, &mut duties, drop)
+                    .map_err(|_| Failure::Malformed(entry.identity))?;
+            }
+        }
+        Ok(())
+    };
+    let failure = run().err();
+    Progress { loading: None, state: Some(Box::new(state)), duties, failure }
+}

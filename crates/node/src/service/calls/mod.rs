@@ -1,0 +1,363 @@
+//! Every request that this node has taken and not yet answered, and where each has got to.
+//!
+//! A read can be tried anywhere, any number of times. A write is sent to one reign, once, and is sent again only
+//! after that leader has said that it was not executed.
+
+mod reads;
+
+pub(super) use reads::ReadResult;
+
+use super::Context;
+use super::post::{Answer, Question, Served, Ticket};
+use crate::api::{Error, Reply, Request, RequestId, Verdict};
+use bytes::Bytes;
+use caulk_consensus::{Index, Member, PerMember, Reign, Time};
+use caulk_kv::{Past, Revision};
+use reads::Reads;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// The most requests that wait on one node, and their size; also the most that wait for a leader's batches.
+pub(super) const MAX_CALLS: usize = 1 << 15;
+pub(super) const MAX_BYTES: usize = 64 << 20;
+
+/// For how many election timeouts a node expects a leader to turn up.
+const PATIENCE: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Calls {
+    calls: BTreeMap<u64, Call>,
+    numbered: u64,
+    bytes: usize,
+    /// To be routed at the next step.
+    fresh: Vec<u64>,
+    reads: Reads,
+    /// The leader as last seen, and since when.
+    leader: Option<(Member, Reign)>,
+    leader_since: Option<Time>,
+    /// A peer whose link broke is sent nothing until this, or until it is heard from: a write that is lost on the
+    /// way could never be tried again.
+    unreachable_until: PerMember<Time>,
+    /// When every call is next looked at.
+    sweep_at: Time,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Caller {
+    Client(RequestId),
+    /// A read that its own node could not run.
+    Peer(Ticket),
+}
+
+struct Call {
+    caller: Caller,
+    request: Arc<Request>,
+    /// The record to append, while `request` checks the receipt that came with it.
+    then_append: Option<Bytes>,
+    bytes: usize,
+    arrived: Time,
+    /// The highest revision that this node had shown by then.
+    shown: Revision,
+    stage: Stage,
+    stage_since: Time,
+    attempt: u32,
+    pasts: Vec<Past>,
+    /// This node has tried the read and failed, so the leader should.
+    failed_here: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// To be routed: at once if it is in `fresh`, otherwise at the next sweep.
+    Held,
+    Sent(Member, Reign),
+    /// A read that waits to hear how far the log is committed,
+    AskingCommit,
+    /// then for the state to get there,
+    Applying(Index),
+    /// then perhaps for an old revision, a new record, or its turn for a job.
+    Blocked,
+    Running,
+    MovingLeader(Member),
+}
+
+/// What a request counts for against [`MAX_BYTES`].
+pub(super) fn weigh(request: &Request) -> usize {
+    match request {
+        Request::Kv { command, .. } => command.bytes(),
+        Request::Append { record, .. } => record.len(),
+        _ => 0,
+    }
+}
+
+impl Call {
+    fn is_write(&self) -> bool {
+        match &*self.request {
+            Request::Kv { command, .. } => !command.is_read(),
+            request => matches!(request, Request::Append { .. }),
+        }
+    }
+
+    /// Whether it may have taken effect.
+    fn is_in_doubt(&self) -> bool {
+        matches!(self.stage, Stage::Sent(..)) && self.is_write()
+    }
+}
+
+impl Calls {
+    pub fn count(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn deadline(&self) -> Time {
+        match () {
+            () if !self.fresh.is_empty() || self.reads.is_due() => Time::ZERO,
+            () if self.calls.is_empty() => Time::MAX,
+            () => self.sweep_at,
+        }
+    }
+
+    pub fn admit(&mut self, caller: Caller, request: Arc<Request>, cx: &mut Context) {
+        let invalid = match &*request {
+            Request::Kv { command, .. } => command.validate(cx.config.max_txn_ops).err().map(Error::Kv),
+            _ => None,
+        };
+        let overloaded = self.calls.len() >= MAX_CALLS || self.bytes >= MAX_BYTES;
+        if let Some(error) = invalid.or(overloaded.then_some(Error::Overloaded)) {
+            return caller.answer(Err(error), cx);
+        }
+        let bytes = weigh(&request);
+        let (request, then_append) = match &*request {
+            Request::Append { record, after: Some(after) } => {
+                (Request::Check(*after).into(), Some(record.clone()))
+            }
+            _ => (request, None),
+        };
+        if self.calls.is_empty() {
+            self.sweep_at = cx.now + cx.config.heartbeat_interval / 2;
+        }
+        let call = Call {
+            caller,
+            request,
+            then_append,
+            bytes,
+            arrived: cx.now,
+            shown: cx.out.shown,
+            stage: Stage::Held,
+            stage_since: cx.now,
+            attempt: 0,
+            pasts: Vec::new(),
+            failed_here: false,
+        };
+        self.numbered += 1;
+        self.bytes += bytes;
+        self.calls.insert(self.numbered, call);
+        self.fresh.push(self.numbered);
+    }
+
+    pub fn handle_heard(&mut self, peer: Member) {
+        if std::mem::take(&mut self.unreachable_until[peer]) != Time::ZERO {
+            self.sweep_at = Time::ZERO;
+        }
+    }
+
+    pub fn handle_link_down(&mut self, peer: Member, cx: &mut Context) {
+        self.unreachable_until[peer] = cx.now + cx.config.election_timeout;
+        self.reads.ask_afresh();
+        self.give_up_on(|call| matches!(call.stage, Stage::Sent(to, _) if to == peer), cx);
+    }
+
+    pub fn start_over(&mut self, cx: &mut Context) {
+        self.reads.start_over();
+        for call in self.calls.values_mut() {
+            (call.pasts, call.shown) = Default::default();
+        }
+        self.give_up_on(|_| true, cx);
+    }
+
+    /// Stops waiting for whatever these calls wait for.
+    fn give_up_on(&mut self, test: impl Fn(&Call) -> bool, cx: &mut Context) {
+        let numbers: Vec<u64> =
+            self.calls.iter().filter(|(_, call)| test(call)).map(|(&number, _)| number).collect();
+        for number in numbers {
+            if self.calls[&number].is_in_doubt() {
+                self.finish(number, Err(Error::LeaderChanged), cx);
+            } else {
+                self.try_again(number, cx);
+            }
+        }
+    }
+
+    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut Context) {
+        if let Answer::Commit(index) = answer {
+            return self.handle_commit(ticket.number, index, cx);
+        }
+        let Some(call) = self.calls.get(&ticket.number) else { return };
+        let awaited = ticket.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
+        match answer {
+            // A slow answer to a read is as good as the answer to its latest attempt.
+            Answer::Done(Ok(served)) if awaited || !call.is_write() => {
+                self.finish(ticket.number, Ok(served), cx)
+            }
+            _ if !awaited => {}
+            Answer::Done(Err(error)) if call.is_write() || error != Error::TimedOut => {
+                self.finish(ticket.number, Err(error), cx);
+            }
+            _ if self.leader.is_some_and(|(to, reign)| call.stage != Stage::Sent(to, reign)) => {
+                self.try_again(ticket.number, cx);
+            }
+            _ => self.enter(ticket.number, Stage::Held, cx),
+        }
+    }
+
+    pub fn step(&mut self, cx: &mut Context) {
+        let leader = cx.replica.leader();
+        if leader != self.leader || self.leader_since.is_none() {
+            (self.leader, self.leader_since, self.sweep_at) = (leader, Some(cx.now), Time::ZERO);
+            self.reads.ask_afresh();
+        }
+        if cx.now >= self.sweep_at {
+            self.sweep_at = cx.now + cx.config.heartbeat_interval / 2;
+            for number in self.calls.keys().copied().collect::<Vec<_>>() {
+                self.sweep(number, cx);
+            }
+            self.reads.tidy(&self.calls);
+        }
+        for number in std::mem::take(&mut self.fresh) {
+            if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Held) {
+                self.route(number, cx);
+            }
+        }
+        self.ask_commit(cx);
+    }
+
+    /// Deals with the passing of time, and with changes of leader.
+    fn sweep(&mut self, number: u64, cx: &mut Context) {
+        let (call, config) = (&self.calls[&number], cx.config);
+        let waited = cx.now.saturating_sub(call.stage_since);
+        if cx.replica.is_lost() {
+            return self.finish(
+                number,
+                Err(if call.is_in_doubt() { Error::LeaderChanged } else { Error::Lost }),
+                cx,
+            );
+        }
+        // A job always ends, and its caller is better served late than not at all.
+        if cx.now >= call.arrived + config.request_timeout && call.stage != Stage::Running {
+            return self.finish(number, Err(Error::TimedOut), cx);
+        }
+        match call.stage {
+            Stage::Held => self.fresh.push(number),
+            Stage::Sent(to, reign) if call.is_write() => {
+                // A deposed leader that is alive settles its answers as soon as its successor has committed.
+                let grace = config.election_timeout * if self.leader.is_some() { 1 } else { PATIENCE };
+                if self.leader != Some((to, reign)) && self.leader_age(cx) >= grace {
+                    self.finish(number, Err(Error::LeaderChanged), cx);
+                }
+            }
+            Stage::Sent(to, reign) if self.leader != Some((to, reign)) => self.try_again(number, cx),
+            Stage::Sent(..) if waited >= config.election_timeout * call.attempt => self.try_again(number, cx),
+            Stage::AskingCommit if self.leader.is_none() => self.try_again(number, cx),
+            Stage::Applying(index) if waited >= 2 * config.heartbeat_interval => {
+                self.handle_lag(number, index, cx)
+            }
+            Stage::Blocked => self.unblock(),
+            Stage::MovingLeader(to) if self.leader.is_some_and(|(leader, _)| leader == to) => {
+                self.reply(number, Reply::LeaderMoved, cx);
+            }
+            _ => {}
+        }
+    }
+
+    fn route(&mut self, number: u64, cx: &mut Context) {
+        let call = &self.calls[&number];
+        let leading = self.leader.is_some_and(|(leader, _)| leader == cx.config.me);
+        if cx.replica.is_lost() {
+            return self.finish(number, Err(Error::Lost), cx);
+        }
+        match (call.caller, &*call.request) {
+            (Caller::Peer(ticket), _) if !leading || call.is_write() => {
+                self.remove(number);
+                cx.post.answer(ticket, Answer::NotExecuted);
+            }
+            (_, Request::MoveLeader(_)) if !leading => self.finish(number, Err(Error::NotLeader), cx),
+            (_, &Request::MoveLeader(to)) if to == cx.config.me => self.reply(number, Reply::LeaderMoved, cx),
+            (_, &Request::MoveLeader(to)) => {
+                cx.replica.hand_over(Some(to));
+                self.enter(number, Stage::MovingLeader(to), cx);
+            }
+            _ if call.is_write() => self.forward(number, Question::Write, cx),
+            _ => self.route_read(number, leading, cx),
+        }
+    }
+
+    fn forward(&mut self, number: u64, question: fn(Arc<Request>) -> Question, cx: &mut Context) {
+        let Some((to, reign)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
+        let call = self.calls.get_mut(&number).expect("it is being routed");
+        call.attempt += 1;
+        (call.stage, call.stage_since) = (Stage::Sent(to, reign), cx.now);
+        cx.post.ask((to, reign), number, call.attempt, question(call.request.clone()));
+    }
+
+    /// Leaves a call to wait for a leader, unless there has been none for too long to expect one.
+    fn hold(&mut self, number: u64, cx: &mut Context) {
+        if self.leader.is_none() && self.leader_age(cx) >= cx.config.election_timeout * PATIENCE {
+            self.finish(number, Err(Error::NoLeader), cx);
+        }
+    }
+
+    fn reachable_leader(&self, cx: &Context) -> Option<(Member, Reign)> {
+        self.leader.filter(|&(leader, _)| cx.now >= self.unreachable_until[leader])
+    }
+
+    /// For how long the leader, or the lack of one, has been as it is.
+    fn leader_age(&self, cx: &Context) -> Time {
+        cx.now.saturating_sub(self.leader_since.unwrap_or(cx.now))
+    }
+
+    fn enter(&mut self, number: u64, stage: Stage, cx: &Context) {
+        let call = self.calls.get_mut(&number).expect("the caller has just seen it");
+        (call.stage, call.stage_since) = (stage, cx.now);
+    }
+
+    fn try_again(&mut self, number: u64, cx: &Context) {
+        self.enter(number, Stage::Held, cx);
+        self.fresh.push(number);
+    }
+
+    fn remove(&mut self, number: u64) -> Call {
+        let call = self.calls.remove(&number).expect("the caller has just seen it");
+        self.bytes -= call.bytes;
+        call
+    }
+
+    /// For the replies that cannot travel, which a peer therefore never asks for.
+    fn reply(&mut self, number: u64, reply: Reply, cx: &mut Context) {
+        if let Caller::Client(id) = self.remove(number).caller {
+            cx.out.reply(id, Ok(reply));
+        }
+    }
+
+    fn finish(&mut self, number: u64, mut result: Result<Served, Error>, cx: &mut Context) {
+        if let Ok(Served::Checked(verdict)) = result
+            && let Some(call) = self.calls.get_mut(&number)
+            && let Some(record) = call.then_append.take()
+        {
+            if verdict != Verdict::Contradicted {
+                call.request = Request::Append { record, after: None }.into();
+                return self.try_again(number, cx);
+            }
+            result = Err(Error::Contradicted);
+        }
+        self.remove(number).caller.answer(result, cx);
+    }
+}
+
+impl Caller {
+    fn answer(self, result: Result<Served, Error>, cx: &mut Context) {
+        match self {
+            Caller::Client(id) => cx.out.reply(id, result.map(Reply::from)),
+            Caller::Peer(ticket) => cx.post.answer(ticket, Answer::Done(result)),
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Reads that run on this node.
+//!
+//! A read is linearizable if the state has reached the commit that the leader named, in answer to a question
+//! asked after the read arrived. One question is out at a time, and serves every read that came before it.
+
+use super::super::history::History;
+use super::super::pasts::{self, Found};
+use super::super::post::{Question, Served};
+use super::super::state::State;
+use super::super::{Context, Finished};
+use super::{Call, Calls, Stage};
+use crate::api::{Error, Reply, Request, Snapshot};
+use crate::job::Priority;
+use caulk_consensus::{Index, Time};
+use caulk_kv::{Command, Halt, Keys, Response, Revision};
+use caulk_storage::ReadError;
+use std::collections::{BTreeMap, VecDeque};
+
+/// A read that visits more keys than this is a job.
+const MAX_INLINE_COST: usize = 256;
+const MAX_JOBS: usize = 8;
+
+/// The lists may name calls that have since moved on: a call's own stage is what counts.
+#[derive(Default)]
+pub(super) struct Reads {
+    /// With the number of the first question that will do for each.
+    asking: VecDeque<(u64, u64)>,
+    questions: u64,
+    /// When the last question was asked, while it is unanswered.
+    asked_at: Option<Time>,
+    applying: Vec<u64>,
+    blocked: Vec<u64>,
+    /// Something that blocked reads wait for may have happened.
+    stirred: bool,
+    /// The state's `last_record`, as the blocked reads last saw it.
+    last_record: Index,
+    /// The state was too slow in reaching this entry. Until it has, reads go straight to the leader.
+    lagging: Index,
+    /// A new question, or a look at `applying`, is wanted without delay.
+    due: bool,
+    jobs: usize,
+}
+
+pub(in crate::service) enum ReadResult {
+    Done(Result<Served, Error>),
+    Needs(Keys, Revision),
+    Unreadable(ReadError),
+}
+
+impl From<Result<Response, Halt>> for ReadResult {
+    fn from(result: Result<Response, Halt>) -> ReadResult {
+        match result {
+            Ok(response) => ReadResult::Done(Ok(Served::Kv(response))),
+            Err(Halt::Refused(error)) => ReadResult::Done(Err(error.into())),
+            Err(Halt::Needs(keys, revision)) => ReadResult::Needs(keys, revision),
+        }
+    }
+}
+
+impl Reads {
+    pub fn is_due(&self) -> bool {
+        self.due || self.stirred
+    }
+
+    /// The question that is out may never be answered.
+    pub fn ask_afresh(&mut self) {
+        self.asked_at = None;
+    }
+
+    /// Questions keep their numbers, lest an old answer be taken for a new one.
+    pub fn start_over(&mut self) {
+        *self = Reads { questions: self.questions, ..Reads::default() };
+    }
+
+    pub fn tidy(&mut self, calls: &BTreeMap<u64, Call>) {
+        self.asking
+            .retain(|(_, number)| calls.get(number).is_some_and(|call| call.stage == Stage::AskingCommit));
+    }
+}
+
+impl Calls {
+    pub(super) fn route_read(&mut self, number: u64, leading: bool, cx: &mut Context) {
+        let call = &self.calls[&number];
+        let state = cx.applier.state().filter(|_| !call.failed_here);
+        let keeping_up =
+            cx.applier.is_loaded() && state.is_some_and(|state| state.at.index >= self.reads.lagging);
+        let serializable = matches!(*call.request, Request::Kv { serializable: true, .. });
+        // A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
+        let only_here =
+            matches!(*call.request, Request::Snapshot | Request::Kv { command: Command::Hash(_), .. });
+        if serializable && (keeping_up || state.is_some() && self.leader.is_none()) {
+            self.enter(number, Stage::Applying(Index(0)), cx);
+            self.reads.applying.push(number);
+        } else if !(keeping_up || leading || only_here) {
+            self.forward(number, Question::Read, cx);
+        } else if self.leader.is_some() {
+            self.enter(number, Stage::AskingCommit, cx);
+            self.reads.asking.push_back((self.reads.questions + 1, number));
+        } else {
+            self.hold(number, cx);
+        }
+    }
+
+    pub(super) fn ask_commit(&mut self, cx: &mut Context) {
+        self.reads.due = false;
+        let awaited =
+            self.reads.asked_at.is_some_and(|asked_at| cx.now < asked_at + cx.config.heartbeat_interval);
+        if let Some(leader) = self.reachable_leader(cx).filter(|_| !awaited && !self.reads.asking.is_empty())
+        {
+            self.reads.questions += 1;
+            self.reads.asked_at = Some(cx.now);
+            cx.post.ask(leader, self.reads.questions, 0, Question::Commit);
+        }
+    }
+
+    pub(super) fn handle_commit(&mut self, question: u64, index: Index, cx: &mut Context) {
+        while let Some((_, number)) = self.reads.asking.pop_front_if(|(first, _)| *first <= question) {
+            if self.calls.get(&number).is_some_and(|call| call.stage == Stage::AskingCommit) {
+                self.enter(number, Stage::Applying(index), cx);
+                self.reads.applying.push(number);
+            }
+        }
+        if question == self.reads.questions {
+            self.reads.asked_at = None;
+            self.reads.due = !self.reads.asking.is_empty();
+        }
+    }
+
+    /// The state is taking too long to reach `index`, or the revision that this node has already shown.
+    pub(super) fn handle_lag(&mut self, number: u64, index: Index, cx: &mut Context) {
+        self.reads.lagging = self.reads.lagging.max(index);
+        self.calls.get_mut(&number).expect("it is being swept").failed_here = index == Index(0);
+        self.try_again(number, cx);
+    }
+
+    pub fn unblock(&mut self) {
+        self.reads.stirred = true;
+    }
+
+    pub fn serve_reads(&mut self, cx: &mut Context) {
+        let (state, stirred) = (cx.applier.state(), std::mem::take(&mut self.reads.stirred));
+        let last_record = state.map_or(Index(0), |state| state.last_record);
+        let mut numbers = std::mem::take(&mut self.reads.applying);
+        if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || stirred {
+            numbers.splice(..0, std::mem::take(&mut self.reads.blocked));
+        }
+        for number in numbers {
+            let Some(call) = self.calls.get(&number) else { continue };
+            let fit = |state: &&State| state.store.revision() >= call.shown;
+            match (call.stage, state.filter(fit)) {
+                (Stage::Applying(index), Some(state)) if state.at.index >= index => {
+                    self.serve(number, state, cx)
+                }
+                (Stage::Applying(_), _) => self.reads.applying.push(number),
+                (Stage::Blocked, Some(state)) if cx.applier.is_loaded() => self.serve(number, state, cx),
+                (Stage::Blocked, _) => self.try_again(number, cx),
+                _ => {}
+            }
+        }
+    }
+
+    fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
+        let call = &self.calls[&number];
+        match *call.request {
+            Request::Kv { ref command, .. } if state.store.cost(command) <= MAX_INLINE_COST => {
+                let result = state.store.read(command, &call.pasts).into();
+                self.conclude(number, result, cx);
+            }
+            Request::Kv { ref command, .. } => {
+                let (command, store, pasts) = (command.clone(), state.store.clone(), call.pasts.clone());
+                self.start_job(number, move || store.read(&command, &pasts).into(), cx);
+            }
+            Request::Snapshot => {
+                let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
+                self.reply(
+                    number,
+                    Reply::Snapshot(Snapshot { revision: state.store.revision(), chunks }),
+                    cx,
+                );
+            }
+            Request::ReadLog { from, wait, .. } if from > state.last_record.max(cx.replica.trim().index) => {
+                if wait && cx.now < call.arrived + cx.config.request_timeout / 3 {
+                    return self.block(number, cx);
+                }
+                let next = from.max(Index(state.at.index.0 + 1));
+                self.finish(number, Ok(Served::Records { records: Vec::new(), next }), cx);
+            }
+            Request::ReadLog { from, limit, .. } => {
+                self.read_history(number, move |log| log.records(from, limit), cx)
+            }
+            Request::Check(receipt) => {
+                self.read_history(number, move |log| Ok(Ok(Served::Checked(log.check(receipt)?))), cx);
+            }
+            Request::Append { .. } | Request::MoveLeader(_) => unreachable!("not routed as reads"),
+        }
+    }
+
+    fn read_history(
+        &mut self,
+        number: u64,
+        read: impl FnOnce(History) -> Result<Result<Served, Error>, ReadError> + Send + 'static,
+        cx: &mut Context,
+    ) {
+        let Some(history) = History::of(cx) else { return self.fail_here(number, cx) };
+        self.start_job(
+            number,
+            move || read(history).map_or_else(ReadResult::Unreadable, ReadResult::Done),
+            cx,
+        );
+    }
+
+    fn start_job(&mut self, call: u64, read: impl FnOnce() -> ReadResult + Send + 'static, cx: &mut Context) {
+        if self.reads.jobs == MAX_JOBS {
+            return self.block(call, cx);
+        }
+        self.reads.jobs += 1;
+        self.enter(call, Stage::Running, cx);
+        cx.out.spawn("read", Priority::Client, move |_| Finished::Read { call, result: read() });
+    }
+
+    pub fn finish_read(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
+        self.reads.jobs -= 1;
+        self.unblock();
+        if let ReadResult::Unreadable(ReadError::Suspect(suspect)) = result {
+            cx.replica.handle_suspect(suspect);
+        }
+        if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Running) {
+            self.conclude(number, result, cx);
+        }
+    }
+
+    fn conclude(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
+        match result {
+            ReadResult::Done(result) => self.finish(number, result, cx),
+            ReadResult::Unreadable(_) => self.fail_here(number, cx),
+            ReadResult::Needs(keys, revision) => match pasts::find(&keys, revision, cx) {
+                Found::Ready(past) => {
+                    self.calls.get_mut(&number).expect("it is being served").pasts.push(past);
+                    self.block(number, cx);
+                    self.unblock();
+                }
+                Found::Later => self.block(number, cx),
+                Found::Unavailable => self.fail_here(number, cx),
+            },
+        }
+    }
+
+    fn block(&mut self, number: u64, cx: &Context) {
+        self.enter(number, Stage::Blocked, cx);
+        self.reads.blocked.push(number);
+    }
+
+    /// The leader is asked at once. If that is this node, it tries again after a pause, in which it may step down.
+    fn fail_here(&mut self, number: u64, cx: &Context) {
+        let call = self.calls.get_mut(&number).expect("it is being served");
+        if std::mem::replace(&mut call.failed_here, true) {
+            self.enter(number, Stage::Held, cx);
+        } else {
+            self.try_again(number, cx);
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! Answers that are read from the log on disk. All of this runs in jobs.
+//!
+//! There is no index: every entry says its own index and revision, so a search bisects the log's bytes.
+
+use super::Context;
+use super::post::Served;
+use crate::api::{Error, Receipt, Verdict};
+use caulk_consensus::{Identity, Index, Offset};
+use caulk_kv::{CatchUp, Change, Effects, Past, Prior, Record, Revision, Rewind};
+use caulk_storage::{Content, Entry, ReadError, Reader, entries};
+use std::collections::BTreeMap;
+
+/// A job that can stop early does so after looking at this much log, or keeping this much of it.
+const SLICES_SCANNED: u64 = 32;
+const SLICES_KEPT: u64 = 2;
+
+/// The retained log, up to the last entry applied.
+pub(super) struct History {
+    reader: Reader,
+    trim: Identity,
+    end: Identity,
+    /// The revision at `end`.
+    revision: Revision,
+    slice: u64,
+}
+
+impl History {
+    pub fn of(cx: &Context) -> Option<History> {
+        let (state, trim) = (cx.applier.state()?, cx.replica.trim());
+        let reader = cx.replica.reader().filter(|_| trim.index <= state.at.index)?;
+        Some(History {
+            reader,
+            trim,
+            end: state.at,
+            revision: state.store.revision(),
+            slice: cx.config.slice_bytes,
+        })
+    }
+
+    /// Undoes every change after `revision`.
+    pub fn rewind(&self, mut rewind: Rewind, revision: Revision) -> Result<Past, ReadError> {
+        for found in self.revisions_from(Revision(revision.0 + 1))? {
+            for (record, prior) in found?.1.changes() {
+                if rewind.wants(record.key()) {
+                    rewind.undo(record.key(), self.previous(record.key(), prior)?);
+                }
+            }
+            if rewind.is_done() {
+                break;
+            }
+        }
+        Ok(rewind.finish())
+    }
+
+    /// Some of the changes that `catch_up` wants, and the revision to go on from.
+    pub fn changes(&self, catch_up: &CatchUp) -> Result<(Vec<Change>, Revision), ReadError> {
+        let (mut changes, mut next) = (Vec::<Change>::new(), catch_up.first);
+        let (mut start, mut kept) = (None, 0);
+        // A busy key's previous version has usually just been read.
+        let mut newest = BTreeMap::<Vec<u8>, Record>::new();
+        for found in self.revisions_from(next)? {
+            let (offset, effects) = found?;
+            for (record, prior) in effects.changes().iter().filter(|(record, _)| catch_up.wants(record.key()))
+            {
+                let mut previous = None;
+                if catch_up.wants_previous(record.key()) {
+                    previous = match newest.insert(record.key().to_vec(), record.clone()) {
+                        Some(seen) => (!seen.is_deletion()).then_some(seen),
+                        None => self.previous(record.key(), prior)?,
+                    };
+                }
+                let change = Change { record: record.clone(), previous };
+                kept += change.bytes();
+                changes.push(change);
+            }
+            next = Revision(effects.revision().0 + 1);
+            if self.is_enough(offset - *start.get_or_insert(offset), kept) {
+                break;
+            }
+        }
+        Ok((changes, next))
+    }
+
+    /// The log service's records from entry `from` on.
+    pub fn records(&self, from: Index, limit: usize) -> Result<Result<Served, Error>, ReadError> {
+        let oldest = Index(self.trim.index.0 + 1);
+        if from.0 != 0 && from < oldest {
+            return Ok(Err(Error::Trimmed { oldest }));
+        }
+        let (mut records, mut next, mut kept) = (Vec::new(), from.max(oldest), 0);
+        let start = self.seek(|entry| Ok(Some(entry.identity.index < from)))?;
+        for entry in self.entries_after(start) {
+            let Entry { identity, content, .. } = entry?;
+            if identity.index < next {
+                continue;
+            }
+            next = Index(identity.index.0 + 1);
+            if let Some(record) = effects(&content)?.as_ref().and_then(Effects::opaque) {
+                kept += record.len() as u64 + 32;
+                records.push((Receipt { index: identity.index, hash: identity.hash }, record.clone()));
+            }
+            if limit > 0 && records.len() == limit || self.is_enough(identity.end - start.end, kept) {
+                break;
+            }
+        }
+        Ok(Ok(Served::Records { records, next }))
+    }
+
+    pub fn check(&self, receipt: Receipt) -> Result<Verdict, ReadError> {
+        if receipt.index < self.trim.index {
+            return Ok(Verdict::Trimmed);
+        }
+        let mut found = self.end;
+        if receipt.index < found.index {
+            found = self.seek(|entry| Ok(Some(entry.identity.index <= receipt.index)))?;
+            let mut rest = self.entries_after(found);
+            while found.index < receipt.index {
+                found = rest.next().ok_or(ReadError::Absent)??.identity;
+            }
+        }
+        let same = Receipt { index: found.index, hash: found.hash } == receipt;
+        Ok(if same { Verdict::InHistory } else { Verdict::Contradicted })
+    }
+
+    fn is_enough(&self, scanned: u64, kept: u64) -> bool {
+        scanned >= SLICES_SCANNED * self.slice || kept >= SLICES_KEPT * self.slice
+    }
+
+    /// The entries of revision `first` and every later one, and where they end. It fails rather than skip one.
+    fn revisions_from(
+        &self,
+        first: Revision,
+    ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {
+        let start = self.seek(|entry| Ok(revision(&entry.content)?.map(|revision| revision < first)))?;
+        let mut rest = self.entries_after(start);
+        Ok((first.0..=self.revision.0).map(Revision).map(move |wanted| {
+            loop {
+                let entry = rest.next().ok_or(ReadError::Absent)??;
+                if revision(&entry.content)? >= Some(wanted) {
+                    let effects = effects(&entry.content)?
+                        .filter(|effects| effects.revision() == wanted && !effects.changes().is_empty());
+                    return Ok((entry.identity.end, effects.ok_or(ReadError::Absent)?));
+                }
+            }
+        }))
+    }
+
+    fn previous(&self, key: &[u8], prior: &Prior) -> Result<Option<Record>, ReadError> {
+        match prior {
+            Prior::None => Ok(None),
+            Prior::Inline(record) => Ok(Some(record.clone())),
+            Prior::Forgotten => Err(ReadError::Absent),
+            Prior::At(place) => {
+                let mut entry = self.reader.entry_at(*place)?;
+                while matches!(entry.content, Content::Seal) {
+                    entry = self.reader.entry_at(entry.identity.end)?;
+                }
+                let record = effects(&entry.content)?.and_then(|effects| effects.put_of(key).cloned());
+                record.map(Some).ok_or(ReadError::Absent)
+            }
+        }
+    }
+
+    /// A point shortly before the first entry that is not `before`. That gives `None` where it cannot tell.
+    fn seek(
+        &self,
+        before: impl Fn(&Entry) -> Result<Option<bool>, ReadError>,
+    ) -> Result<Identity, ReadError> {
+        let (mut low, mut high) = (self.trim, self.end.end);
+        while high > low.end + self.short_read() {
+            let mut entry = self.reader.entry_at(low.end.midpoint(high))?;
+            let start = entry.parent.end;
+            while before(&entry)?.is_none() && entry.identity.end < high {
+                entry = self.reader.entry_at(entry.identity.end)?;
+            }
+            if before(&entry)? == Some(true) { low = entry.identity } else { high = start }
+        }
+        Ok(low)
+    }
+
+    fn short_read(&self) -> u64 {
+        (self.slice / 16).max(1)
+    }
+
+    /// Reads grow as it goes on, since many callers want only the first few entries.
+    fn entries_after(&self, mut after: Identity) -> impl Iterator<Item = Result<Entry, ReadError>> {
+        let mut bytes = self.short_read();
+        let batches = std::iter::from_fn(move || {
+            let batch = (after.end < self.end.end).then(|| self.reader.batch(after, self.end.end, bytes))?;
+            after = batch.as_ref().map_or(self.end, |batch| batch.run.last);
+            bytes = self.slice.min(2 * bytes);
+            Some(batch)
+        });
+        batches.flat_map(|batch| {
+            let read = batch.as_ref().ok().map(entries).into_iter().flatten();
+            read.map(Ok).chain(batch.err().map(Err))
+        })
+    }
+}
+
+/// An entry that verifies but cannot be decoded is as good as absent; the applier reports those.
+fn effects(content: &Content) -> Result<Option<Effects>, ReadError> {
+    let Content::Data(payload) = content else { return Ok(None) };
+    Effects::decode(payload).map(Some).map_err(|_| ReadError::Absent)
+}
+
+fn revision(content: &Content) -> Result<Option<Revision>, ReadError> {
+    let Content::Data(payload) = content else { return Ok(None) };
+    Effects::revision_of(payload).map(Some).map_err(|_| ReadError::Absent)
+}

@@ -1,0 +1,73 @@
+//! The leader's reading of the lease clock.
+//!
+//! Every entry carries a reading, and a new leader resumes from the last one committed, so the clock never runs
+//! faster than real time and stands still while there is no leader. It also stands still soon after entries stop
+//! committing: a leader that has lost its quorum, or was paused, cannot have heard any renewals.
+
+use crate::config::Config;
+use caulk_consensus::Time;
+use caulk_kv::{LeaseId, Store};
+use std::time::Duration;
+
+const LONGEST_TICK: Duration = Duration::from_secs(30);
+
+pub(super) struct LeaseClock {
+    pub reading: Duration,
+    read_at: Time,
+    /// The reading when this reign began.
+    began: Duration,
+    /// It stops here, until more is committed.
+    limit: Duration,
+    /// Half an election timeout: the shortest tick, and how late an entry may be before the clock stops.
+    slack: Duration,
+}
+
+impl LeaseClock {
+    pub fn resume(committed: &Store, config: &Config, now: Time) -> LeaseClock {
+        let reading = committed.lease_clock();
+        LeaseClock {
+            reading,
+            read_at: now,
+            began: reading,
+            limit: reading,
+            slack: config.election_timeout / 2,
+        }
+    }
+
+    pub fn advance(&mut self, committed: &Store, now: Time) {
+        self.limit = self.reading.max(self.tick_after(committed) + self.slack);
+        self.reading = self.limit.min(self.reading + now.saturating_sub(self.read_at));
+        self.read_at = now;
+    }
+
+    /// A lease whose time is up. A little grace covers the renewal's answer having taken time to arrive.
+    pub fn expired(&self, tip: &Store) -> Option<LeaseId> {
+        tip.next_expiry()
+            .filter(|&(deadline, _)| self.reading >= deadline + self.grace())
+            .map(|(_, lease)| lease)
+    }
+
+    pub fn wants_tick(&self, tip: &Store) -> bool {
+        tip.lease_count() > 0 && self.reading >= self.tick_after(tip)
+    }
+
+    /// When there is next a lease to end or a reading to log.
+    pub fn due(&self, tip: &Store) -> Time {
+        let due = tip.next_expiry().map(|(deadline, _)| self.tick_after(tip).min(deadline + self.grace()));
+        due.filter(|&due| due <= self.limit)
+            .map_or(Time::MAX, |due| self.read_at + due.saturating_sub(self.reading))
+    }
+
+    fn grace(&self) -> Duration {
+        self.slack / 2
+    }
+
+    /// When the reading should be logged even if nothing else is. Ticks grow rare while this leader lasts and no
+    /// lease is near its end, so an idle cluster stays idle, and an election loses at most a fifth of a reign.
+    fn tick_after(&self, store: &Store) -> Duration {
+        let logged = store.lease_clock();
+        let left =
+            store.next_expiry().map_or(Duration::ZERO, |(deadline, _)| deadline.saturating_sub(logged));
+        logged + (left.min(logged.saturating_sub(self.began)) / 4).min(LONGEST_TICK).max(self.slack)
+    }
+}

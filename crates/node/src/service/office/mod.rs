@@ -1,0 +1,207 @@
+//! One reign of this node: the queue of writes, the pace of batches, and the answers that wait for commits.
+//!
+//! Commands are executed against the *tip*, a second store that runs ahead of the committed state by whatever
+//! has been proposed. Nothing that came from the tip is told to anyone until the entries behind it are committed.
+
+mod batch;
+
+use super::Context;
+use super::calls::{MAX_BYTES, MAX_CALLS, weigh};
+use super::lease_clock::LeaseClock;
+use super::post::{Answer, Served, Ticket};
+use crate::api::{Error, Request};
+use caulk_consensus::{Identity, Index, Reign, Time};
+use caulk_kv::{Effects, Past, Store};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+const SLICES_PER_BATCH: u64 = 2;
+
+pub(super) struct Office {
+    pub reign: Reign,
+    /// Missing until the committed state has reached `proposed`, from which it is cloned.
+    tip: Option<Store>,
+    clock: Option<LeaseClock>,
+    /// The last entry that the tip takes account of.
+    proposed: Index,
+    queue: Queue,
+    /// In the order of execution.
+    owed: VecDeque<Owed>,
+    /// What the entries proposed and not yet applied do.
+    effects: VecDeque<(Index, Effects)>,
+    /// Questions about the commit, with the confirmation that each waits for once that has been requested.
+    commit_questions: VecDeque<(Ticket, Option<u64>)>,
+    next_batch_at: Time,
+    /// The last batch was for one request, and none came while it was under way. That is a client that waits
+    /// for each answer, and holding its next request back would gain nothing.
+    lone_client: bool,
+    wake: Time,
+}
+
+#[derive(Default)]
+struct Queue {
+    ready: VecDeque<Work>,
+    /// Transactions that wait for an old revision to be read.
+    parked: Vec<Work>,
+    /// When they are next tried, if no job finishes before.
+    retry_at: Time,
+    bytes: usize,
+}
+
+struct Work {
+    ticket: Ticket,
+    request: Arc<Request>,
+    pasts: Vec<Past>,
+    expires: Time,
+}
+
+/// An answer that may not be given yet.
+pub(super) struct Owed {
+    pub ticket: Ticket,
+    pub result: Result<Served, Error>,
+    /// It may be given once this entry, which was proposed after the request came, is committed.
+    pub index: Index,
+    /// Whether that entry is the request's own.
+    wrote: bool,
+    /// If no such entry has been proposed, the commit of the one before and this confirmation will do.
+    confirmation: Option<u64>,
+}
+
+impl Office {
+    /// `opening` is the log's end as the reign is first noticed.
+    pub fn new(reign: Reign, opening: Index) -> Office {
+        Office {
+            reign,
+            tip: None,
+            clock: None,
+            proposed: opening,
+            queue: Queue::default(),
+            owed: VecDeque::new(),
+            effects: VecDeque::new(),
+            commit_questions: VecDeque::new(),
+            next_batch_at: Time::ZERO,
+            lone_client: true,
+            wake: Time::ZERO,
+        }
+    }
+
+    pub fn admit(&mut self, ticket: Ticket, request: Arc<Request>, cx: &mut Context) {
+        let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
+        if may_grow && cx.replica.is_full() {
+            return cx.post.answer(ticket, Answer::Done(Err(Error::NoSpace)));
+        }
+        if self.queue.ready.len() + self.queue.parked.len() + self.owed.len() >= MAX_CALLS
+            || self.queue.bytes >= MAX_BYTES
+        {
+            return cx.post.answer(ticket, Answer::Done(Err(Error::Overloaded)));
+        }
+        self.lone_client &= self.owed.is_empty() && self.queue.ready.is_empty();
+        self.queue.bytes += weigh(&request);
+        let expires = cx.now + cx.config.request_timeout;
+        self.queue.ready.push_back(Work { ticket, request, pasts: Vec::new(), expires });
+    }
+
+    pub fn admit_commit_question(&mut self, ticket: Ticket) {
+        if self.commit_questions.len() < MAX_CALLS {
+            self.commit_questions.push_back((ticket, None));
+        }
+    }
+
+    pub fn take_effects(&mut self, entry: Identity) -> Option<Effects> {
+        if entry.reign != self.reign {
+            return None;
+        }
+        self.effects.pop_front_if(|(index, _)| *index == entry.index).map(|(_, effects)| effects)
+    }
+
+    pub fn unblock(&mut self) {
+        self.queue.parked.drain(..).rev().for_each(|work| self.queue.ready.push_front(work));
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.wake
+    }
+
+    pub fn step(&mut self, cx: &mut Context) {
+        self.release(cx);
+        self.follow_state(cx);
+        if cx.now >= self.queue.retry_at {
+            self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
+            self.unblock();
+        }
+        while let Some(work) = self.queue.ready.pop_front_if(|work| work.expires <= cx.now) {
+            self.queue.bytes -= weigh(&work.request);
+        }
+        let held_back = !self.queue.ready.is_empty() && cx.now < self.batch_due(cx);
+        if cx.now >= self.batch_due(cx) && !self.make_batch(cx) {
+            // The replica takes no draft just now. What ends that will also cause a step.
+            self.wake = cx.now + cx.config.heartbeat_interval;
+        } else {
+            self.wake = self.batch_due(cx);
+        }
+        if !self.queue.parked.is_empty() {
+            self.wake = self.wake.min(self.queue.retry_at);
+        }
+        // A batch that is about to go out carries the confirmation for nothing.
+        if !(held_back && self.wake <= cx.now + cx.config.batch_interval) {
+            let unasked = self.commit_questions.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
+            unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
+        }
+    }
+
+    /// Returns the answers that depend on what becomes of entries. All else can be asked of the next leader.
+    pub fn close(self, cx: &mut Context) -> VecDeque<Owed> {
+        let (owed, harmless): (VecDeque<Owed>, _) = self.owed.into_iter().partition(|owed| owed.wrote);
+        let queued = self.queue.ready.into_iter().chain(self.queue.parked).map(|work| work.ticket);
+        for ticket in harmless.into_iter().map(|owed| owed.ticket).chain(queued) {
+            cx.post.answer(ticket, Answer::NotExecuted);
+        }
+        if let Some(tip) = self.tip {
+            cx.out.discard(tip);
+        }
+        owed
+    }
+
+    fn release(&mut self, cx: &mut Context) {
+        let (commit, confirmed) = (cx.replica.commit(), cx.replica.confirmed());
+        if commit.reign != self.reign {
+            return;
+        }
+        let is_confirmed = |asked: Option<u64>| asked.is_some_and(|asked| asked <= confirmed);
+        while let Some(owed) = self.owed.pop_front_if(|owed| {
+            owed.index <= commit.index
+                || owed.index.0 == commit.index.0 + 1 && is_confirmed(owed.confirmation)
+        }) {
+            cx.post.answer(owed.ticket, Answer::Done(owed.result));
+        }
+        while let Some((ticket, _)) = self.commit_questions.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
+            cx.post.answer(ticket, Answer::Commit(commit.index));
+        }
+    }
+
+    fn follow_state(&mut self, cx: &mut Context) {
+        let Some(state) = cx.applier.state().filter(|state| state.at.reign == self.reign) else {
+            self.tip = None;
+            return;
+        };
+        while self.effects.pop_front_if(|(index, _)| *index <= state.at.index).is_some() {}
+        if self.tip.is_none() && state.at.index >= self.proposed {
+            self.tip = Some(state.store.clone());
+        }
+        let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
+        clock.advance(&state.store, cx.now);
+    }
+
+    fn batch_due(&self, cx: &Context) -> Time {
+        let (Some(tip), Some(clock)) = (&self.tip, &self.clock) else { return Time::MAX };
+        let has_writes = !self.queue.ready.is_empty();
+        if has_writes
+            && (self.lone_client || self.queue.bytes as u64 >= SLICES_PER_BATCH * cx.config.slice_bytes)
+        {
+            return Time::ZERO;
+        }
+        let wanted =
+            if has_writes || batch::trim_point(tip, cx).is_some() { Time::ZERO } else { clock.due(tip) };
+        wanted.max(self.next_batch_at)
+    }
+}

@@ -1,0 +1,61 @@
+//! What the service hands to the driver, and what it must remember of that.
+
+use super::Finished;
+use crate::api::{Error, Output, Reply, RequestId};
+use crate::job::{Done, Job, Pace, Priority};
+use caulk_kv::Revision;
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    outputs: VecDeque<Output>,
+    /// Jobs started before this last changed worked on a history that has since been replaced.
+    generation: u32,
+    /// The highest revision that a client has had from this node. It is never shown an older one.
+    pub shown: Revision,
+    pub requests_failed: u64,
+}
+
+impl Outbox {
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn poll(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn reply(&mut self, id: RequestId, result: Result<Reply, Error>) {
+        match &result {
+            Ok(Reply::Kv(response)) => self.shown = self.shown.max(response.revision),
+            Ok(_) | Err(Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted) => {}
+            Err(_) => self.requests_failed += 1,
+        }
+        self.push(Output::Reply { id, result });
+    }
+
+    pub fn spawn(
+        &mut self,
+        name: &'static str,
+        priority: Priority,
+        work: impl FnOnce(&mut dyn Pace) -> Finished + Send + 'static,
+    ) {
+        let generation = self.generation;
+        self.push(Output::Job(Job::new(name, priority, move |pace| (generation, work(pace)))));
+    }
+
+    /// Freeing a snapshot can mean freeing every key, which is too slow for the node's own thread.
+    pub fn discard(&mut self, garbage: impl Send + 'static) {
+        self.push(Output::Job(Job::new("discard", Priority::Client, move |_| drop(garbage))));
+    }
+
+    pub fn take(&self, done: Done) -> Option<Finished> {
+        let (generation, finished) = done.take::<(u32, Finished)>().ok()?;
+        (generation == self.generation).then_some(finished)
+    }
+
+    pub fn start_over(&mut self) {
+        self.generation += 1;
+        self.shown = Revision::default();
+    }
+}

@@ -1,0 +1,84 @@
+//! Finds keys as they were at an old revision, and keeps the last few answers: the pages of one list all ask
+//! for the same revision, and only the first should pay for it.
+
+use super::history::History;
+use super::outbox::Outbox;
+use super::{Context, Finished};
+use crate::config::Config;
+use crate::job::Priority;
+use crate::replica::Replica;
+use caulk_consensus::Time;
+use caulk_kv::{Keys, Past, Revision, Rewind};
+use caulk_storage::ReadError;
+use std::time::Duration;
+
+/// Each keeps alive the versions that have been replaced since it was made: at worst, a whole state.
+const KEPT: usize = 4;
+const KEPT_UNUSED: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Pasts {
+    /// With when each was last used, in that order.
+    kept: Vec<(Past, Time)>,
+    /// One at a time: whoever else waits may well want the same.
+    reading: bool,
+    /// After a failure, the log is left to be repaired until this.
+    retry_at: Time,
+}
+
+pub(super) enum Found {
+    Ready(Past),
+    /// Ask again when a job has finished, or more has been applied.
+    Later,
+    /// This node cannot read that part of the log just now.
+    Unavailable,
+}
+
+pub(super) fn find(keys: &Keys, revision: Revision, cx: &mut Context) -> Found {
+    let Some(state) = cx.applier.state().filter(|state| state.store.revision() >= revision) else {
+        return Found::Later;
+    };
+    let kept = &mut cx.pasts.kept;
+    let known = kept.iter().position(|(past, _)| past.covers(keys, revision)).map(|at| kept.remove(at).0);
+    if let Some(past) = known.or_else(|| cx.applier.recent().rewind(&state.store, keys, revision)) {
+        kept.push((past.clone(), cx.now));
+        return Found::Ready(past);
+    }
+    if cx.pasts.reading {
+        return Found::Later;
+    }
+    let Some(history) = History::of(cx).filter(|_| cx.now >= cx.pasts.retry_at) else {
+        return Found::Unavailable;
+    };
+    let rewind = Rewind::new(&state.store, keys, revision);
+    cx.out.spawn("rewind", Priority::Client, move |_| Finished::Past(history.rewind(rewind, revision)));
+    cx.pasts.reading = true;
+    Found::Later
+}
+
+impl Pasts {
+    pub fn finish(&mut self, result: Result<Past, ReadError>, config: &Config, replica: &mut Replica) {
+        self.reading = false;
+        match result {
+            Ok(past) => self.kept.push((past, replica.now())),
+            Err(error) => {
+                self.retry_at = replica.now() + config.heartbeat_interval;
+                if let ReadError::Suspect(suspect) = error {
+                    replica.handle_suspect(suspect);
+                }
+            }
+        }
+    }
+
+    pub fn forget_unused(&mut self, out: &mut Outbox, now: Time) {
+        let unused = self.kept.partition_point(|&(_, used)| used + KEPT_UNUSED <= now);
+        let gone = unused.max(self.kept.len().saturating_sub(KEPT));
+        if gone > 0 {
+            out.discard(self.kept.drain(..gone).collect::<Vec<_>>());
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.kept.first().map_or(Time::MAX, |&(_, used)| used + KEPT_UNUSED)
+    }
+}
