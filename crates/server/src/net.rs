@@ -92,3 +92,14 @@ pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = io::Re
     let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {limit:?}"));
     tokio::time::timeout(limit, work).await.unwrap_or_else(|_| Err(late()))
 }
+
+#[cfg(test)]
+impl Port {
+    pub fn url(&self) -> Url {
+        Url::loopback(self.socket.local_addr().unwrap().port())
+    }
+
+    pub fn share(&self) -> Port {
+        Port { tls: self.tls, socket: self.socket.try_clone().unwrap() }
+    }
+}

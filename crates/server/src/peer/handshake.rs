@@ -139,11 +139,14 @@ impl Greeter {
                 format!("the caller speaks version {}, and {me} version {VERSION}", theirs.version),
             ))
         } else if theirs.token != ours.token {
-            Err(("token", format!("the caller and {me} differ in --initial-cluster-token")))
+            Err((
+                "token",
+                format!("the caller is of another cluster: its --initial-cluster-token is not {me}'s"),
+            ))
         } else if theirs.names != ours.names {
             Err((
                 "names",
-                format!("the caller's cluster is {:?}, and {me}'s is {:?}", theirs.names, ours.names),
+                format!("the caller is of another cluster, {:?}; {me}'s is {:?}", theirs.names, ours.names),
             ))
         } else if theirs.fsync_window != ours.fsync_window {
             let (theirs, ours) = (theirs.fsync_window, ours.fsync_window);
