@@ -1,0 +1,56 @@
+//! The log service, from the shell.
+
+use crate::tools::{PATIENCE, Running, cluster, fail, run, start, succeed};
+use caulk_lab::cluster::{Cluster, Options, poll, program};
+use std::process::Command;
+
+fn log(cluster: &Cluster, node: usize, words: &str) -> Command {
+    let mut command = program("caulk").unwrap();
+    command.arg("log").args(words.split(' ')).args(["--endpoints", &cluster[node].endpoint()]);
+    command
+}
+
+#[test]
+fn records_come_back_in_order_with_their_receipts_from_any_node() {
+    let cluster = cluster();
+    let tail = Running::new(&mut log(&cluster, 0, "tail --from 0"));
+    let receipts = succeed(&mut log(&cluster, 1, "append"), "one\ntwo\n");
+    let receipts = receipts.clone() + &succeed(&mut log(&cluster, 2, "append three"), "");
+    let receipts: Vec<_> = receipts.lines().collect();
+    let lines: Vec<_> =
+        receipts.iter().zip(["one", "two", "three"]).map(|(r, text)| format!("{r} {text}")).collect();
+
+    assert_eq!(tail.lines::<3>()[..], lines);
+    assert_eq!(succeed(&mut log(&cluster, 3, "read"), ""), lines.join("\n") + "\n");
+    let (second, _) = receipts[1].split_once(':').unwrap();
+    assert_eq!(succeed(&mut log(&cluster, 4, &format!("read --from {second} --limit 1 --raw")), ""), "two");
+}
+
+#[test]
+fn a_receipt_from_another_history_is_contradicted_and_blocks_an_append() {
+    let cluster = cluster();
+    let receipt = succeed(&mut log(&cluster, 0, "append one"), "").trim().to_owned();
+    assert_eq!(succeed(&mut log(&cluster, 1, &format!("check {receipt}")), ""), "in history\n");
+    succeed(&mut log(&cluster, 2, &format!("append two --after {receipt}")), "");
+
+    let (index, hash) = receipt.split_once(':').unwrap();
+    for forged in [format!("{index}:{}", "0".repeat(32)), format!("1000000:{hash}")] {
+        fail(&mut log(&cluster, 3, &format!("check {forged}")), "contradicted");
+        fail(&mut log(&cluster, 4, &format!("append three --after {forged}")), "contradicted");
+    }
+    assert_eq!(succeed(&mut log(&cluster, 0, "read --raw"), ""), "onetwo");
+}
+
+#[test]
+fn records_age_out_and_reading_below_the_rest_says_so() {
+    let args = ["--retain-bytes=1MB", "--segment-bytes=256KB"].map(String::from).to_vec();
+    let cluster = start(Cluster::new(&Options { args, ..Options::default() }).unwrap());
+    let receipt = succeed(&mut log(&cluster, 0, "append old"), "").trim().to_owned();
+    let trimmed = || {
+        succeed(&mut log(&cluster, 0, "append"), &format!("{}\n", "x".repeat(100_000)).repeat(5));
+        (run(&mut log(&cluster, 0, &format!("check {receipt}")), "").1 == "trimmed\n").then_some(())
+    };
+    poll(PATIENCE, trimmed).expect("the record was never trimmed");
+    fail(&mut log(&cluster, 0, "read --from 1"), "have been trimmed");
+    assert!(succeed(&mut log(&cluster, 0, "read --limit 1 --raw"), "").starts_with("xxx"));
+}

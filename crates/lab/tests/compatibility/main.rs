@@ -1,0 +1,11 @@
+//! etcd's clients, unchanged, against five real nodes; and caulk's answers beside a real etcd's.
+//!
+//! The clients and etcd come from PyPI. `cargo xtask test` installs them, and names their folder in
+//! `CAULK_TEST_PYTHON`.
+
+mod differential;
+mod etcdctl;
+mod log;
+mod services;
+mod suites;
+mod tools;

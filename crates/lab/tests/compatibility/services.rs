@@ -1,0 +1,134 @@
+//! What takes several clients at once, or messages too large for the comparison with etcd.
+
+use crate::tools::{PATIENCE, cluster, connect, http};
+use caulk_server::proto::etcdserverpb::{
+    self as pb, kv_client::KvClient, lease_client::LeaseClient, watch_client::WatchClient,
+    watch_request::RequestUnion,
+};
+use caulk_server::proto::health::{HealthCheckRequest, health_check_response, health_client::HealthClient};
+use caulk_server::proto::v3electionpb::{self, election_client::ElectionClient};
+use caulk_server::proto::v3lockpb::{LockRequest, UnlockRequest, lock_client::LockClient};
+use futures_util::{future, stream};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+use tonic::transport::Channel;
+
+async fn grant(node: &Channel) -> i64 {
+    let request = pb::LeaseGrantRequest { ttl: 600, id: 0 };
+    LeaseClient::new(node.clone()).lease_grant(request).await.unwrap().into_inner().id
+}
+
+async fn put(node: &Channel, key: &str, value: Vec<u8>) {
+    let request = pb::PutRequest { key: key.to_owned().into(), value: value.into(), ..Default::default() };
+    KvClient::new(node.clone()).put(request).await.unwrap();
+}
+
+async fn range(node: &Channel, key: &'static str, end: &'static str) -> pb::RangeResponse {
+    let request = pb::RangeRequest { key: key.into(), range_end: end.into(), ..Default::default() };
+    KvClient::new(node.clone()).range(request).await.unwrap().into_inner()
+}
+
+async fn wait_for_queue(node: &Channel, length: i64) {
+    let reached = async {
+        while range(node, "q/", "q0").await.count != length {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, reached).await.expect("the queue never came to that length");
+}
+
+#[tokio::test]
+async fn a_lock_keeps_clients_of_five_nodes_from_losing_an_update() {
+    let cluster = cluster();
+    let clients = cluster.endpoints().into_iter().map(|endpoint| async {
+        let node = connect(endpoint).await;
+        let (mut locks, lease) = (LockClient::new(node.clone()), grant(&node).await);
+        for _ in 0..20 {
+            let key = locks.lock(LockRequest { name: "q".into(), lease }).await.unwrap().into_inner().key;
+            let tally = range(&node, "tally", "").await.kvs.first().map_or(0, |kv| kv.value[0]);
+            put(&node, "tally", vec![tally + 1]).await;
+            locks.unlock(UnlockRequest { key }).await.unwrap();
+        }
+        node
+    });
+    let nodes = future::join_all(clients).await;
+    assert_eq!(range(&nodes[0], "tally", "").await.kvs[0].value[..], [100]);
+}
+
+#[tokio::test]
+async fn a_candidate_that_gave_up_or_lost_its_lease_never_leads() {
+    let cluster = cluster();
+    let node = connect(cluster[1].endpoint()).await;
+    let mut elections = ElectionClient::new(node.clone());
+    let mut observed = elections.observe(v3electionpb::LeaderRequest { name: "q".into() }).await.unwrap();
+    let mut next_leader = async || observed.get_mut().message().await.unwrap().unwrap().kv.unwrap().value;
+
+    let mut candidates = Vec::new();
+    for (place, value) in (1..).zip(["first", "gives up", "loses its lease", "last"]) {
+        let (mut elections, lease) = (elections.clone(), grant(&node).await);
+        let request = v3electionpb::CampaignRequest { name: "q".into(), lease, value: value.into() };
+        candidates.push((lease, tokio::spawn(async move { elections.campaign(request).await })));
+        wait_for_queue(&node, place).await;
+    }
+    let [(_, first), (_, gives_up), (lease, loses), (_, last)] = candidates.try_into().unwrap();
+    let leader = first.await.unwrap().unwrap().into_inner().leader;
+    assert_eq!(next_leader().await, "first");
+
+    gives_up.abort();
+    LeaseClient::new(node.clone()).lease_revoke(pb::LeaseRevokeRequest { id: lease }).await.unwrap();
+    wait_for_queue(&node, 2).await;
+    assert!(!last.is_finished());
+    elections.resign(v3electionpb::ResignRequest { leader }).await.unwrap();
+    assert_eq!(next_leader().await, "last");
+    last.await.unwrap().unwrap();
+    assert_eq!(loses.await.unwrap().unwrap_err().message(), "mutex: session is expired");
+}
+
+#[tokio::test]
+async fn a_large_revision_comes_in_fragments_only_to_a_watch_that_asked() {
+    let cluster = cluster();
+    let node = connect(cluster[2].endpoint()).await;
+    for key in ["big/1", "big/2", "big/3"] {
+        put(&node, key, vec![7; 1 << 20]).await;
+    }
+    let (key, range_end) = (bytes::Bytes::from("big/"), bytes::Bytes::from("big0"));
+    let delete = pb::DeleteRangeRequest { key: key.clone(), range_end: range_end.clone(), prev_kv: false };
+    KvClient::new(node.clone()).delete_range(delete).await.unwrap();
+
+    let watch =
+        pb::WatchCreateRequest { key, range_end, start_revision: 5, prev_kv: true, ..Default::default() };
+    for (fragment, expected) in [(false, &[(3, false)][..]), (true, &[(1, true), (1, true), (1, false)])] {
+        let create = RequestUnion::CreateRequest(pb::WatchCreateRequest { fragment, ..watch.clone() });
+        let requests = stream::iter([pb::WatchRequest { request_union: Some(create) }]);
+        let mut responses = WatchClient::new(node.clone()).watch(requests).await.unwrap().into_inner();
+        assert!(responses.message().await.unwrap().unwrap().created);
+        for &shape in expected {
+            let response = responses.message().await.unwrap().unwrap();
+            assert_eq!((response.events.len(), response.fragment), shape);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_serves_passes_every_probe_and_counts_its_calls() {
+    let cluster = cluster();
+    let node = connect(cluster[3].endpoint()).await;
+    put(&node, "a", Vec::new()).await;
+    let health = HealthClient::new(node).check(HealthCheckRequest::default()).await.unwrap().into_inner();
+    assert_eq!(health.status(), health_check_response::ServingStatus::Serving);
+    for (path, expected) in [
+        ("health", r#""health":"true""#),
+        ("livez", "ok"),
+        ("readyz?verbose", "[+]linearizable_read ok"),
+        ("version", r#""etcdcluster":"3.6.0""#),
+        ("metrics", "\netcd_server_has_leader 1\n"),
+        (
+            "metrics",
+            r#"{grpc_code="OK",grpc_method="Put",grpc_service="etcdserverpb.KV",grpc_type="unary"} 1"#,
+        ),
+    ] {
+        let mut response = http().get(format!("{}/{path}", cluster[3].endpoint())).call().unwrap();
+        let page = response.body_mut().read_to_string().unwrap();
+        assert!(response.status() == 200 && page.contains(expected), "/{path}: {page}");
+    }
+}
