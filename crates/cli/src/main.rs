@@ -2,6 +2,7 @@
 
 mod dev;
 mod inspect;
+mod log;
 mod status;
 
 use anyhow::Result;
@@ -42,6 +43,8 @@ enum Command {
     Status(status::StatusArgs),
     /// Verify a stopped node's files, changing nothing. Exits 0 only if they are whole
     Inspect(inspect::Inspect),
+    /// Append to the replicated log, read it, and check receipts
+    Log(log::Log),
     /// Print a shell's completions for this program
     Completions { shell: clap_complete::Shell },
 }
@@ -77,6 +80,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dev(dev) => block_on(dev.run())?,
         Command::Status(status) => return block_on(status.run()),
         Command::Inspect(inspect) => return inspect.run(),
+        Command::Log(log) => return block_on(log.run()),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "caulk", &mut script);

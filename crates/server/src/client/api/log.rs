@@ -51,7 +51,7 @@ async fn page(port: &Port, from: u64, limit: usize, wait: bool) -> Answer<pb::Re
     let Reply::Records { records, next } = reply else { return Err(mismatch()) };
     let records =
         records.into_iter().map(|(receipt, data)| pb::Record { receipt: Some(receipt.into()), data });
-    Ok(pb::ReadResponse { records: records.collect(), next: next.0 })
+    Ok(pb::ReadResponse { records: records.collect(), next: next.0, more: next.0 > from })
 }
 
 impl From<Receipt> for pb::Receipt {

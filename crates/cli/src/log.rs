@@ -1,0 +1,233 @@
+//! `caulk log`: the log service from the shell.
+//!
+//! A receipt is written `index:hash`. A record is printed on one line after its receipt, with control
+//! characters and stray bytes escaped, or else exactly as it came.
+
+use anyhow::{Context, Result, anyhow, bail};
+use caulk_server::Url;
+use caulk_server::dial::{DialArgs, Dialer};
+use caulk_server::proto::log::{self as pb, check_response::Verdict, log_client::LogClient};
+use hyper_util::rt::TokioIo;
+use std::io::{Write, stdout};
+use std::process::ExitCode;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, stdin};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Log {
+    #[command(flatten)]
+    dial: DialArgs,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Append a record, or one for each line of standard input, and print the receipts
+    Append {
+        record: Option<String>,
+        /// Take all of standard input as one record
+        #[arg(long, conflicts_with = "record")]
+        raw: bool,
+        /// Append only if the history does not contradict this receipt
+        #[arg(long, value_name = "RECEIPT", value_parser = parse_receipt)]
+        after: Option<pb::Receipt>,
+    },
+    /// Print the records that are committed now
+    Read {
+        #[command(flatten)]
+        reader: Reader,
+        /// The most records to print
+        #[arg(long, value_name = "N")]
+        limit: Option<u64>,
+    },
+    /// Print records as they are committed, moving to another endpoint if one fails
+    Tail(Reader),
+    /// Say whether a receipt is in the history, trimmed or contradicted. Exits 0 only for the first
+    Check {
+        #[arg(value_parser = parse_receipt)]
+        receipt: pb::Receipt,
+    },
+}
+
+#[derive(clap::Args)]
+struct Reader {
+    /// The index to start at; 0 is the oldest that is retained
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    from: u64,
+    /// Print the records' bytes and nothing else
+    #[arg(long)]
+    raw: bool,
+}
+
+type Client = LogClient<Channel>;
+
+impl Log {
+    pub async fn run(self) -> Result<ExitCode> {
+        let Log { dial: args, action } = self;
+        let (dialer, mut endpoints) = (args.dialer()?, args.endpoints);
+        let mut client = connect_to_any(&dialer, &mut endpoints).await?;
+        match action {
+            Action::Append { record, raw, after } => append(&mut client, record, raw, after).await?,
+            Action::Read { mut reader, limit } => reader.read(&mut client, limit.unwrap_or(u64::MAX)).await?,
+            Action::Tail(mut reader) => loop {
+                let interruption = reader.tail(&mut client).await?;
+                eprintln!("{}: {interruption}; trying again", endpoints[0]);
+                tokio::time::sleep(RETRY_PAUSE).await;
+                endpoints.rotate_left(1);
+                client = connect_to_any(&dialer, &mut endpoints).await.unwrap_or(client);
+            },
+            Action::Check { receipt } => return check(&mut client, receipt).await,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+async fn append(
+    client: &mut Client,
+    record: Option<String>,
+    raw: bool,
+    mut after: Option<pb::Receipt>,
+) -> Result<()> {
+    // Each record names the one before it, so that none is added to a history that lost its predecessor.
+    let mut append = async |data: Vec<u8>| {
+        let request = pb::AppendRequest { data: data.into(), after: after.take() };
+        let response = client.append(request).await.map_err(|status| match is_interruption(&status) {
+            true => explain(status).context("the record may or may not have been appended"),
+            false => explain(status),
+        })?;
+        after = response.into_inner().receipt;
+        anyhow::Ok(writeln!(stdout(), "{}", show_receipt(&after))?)
+    };
+    if let Some(record) = record {
+        return append(record.into()).await;
+    }
+    if raw {
+        let mut record = Vec::new();
+        stdin().read_to_end(&mut record).await?;
+        return append(record).await;
+    }
+    let mut lines = BufReader::new(stdin()).split(b'\n');
+    while let Some(line) = lines.next_segment().await? {
+        append(line).await?;
+    }
+    Ok(())
+}
+
+async fn check(client: &mut Client, receipt: pb::Receipt) -> Result<ExitCode> {
+    let response = client.check(pb::CheckRequest { receipt: Some(receipt) }).await.map_err(explain)?;
+    let verdict = response.get_ref().verdict();
+    writeln!(stdout(), "{}", verdict.as_str_name().to_lowercase().replace('_', " "))?;
+    Ok(crate::exit_code(verdict == Verdict::InHistory))
+}
+
+impl Reader {
+    async fn read(&mut self, client: &mut Client, mut limit: u64) -> Result<()> {
+        while limit > 0 {
+            let request = pb::ReadRequest { from: self.from, limit: limit.try_into().unwrap_or(u32::MAX) };
+            let page = client.read(request).await.map_err(explain)?.into_inner();
+            self.print(&page)?;
+            limit = if page.more { limit.saturating_sub(page.records.len() as u64) } else { 0 };
+        }
+        Ok(())
+    }
+
+    /// Returns what interrupted it, if trying again may help.
+    async fn tail(&mut self, client: &mut Client) -> Result<anyhow::Error> {
+        let status = match client.tail(pb::TailRequest { from: self.from }).await {
+            Err(status) => status,
+            Ok(mut pages) => loop {
+                match pages.get_mut().message().await {
+                    Ok(Some(page)) => self.print(&page)?,
+                    Ok(None) => break Status::unavailable("the stream ended"),
+                    Err(status) => break status,
+                }
+            },
+        };
+        if is_interruption(&status) { Ok(explain(status)) } else { Err(explain(status)) }
+    }
+
+    fn print(&mut self, page: &pb::ReadResponse) -> Result<()> {
+        let mut out = stdout().lock();
+        for record in &page.records {
+            match self.raw {
+                true => out.write_all(&record.data)?,
+                false => writeln!(out, "{} {}", show_receipt(&record.receipt), escape(&record.data))?,
+            }
+        }
+        self.from = page.next;
+        Ok(out.flush()?)
+    }
+}
+
+/// Leaves the endpoint that answered at the front.
+async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url]) -> Result<Client> {
+    let mut failures = Vec::new();
+    for _ in 0..endpoints.len() {
+        match connect(dialer.clone(), endpoints[0].clone()).await {
+            Ok(client) => return Ok(client),
+            Err(error) => failures.push(format!("{}: {}", endpoints[0], error.root_cause())),
+        }
+        endpoints.rotate_left(1);
+    }
+    bail!("no endpoint answers\n{}", failures.join("\n"))
+}
+
+async fn connect(dialer: Dialer, url: Url) -> Result<Client> {
+    // The dialer does the TLS, so tonic is told of none.
+    let endpoint = Endpoint::try_from(format!("http://{}", url.authority()))?;
+    let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
+    let connector = tower::service_fn(move |_| {
+        let (dialer, url) = (dialer.clone(), url.clone());
+        async move { dialer.connect(&url).await.map(TokioIo::new) }
+    });
+    Ok(LogClient::new(endpoint.connect_with_connector(connector).await?)
+        .max_decoding_message_size(usize::MAX))
+}
+
+/// The node or the connection failed, which says nothing about the request.
+fn is_interruption(status: &Status) -> bool {
+    matches!(status.code(), Code::Unavailable | Code::Unknown | Code::Cancelled | Code::Internal)
+}
+
+fn explain(status: Status) -> anyhow::Error {
+    anyhow!("{}", status.message().trim_start_matches("caulk: ").trim_start_matches("etcdserver: "))
+}
+
+fn parse_receipt(text: &str) -> Result<pb::Receipt> {
+    let parse = || {
+        let (index, hash) = text.split_once(':').filter(|(_, hash)| hash.len() == 32)?;
+        let hash = u128::from_str_radix(hash, 16).ok()?.to_be_bytes();
+        Some(pb::Receipt { index: index.parse().ok()?, hash: hash.to_vec().into() })
+    };
+    parse().context("a receipt is an index, a colon and 32 hexadecimal digits")
+}
+
+fn show_receipt(receipt: &Option<pb::Receipt>) -> String {
+    let pb::Receipt { index, hash } = receipt.clone().unwrap_or_default();
+    format!("{index}:{hash:x}")
+}
+
+fn escape(record: &[u8]) -> String {
+    let mut text = String::new();
+    for chunk in record.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match character.is_control() || character == '\\' {
+                true => text.extend(character.escape_default()),
+                false => text.push(character),
+            }
+        }
+        text += &chunk.invalid().escape_ascii().to_string();
+    }
+    text
+}
+
+#[test]
+fn a_record_prints_on_one_line_whatever_it_holds() {
+    assert_eq!(escape(b"caf\xc3\xa9 \"x\"\n\\\xff"), r#"café "x"\n\\\xff"#);
+}
