@@ -1,6 +1,7 @@
 //! Faulty disk, simulator, chaos runs, drills and benchmarks for caulk.
 
 pub mod bench;
+pub mod chaos;
 pub mod clients;
 pub mod cluster;
 pub mod compare;

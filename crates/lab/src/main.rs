@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, compare, full_log, node};
+use caulk_lab::{Findings, bench, chaos, compare, full_log, node};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -18,6 +18,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    Chaos(chaos::Args),
     Compare(compare::Args),
     FullLog(full_log::Args),
     Node(Box<node::Args>),
@@ -27,6 +28,7 @@ fn main() -> Result<ExitCode> {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
+        Command::Chaos(args) => conclude(&chaos::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
         Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),

@@ -1,0 +1,156 @@
+//! All that can be done to one node: ailments, which pass, and harms, which destroy some of what it stored.
+
+use super::life::{Life, pick};
+use crate::cluster::Link;
+use crate::disk::damage::{Files, Harm};
+use crate::disk::{Faults, PowerLoss, Remains, wall_clock};
+use anyhow::Result;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+const SLOW: Link = Link::Slow { bytes_per_second: 200_000 };
+
+/// A disk at its best still drops syncs. That shows only in a power loss that is told to forget.
+const USUAL_DISK: Faults = Faults {
+    read_errors: 0.0,
+    write_errors: 0.0,
+    sync_errors: 0.0,
+    dropped_syncs: 0.9,
+    capacity: None,
+    stalled: false,
+    latency: Duration::ZERO,
+};
+
+/// What a node still knows after a harm.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Left {
+    /// A copy of its own metadata, so it can show which permits it held.
+    Metadata,
+    Less,
+}
+
+impl Life<'_> {
+    /// Makes a node useless to the others, or nearly, without touching anything that it has synced.
+    pub fn afflict(&mut self, node: usize) -> Result<()> {
+        match self.rng.u8(..16) {
+            0..3 => {
+                self.tally("crash");
+                self.crash(&[node])
+            }
+            3..6 => self.cut_power(&[node], &[]),
+            6..8 => {
+                self.tally("pause");
+                self.cluster[node].note("pause");
+                self.cluster[node].pause();
+                Ok(())
+            }
+            8..13 => {
+                self.spoil_links(node);
+                Ok(())
+            }
+            _ => self.spoil_disk(node),
+        }
+    }
+
+    fn spoil_links(&mut self, node: usize) {
+        let (one, others) = (vec![node], self.cluster.all_but(&[node]));
+        let link = pick(&mut self.rng, &[Link::Cut, Link::Cut, Link::Silent, Link::Silent, SLOW]);
+        let (outward, inward) =
+            pick(&mut self.rng, &[(true, true), (true, true), (true, false), (false, true)]);
+        self.tally(if outward && inward { "bad links" } else { "bad links one way" });
+        self.cluster[node].note(format_args!("links {link:?}: outward {outward}, inward {inward}"));
+        if outward {
+            self.cluster.set_links(&one, &others, link);
+        }
+        if inward {
+            self.cluster.set_links(&others, &one, link);
+        }
+    }
+
+    fn spoil_disk(&mut self, node: usize) -> Result<()> {
+        let share = pick(&mut self.rng, &[0.02, 1.0]);
+        let choices = [
+            ("stalled disk", Faults { stalled: true, ..USUAL_DISK }),
+            ("slow disk", Faults { latency: Duration::from_millis(30), ..USUAL_DISK }),
+            ("full disk", Faults { capacity: Some(0), ..USUAL_DISK }),
+            ("read errors", Faults { read_errors: share, ..USUAL_DISK }),
+            ("write errors", Faults { write_errors: share, ..USUAL_DISK }),
+            ("sync errors", Faults { sync_errors: share, ..USUAL_DISK }),
+        ];
+        let (name, faults) = pick(&mut self.rng, &choices);
+        self.tally(name);
+        self.cluster[node].steer(faults)
+    }
+
+    /// Ends a node's ailments, apart from those of its links.
+    pub fn cure(&mut self, node: usize) -> Result<()> {
+        let machine = &mut self.cluster[node];
+        machine.disk()?.steer(&USUAL_DISK).map(|()| machine.note("cure"))?;
+        machine.resume();
+        if machine.pid().is_none() { machine.start() } else { machine.check_alive() }
+    }
+
+    /// All at the same moment. The disks of the `forgetful` lose syncs that they dropped within the window.
+    pub fn cut_power(&mut self, nodes: &[usize], forgetful: &[usize]) -> Result<()> {
+        self.crash(nodes)?;
+        let at = wall_clock();
+        for &node in nodes {
+            let share =
+                if forgetful.contains(&node) { pick(&mut self.rng, &[0.0, 0.1, 0.5, 1.0]) } else { 0.0 };
+            let loss =
+                PowerLoss { at, forget: self.window.mul_f64(share), remains: Remains::random(&mut self.rng) };
+            let aftermath = self.cluster[node].lose_power(loss, &mut self.rng.fork())?;
+            self.tally("power loss");
+            if aftermath.broken_promises > 0 {
+                self.tally("forgotten syncs");
+            }
+            if aftermath.torn > 0 {
+                self.tally("torn writes");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn back_up(&mut self, node: usize) -> Result<()> {
+        // Disks that are declared honest are trusted not to be older images.
+        if !self.window.is_zero() {
+            self.backups.insert(node, self.cluster[node].back_up()?);
+        }
+        Ok(())
+    }
+
+    /// Does anything at all to the disk of a node that is down, short of a wipe unless `may_wipe`.
+    pub fn harm(&mut self, node: usize, may_wipe: bool) -> Result<Left> {
+        let machine = &self.cluster[node];
+        match (self.rng.u8(..10), self.backups.get(&node)) {
+            (0, _) if may_wipe => machine.wipe().map(|()| self.tally("wipe"))?,
+            (1, Some(backup)) => machine.restore(backup).map(|()| self.tally("old copy"))?,
+            (2, _) if may_wipe => {
+                machine.ruin_metadata(&mut self.rng.fork()).map(|()| self.tally("all metadata"))?
+            }
+            _ => return self.harm_files(node).map(|()| Left::Metadata),
+        }
+        Ok(Left::Less)
+    }
+
+    /// A few flips, zeroed or misplaced blocks and cut or missing files, in at most one copy of the metadata.
+    pub fn harm_files(&mut self, node: usize) -> Result<()> {
+        let mut rng = self.rng.fork();
+        let kinds = [Files::Segments, Files::Segments, Files::Segments, Files::Checkpoints];
+        let mut targets: Vec<_> = (0..rng.usize(1..5)).map(|_| pick(&mut rng, &kinds)).collect();
+        targets.extend(rng.bool().then_some(Files::Metadata));
+        let disk = self.cluster[node].disk()?;
+        for files in targets {
+            let Some(spot) = files.spot(&disk, &mut rng)? else { continue };
+            match self.cluster[node].harm(&Harm::random(&disk, &mut rng)?, &spot) {
+                // A running node has removed the file meanwhile, or an earlier harm has.
+                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::NotFound) => {}
+                other => other.map(|()| self.tally("damaged file"))?,
+            }
+        }
+        if self.cluster[node].pid().is_some() {
+            self.unaware.insert(node);
+        }
+        Ok(())
+    }
+}

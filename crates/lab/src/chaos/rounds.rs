@@ -1,0 +1,132 @@
+//! The rounds of faults. Each begins with a whole cluster, and leaves an intact copy of every acknowledged
+//! write. So any loss is a violation, and each round knows when the promises make service due.
+
+use super::ailment::Left;
+use super::life::{Failure, Life, pick};
+use crate::cluster::Link;
+
+type Round = fn(&mut Life, &[usize]) -> Result<(), Failure>;
+
+pub fn play_one(life: &mut Life) -> Result<(), Failure> {
+    let rounds: [(&str, Round); 7] = [
+        ("round: minority", minority),
+        ("round: all crash", all_crash),
+        ("round: blackout", blackout),
+        ("round: storm", storm),
+        ("round: storm", storm),
+        ("round: rack outage", rack_outage),
+        ("round: rack outage", rack_outage),
+    ];
+    let mut cast = life.cluster.all();
+    let (name, round) = pick(&mut life.rng, if cast.len() == 5 { &rounds } else { &rounds[..5] });
+    life.rng.shuffle(&mut cast);
+    // The first of the cast fare worst, and the leader's fate matters most.
+    if life.rng.bool() {
+        let leader = life.cluster.leader();
+        cast.sort_by_key(|&node| Some(node) != leader);
+    }
+    if life.rng.bool() {
+        life.back_up(cast[0])?;
+        life.back_up(cast[1])?;
+    }
+    life.linger(500)?;
+    life.tally(name);
+    life.announce(format_args!(
+        "{name}, with the cast {:?}",
+        Vec::from_iter(cast.iter().map(|node| node + 1))
+    ));
+    round(life, &cast)
+}
+
+fn minority_of(cast: &[usize]) -> &[usize] {
+    &cast[..cast.len() / 2]
+}
+
+/// Whatever is wrong with a minority, the others must take writes while it lasts.
+fn minority(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    for &node in minority_of(cast) {
+        life.afflict(node)?;
+        life.linger(100)?;
+        life.demand_writes("a minority fell ill")?;
+    }
+    life.linger(1500)
+}
+
+/// A crash is no power loss, so any majority that returns is believed.
+fn all_crash(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    life.crash(cast)?;
+    cast[cast.len() / 2..].iter().try_for_each(|&node| life.cure(node))?;
+    life.demand_writes("a majority returned from a crash")
+}
+
+/// All lose power, and perhaps again while they recover.
+fn blackout(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    for _ in 0..life.rng.usize(1..4) {
+        life.cut_power(cast, minority_of(cast))?;
+        for &node in minority_of(cast) {
+            if life.rng.bool() {
+                life.harm(node, true)?;
+            }
+        }
+        cast.iter().try_for_each(|&node| life.cure(node))?;
+        life.linger(200)?;
+    }
+    Ok(())
+}
+
+/// Three lose power, forget and are damaged. The first that returns with its metadata must be enough.
+fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    let rack = &cast[..3];
+    life.cut_power(rack, rack)?;
+    let mut left = Vec::new();
+    for &node in rack {
+        // Three empty disks are a loss that cannot be ruled out.
+        left.push(if life.rng.u8(..3) > 0 { life.harm(node, node != rack[2])? } else { Left::Metadata });
+    }
+    let returning = life.rng.usize(1..=3);
+    for &node in &rack[..returning] {
+        life.cure(node)?;
+        life.linger(100)?;
+    }
+    if left[..returning].contains(&Left::Metadata) {
+        life.demand_writes("a node of the rack returned")?;
+    }
+    Ok(())
+}
+
+/// Anything happens to anyone, with no time to recover. Only a minority's disks lose what they have synced.
+fn storm(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    let victims = minority_of(cast);
+    for _ in 0..life.rng.usize(5..25) {
+        let (node, victim) = (pick(&mut life.rng, cast), pick(&mut life.rng, victims));
+        let some: Vec<_> = cast.iter().copied().filter(|_| life.rng.bool()).collect();
+        match life.rng.u8(..16) {
+            0..3 => life.afflict(node)?,
+            3 => life.crash(&some).map(|()| life.tally("crash"))?,
+            4 => life.cut_power(&some, victims)?,
+            5 => {
+                life.tally("partition");
+                life.announce(format_args!("part {:?}", Vec::from_iter(some.iter().map(|node| node + 1))));
+                life.cluster.set_border(&some, pick(&mut life.rng, &[Link::Cut, Link::Silent]));
+            }
+            6 => life.harm_files(victim)?,
+            7 => {
+                life.crash(&[victim])?;
+                if life.rng.bool() {
+                    life.cut_power(&[victim], victims)?;
+                }
+                life.harm(victim, true)?;
+                life.cure(victim)?;
+            }
+            8..10 => {
+                life.announce("heal");
+                life.cluster.heal();
+            }
+            10..13 => some.iter().try_for_each(|&node| life.cure(node))?,
+            _ => cast.iter().try_for_each(|&node| life.cure(node))?,
+        }
+        let longest = pick(&mut life.rng, &[20, 200, 200, 1500]);
+        life.linger(longest)?;
+    }
+    Ok(())
+}
