@@ -45,10 +45,11 @@ pub enum Request {
 pub enum Reply {
     Kv(kv::Response),
     Appended(Receipt),
-    /// `next` is where to go on reading.
+    /// `next` is where to go on reading. Without `more`, that is the end of what was committed.
     Records {
         records: Vec<(Receipt, Bytes)>,
         next: Index,
+        more: bool,
     },
     Checked(Verdict),
     Snapshot(Snapshot),

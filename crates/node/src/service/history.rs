@@ -103,7 +103,7 @@ impl History {
                 break;
             }
         }
-        Ok(Ok(Served::Records { records, next }))
+        Ok(Ok(Served::Records { records, next, more: next <= self.end.index }))
     }
 
     pub fn check(&self, receipt: Receipt) -> Result<Verdict, ReadError> {

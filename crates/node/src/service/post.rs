@@ -52,7 +52,7 @@ pub(super) enum Answer {
 pub(super) enum Served {
     Kv(kv::Response),
     Appended(Receipt),
-    Records { records: Vec<(Receipt, Bytes)>, next: Index },
+    Records { records: Vec<(Receipt, Bytes)>, next: Index, more: bool },
     Checked(Verdict),
 }
 
@@ -61,7 +61,7 @@ impl From<Served> for Reply {
         match served {
             Served::Kv(response) => Reply::Kv(response),
             Served::Appended(receipt) => Reply::Appended(receipt),
-            Served::Records { records, next } => Reply::Records { records, next },
+            Served::Records { records, next, more } => Reply::Records { records, next, more },
             Served::Checked(verdict) => Reply::Checked(verdict),
         }
     }

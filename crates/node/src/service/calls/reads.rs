@@ -183,7 +183,7 @@ impl Calls {
                     return self.block(number, cx);
                 }
                 let next = from.max(Index(state.at.index.0 + 1));
-                self.finish(number, Ok(Served::Records { records: Vec::new(), next }), cx);
+                self.finish(number, Ok(Served::Records { records: Vec::new(), next, more: false }), cx);
             }
             Request::ReadLog { from, limit, .. } => {
                 self.read_history(number, move |log| log.records(from, limit), cx)

@@ -160,10 +160,9 @@ fn outcome(header: Option<pb::ResponseHeader>, outcome: Outcome) -> Answer<respo
     })
 }
 
-/// Inside a transaction etcd's headers have the revision alone, and a nested transaction's has nothing.
+/// Inside a transaction etcd's headers have the revision alone.
 fn inner(response: kv::Response) -> Answer<pb::ResponseOp> {
-    let revision = if matches!(response.outcome, Outcome::Txn { .. }) { 0 } else { response.revision.0 };
-    let header = pb::ResponseHeader { revision, ..Default::default() };
+    let header = pb::ResponseHeader { revision: response.revision.0, ..Default::default() };
     Ok(pb::ResponseOp { response: Some(outcome(Some(header), response.outcome)?) })
 }
 

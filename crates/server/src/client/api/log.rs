@@ -48,10 +48,10 @@ pub async fn check(port: Arc<Port>, request: pb::CheckRequest) -> Answer<pb::Che
 
 async fn page(port: &Port, from: u64, limit: usize, wait: bool) -> Answer<pb::ReadResponse> {
     let reply = port.request(Request::ReadLog { from: Index(from), limit, wait }).await?;
-    let Reply::Records { records, next } = reply else { return Err(mismatch()) };
+    let Reply::Records { records, next, more } = reply else { return Err(mismatch()) };
     let records =
         records.into_iter().map(|(receipt, data)| pb::Record { receipt: Some(receipt.into()), data });
-    Ok(pb::ReadResponse { records: records.collect(), next: next.0, more: next.0 > from })
+    Ok(pb::ReadResponse { records: records.collect(), next: next.0, more })
 }
 
 impl From<Receipt> for pb::Receipt {
