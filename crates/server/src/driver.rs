@@ -45,7 +45,7 @@ impl Launch {
         let result = runtime.block_on(runtime.spawn_local(async {
             let driver = Driver {
                 node,
-                links: Links::start(greeter, ports, handle.clone()),
+                links: Links::start(greeter, ports),
                 jobs: Jobs::new(budget),
                 handle,
                 askers: HashMap::new(),

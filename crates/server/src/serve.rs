@@ -62,7 +62,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         args.name,
         data_dir.display()
     );
-    let greeter = Greeter::new(roster, peer_tls, args.security.peer_cert_allowed_cn.clone(), rand::random());
+    let greeter = Greeter::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
     let budget = Budget::new(run_dir, args.storage.recovery_budget, meters);
     let launch = Launch { config, machine, budget, greeter, ports, handle: handle.clone() };
 
@@ -149,6 +149,10 @@ async fn step_aside(handle: &Handle, front: &Front) {
         tracing::info!("stopping: handing over leadership first");
         handle.0.inbox.post(Input::HandOver);
         wait_until(handle, |status| status.role != Role::Leader && status.leader.is_some()).await;
+        match handle.status().await.leader.filter(|leader| *leader != status.name) {
+            Some(successor) => tracing::info!("{successor} leads now; stopping"),
+            None => tracing::warn!("no other member took over; stopping all the same"),
+        }
     }
     wait_until(handle, |status| status.pending_requests == 0).await;
 }

@@ -1,9 +1,10 @@
 //! The first exchange on a link: who is calling whom, and whether their settings agree.
 //!
 //! It keeps mistakes in configuration out, and says which one was made. It proves nothing: TLS does that, and
-//! the node itself tells its cluster's messages from those of another with the same settings.
+//! the node itself checks that each message is of its cluster.
 
 use super::frame;
+use crate::handle::Handle;
 use crate::logging::Throttle;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
@@ -30,6 +31,8 @@ pub(super) enum Lane {
 #[derive(Serialize, Deserialize)]
 struct Hello {
     version: u32,
+    /// The public id, or zero from a node that is blank.
+    cluster: u64,
     names: Vec<String>,
     token: u128,
     fsync_window: Duration,
@@ -57,6 +60,7 @@ type Refusal = (&'static str, String);
 
 pub(crate) struct Greeter {
     pub(super) roster: Roster,
+    pub(super) handle: Handle,
     tls: Option<Tls>,
     allowed_names: Vec<String>,
     /// Tells this process from earlier ones of the same member.
@@ -65,8 +69,8 @@ pub(crate) struct Greeter {
 }
 
 impl Greeter {
-    pub fn new(roster: Roster, tls: Option<Tls>, allowed_names: Vec<String>, process: u64) -> Greeter {
-        Greeter { roster, tls, allowed_names, process, complaints: Throttle::default() }
+    pub fn new(roster: Roster, handle: Handle, tls: Option<Tls>, allowed_names: Vec<String>) -> Greeter {
+        Greeter { roster, handle, tls, allowed_names, process: rand::random(), complaints: Throttle::default() }
     }
 
     /// A refusal is `PermissionDenied`.
@@ -119,6 +123,7 @@ impl Greeter {
         let roster = &self.roster;
         Hello {
             version: VERSION,
+            cluster: self.handle.glance().cluster_id,
             names: roster.names(),
             token: xxh3_128(roster.token.as_bytes()),
             fsync_window: roster.fsync_window,
@@ -138,6 +143,9 @@ impl Greeter {
                 "version",
                 format!("the caller speaks version {}, and {me} version {VERSION}", theirs.version),
             ))
+        } else if theirs.cluster != ours.cluster && theirs.cluster != 0 && ours.cluster != 0 {
+            let (theirs, ours) = (theirs.cluster, ours.cluster);
+            Err(("cluster", format!("the caller is of another cluster, {theirs:x}; {me} is of {ours:x}")))
         } else if theirs.token != ours.token {
             Err((
                 "token",

@@ -65,7 +65,8 @@ impl Peer {
 
 impl Links {
     /// Spawns tasks on the current thread.
-    pub fn start(greeter: Greeter, ports: Vec<Port>, handle: Handle) -> Rc<Links> {
+    pub fn start(greeter: Greeter, ports: Vec<Port>) -> Rc<Links> {
+        let handle = greeter.handle.clone();
         let peers = greeter.roster.members.iter().map(|(_, url)| Peer {
             address: RefCell::new(url.clone()),
             prompt: Outbound::default(),

@@ -30,9 +30,8 @@ impl Network {
         let line = format!("--name {name} --initial-cluster a={a},b={b},c=127.0.0.1:1 {flags}");
         let roster = parse(&line).roster().unwrap();
         let runtime = Builder::new_current_thread().enable_all().build_local(Default::default()).unwrap();
-        let (handle, greeter) =
-            (Handle::new(&roster), Greeter::new(roster, None, Vec::new(), rand::random()));
-        let links = runtime.block_on(async { Links::start(greeter, vec![self.0[member].share()], handle) });
+        let greeter = Greeter::new(roster.clone(), Handle::new(&roster), None, Vec::new());
+        let links = runtime.block_on(async { Links::start(greeter, vec![self.0[member].share()]) });
         Process { runtime, links, events: VecDeque::new() }
     }
 }

@@ -1,0 +1,170 @@
+//! Three members with mutual TLS on both ports, and one authority for members and clients alike.
+
+use crate::authority::{Authority, Kind, Pair};
+use crate::{Running, command, fails, outcome, succeeds, wait_for_words};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll, program};
+use std::fs;
+
+struct Secured {
+    running: Vec<Running>,
+    /// For its addresses and folders. Its own idea of a node speaks plain text.
+    cluster: Cluster,
+    authority: Authority,
+}
+
+impl Secured {
+    fn new() -> Result<Secured> {
+        let cluster = Cluster::new(&Options { nodes: 3, ..Options::default() })?;
+        Ok(Secured { running: Vec::new(), cluster, authority: Authority::new()? })
+    }
+
+    fn member(&self, node: usize, authority: &Authority) -> Result<Pair> {
+        authority.issue(&self.cluster[node].name, Kind::Member(self.cluster[node].client_address.ip()))
+    }
+
+    /// `peer` is what it shows to the other members, if not its own certificate.
+    fn start(&mut self, node: usize, peer: Option<Pair>, flags: &str) -> Result<()> {
+        let (own, authority) = (self.member(node, &self.authority)?, self.authority.file());
+        let (plain, log) = (self.cluster[node].command()?, &self.cluster[node].log);
+        let mut command = program("caulk")?;
+        command.args(plain.get_args().map(|arg| arg.to_string_lossy().replace("http://", "https://")));
+        for (side, Pair { certificate, key }) in [("", &own), ("peer-", peer.as_ref().unwrap_or(&own))] {
+            command.arg(format!("--{side}cert-file={certificate}")).arg(format!("--{side}key-file={key}"));
+            command.arg(format!("--{side}trusted-ca-file={authority}")).arg(format!("--{side}client-cert-auth"));
+        }
+        self.running.push(Running(command.args(flags.split_whitespace()).stderr(fs::File::create(log)?).spawn()?));
+        wait_for_words(log, "has its data in").map(drop)
+    }
+
+    fn start_all(flags: &str) -> Result<Secured> {
+        let mut secured = Secured::new()?;
+        (0..3).try_for_each(|node| secured.start(node, None, flags))?;
+        Ok(secured)
+    }
+
+    fn anonymous(&self) -> String {
+        let endpoints = self.cluster.endpoints().join(",").replace("http://", "https://");
+        format!("--endpoints {endpoints} --cacert {}", self.authority.file())
+    }
+
+    fn showing(&self, Pair { certificate, key }: &Pair) -> String {
+        format!("{} --cert {certificate} --key {key}", self.anonymous())
+    }
+
+    fn client(&self, name: &str) -> Result<String> {
+        Ok(self.showing(&self.authority.issue(name, Kind::Client)?))
+    }
+}
+
+#[test]
+fn only_an_administrator_founds_and_then_any_client_is_served() -> Result<()> {
+    let secured = Secured::start_all("")?;
+    let (root, app) = (secured.client("root")?, secured.client("app")?);
+    fails(&format!("init {app}"), "administrator's certificate")?;
+    fails(&format!("status {app}"), "blank")?;
+    succeeds(&format!("init {root}"))?;
+    ensure!(succeeds(&format!("status {app}"))?.contains("healthy"));
+
+    let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
+    for (words, answer) in [("put over tls", "OK"), ("get over", "tls")] {
+        let mut etcdctl = std::process::Command::new(format!("{tools}/etcdctl"));
+        etcdctl.args(app.split_whitespace()).args(words.split(' '));
+        let (succeeded, printed) = outcome(etcdctl)?;
+        ensure!(succeeded && printed.contains(answer), "etcdctl {words}: {printed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn clients_without_a_good_certificate_are_refused() -> Result<()> {
+    let secured = Secured::start_all("")?;
+    let stranger = Authority::new()?;
+    let expired = secured.authority.issue("root", Kind::ExpiredClient)?;
+    for flags in [
+        secured.anonymous(),
+        secured.showing(&stranger.issue("root", Kind::Client)?),
+        secured.showing(&expired),
+        format!("--endpoints {}", secured.cluster.endpoints().join(",")),
+    ] {
+        fails(&format!("status {flags}"), "No member answers")?;
+        fails(&format!("init {flags}"), "nothing was changed")?;
+    }
+    wait_for_words(&secured.cluster[0].log, "refused a client")?;
+    fails(&format!("status {}", secured.client("app")?), "blank").map(drop)
+}
+
+#[test]
+fn a_certificate_is_revoked_without_a_restart() -> Result<()> {
+    let mut secured = Secured::new()?;
+    let list = secured.authority.revoke(&[])?;
+    secured.start(0, None, &format!("--client-crl-file {list}"))?;
+    let status = format!("status {}", secured.client("app")?);
+    fails(&status, "blank")?;
+    secured.authority.revoke(&["app"])?;
+    fails(&status, "No member answers").map(drop)
+}
+
+#[test]
+fn a_certificate_is_rotated_without_a_restart() -> Result<()> {
+    let mut secured = Secured::new()?;
+    secured.start(0, None, "")?;
+    let (next, installed) = (Authority::new()?, secured.member(0, &secured.authority)?);
+    let trusting_old = format!("status {}", secured.client("app")?);
+    let trusting_new = trusting_old.replace(&secured.authority.file(), &next.file());
+    fails(&trusting_old, "blank")?;
+    fails(&trusting_new, "UnknownIssuer")?;
+
+    let fresh = secured.member(0, &next)?;
+    fs::copy(fresh.certificate, installed.certificate)?;
+    fails(&trusting_old, "blank").context("half way, with a key that does not match")?;
+    fs::copy(fresh.key, installed.key)?;
+    fails(&trusting_new, "blank")?;
+    fails(&trusting_old, "UnknownIssuer").map(drop)
+}
+
+/// n3 shows `pair` on the peer port. n1 refuses it with `words`, and links to n2 alone.
+fn refused_as_a_peer(mut secured: Secured, pair: Pair, flags: &str, words: &str) -> Result<()> {
+    secured.start(0, None, flags)?;
+    secured.start(1, None, flags)?;
+    secured.start(2, Some(pair), "")?;
+    wait_for_words(&secured.cluster[0].log, "the link to n2 is up")?;
+    let log = wait_for_words(&secured.cluster[0].log, words)?;
+    ensure!(!log.contains("the link to n3 is up"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn a_clients_certificate_is_refused_on_the_peer_port() -> Result<()> {
+    let secured = Secured::new()?;
+    let pair = secured.authority.issue("root", Kind::Client)?;
+    refused_as_a_peer(secured, pair, "", "the caller's certificate is not that of a member")
+}
+
+#[test]
+fn another_authoritys_member_is_refused_on_the_peer_port() -> Result<()> {
+    let (secured, stranger) = (Secured::new()?, Authority::new()?);
+    let pair = secured.member(2, &stranger)?;
+    refused_as_a_peer(secured, pair, "", "to the peer port: invalid peer certificate: UnknownIssuer")
+}
+
+#[test]
+fn a_common_name_that_is_not_listed_is_refused_on_the_peer_port() -> Result<()> {
+    let secured = Secured::new()?;
+    let pair = secured.authority.issue("intruder", Kind::Member(secured.cluster[2].peer_address.ip()))?;
+    refused_as_a_peer(secured, pair, "--peer-cert-allowed-cn n1,n2,n3", "\"intruder\" is not in")
+}
+
+#[test]
+fn the_monitoring_port_offers_nothing_else() -> Result<()> {
+    let mut secured = Secured::new()?;
+    let url = secured.cluster[2].endpoint();
+    secured.start(0, None, &format!("--listen-metrics-urls {url}"))?;
+    let status = || outcome(command(&format!("status --endpoints {url}")).ok()?).ok();
+    poll(PROMISED_RECOVERY, || status().filter(|(_, printed)| printed.contains("blank"))).context("no status")?;
+    for path in ["/admin/founding", "/v3/kv/range"] {
+        let answer = ureq::post(format!("{url}{path}")).content_type("application/json").send("{}");
+        ensure!(matches!(answer, Err(ureq::Error::StatusCode(404))), "{path}: {answer:?}");
+    }
+    Ok(())
+}
