@@ -1,5 +1,6 @@
 //! The project's chores: `cargo xtask --help`.
 
+mod deploy;
 mod tools;
 
 use anyhow::{Context, Result, ensure};
@@ -18,12 +19,18 @@ enum Task {
     },
     /// Check formatting, and run clippy with its warnings as errors
     Lint,
+    /// Check and test deploy/alerts.yml with Debian's promtool
+    Alerts,
+    /// Build a Debian package under target/
+    Deb,
 }
 
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { args } => test(&args),
         Task::Lint => lint(),
+        Task::Alerts => deploy::check_alerts(),
+        Task::Deb => deploy::debian_package(),
     }
 }
 

@@ -30,18 +30,38 @@ pub fn python_packages() -> Result<PathBuf> {
 }
 
 fn debian_packages(packages: &[&str]) -> Result<()> {
-    let is_root = Command::new("id").arg("-u").output()?.stdout == b"0\n";
-    let apt = |args: &[&str]| {
-        let mut command = Command::new(if is_root { "env" } else { "sudo" });
-        command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get", "--quiet"]).args(args);
-        run(command)
-    };
     let install = [&["install", "--yes", "--no-install-recommends"], packages].concat();
     apt(&["update"])
         .and_then(|()| apt(&install))
         .with_context(|| format!("please install {}", packages.join(" and ")))
 }
 
+fn apt(args: &[&str]) -> Result<()> {
+    let is_root = Command::new("id").arg("-u").output()?.stdout == b"0\n";
+    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get", "-qq"]).args(args);
+    run(command)
+}
+
 fn succeeds(command: &mut Command) -> bool {
     command.output().is_ok_and(|output| output.status.success())
+}
+
+/// Unpacked under `target/`, because installing Debian's package would also start a Prometheus server.
+pub fn promtool() -> Result<PathBuf> {
+    let home = target_dir().join("prometheus");
+    let promtool = home.join("usr/bin/promtool");
+    if succeeds(Command::new("promtool").arg("--version")) {
+        return Ok("promtool".into());
+    }
+    if !promtool.exists() {
+        fs::create_dir_all(&home)?;
+        apt(&["update"])?;
+        // Newer releases of Debian have it in a package of its own.
+        let script = "{ apt-get download promtool || apt-get download prometheus; } && dpkg-deb -x *.deb .";
+        let mut unpack = Command::new("sh");
+        unpack.args(["-c", script]).current_dir(&home);
+        run(unpack)?;
+    }
+    Ok(promtool)
 }

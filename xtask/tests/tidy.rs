@@ -87,3 +87,21 @@ fn nothing_is_left_for_later() {
         ["TODO", "FIXME", "todo!(", "unimplemented!(", "#[ignore", "allow(dead_code", "allow(unused)"];
     assert_eq!(offenders(|text| marks.iter().any(|mark| text.contains(mark))), [] as [PathBuf; 0]);
 }
+
+#[test]
+fn alerts_and_the_dashboard_use_metrics_that_exist() {
+    let read = |path| fs::read_to_string(root().join(path)).unwrap();
+    let (page, users) = (
+        read("crates/server/src/client/metrics.rs"),
+        read("deploy/alerts.yml") + &read("deploy/dashboard.json"),
+    );
+    let words = users.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter(|word| {
+        ["caulk_", "etcd_", "grpc_server_", "process_"].iter().any(|prefix| word.starts_with(prefix))
+    }) {
+        assert!(
+            page.contains(&format!("\"{}\"", name.trim_end_matches("_bucket"))),
+            "no metric is named {name}"
+        );
+    }
+}

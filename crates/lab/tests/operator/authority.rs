@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyIdMethod, KeyPair, RevokedCertParams, SerialNumber, date_time_ymd,
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DnType, ExtendedKeyUsagePurpose,
+    IsCa, Issuer, KeyIdMethod, KeyPair, RevokedCertParams, SerialNumber, date_time_ymd,
 };
 use std::fs;
 use std::net::IpAddr;
@@ -56,7 +56,8 @@ impl Authority {
             Kind::Client => {}
             Kind::ExpiredClient => params.not_after = date_time_ymd(2001, 1, 1),
         }
-        let pair = Pair { certificate: self.path(&format!("{name}.pem")), key: self.path(&format!("{name}.key")) };
+        let pair =
+            Pair { certificate: self.path(&format!("{name}.pem")), key: self.path(&format!("{name}.key")) };
         fs::write(&pair.certificate, params.signed_by(&key, &self.issuer)?.pem())?;
         fs::write(&pair.key, key.serialize_pem())?;
         Ok(pair)

@@ -15,7 +15,11 @@ fn endpoints(cluster: &Cluster) -> String {
 }
 
 fn post(url: &str, path: &str, body: &str) -> Result<String> {
-    Ok(ureq::post(format!("{url}{path}")).content_type("application/json").send(body)?.body_mut().read_to_string()?)
+    Ok(ureq::post(format!("{url}{path}"))
+        .content_type("application/json")
+        .send(body)?
+        .body_mut()
+        .read_to_string()?)
 }
 
 fn blank_cluster() -> Result<Cluster> {
@@ -41,7 +45,8 @@ fn init_needs_every_member() -> Result<()> {
 fn an_interrupted_init_can_be_run_again() -> Result<()> {
     for founded in [0, 1, 2] {
         let cluster = blank_cluster()?;
-        let addresses = cluster.all().into_iter().map(|node| format!("http://{}", cluster[node].peer_address));
+        let addresses =
+            cluster.all().into_iter().map(|node| format!("http://{}", cluster[node].peer_address));
         let found = Founding::Found { cluster: ClusterId(7), addresses: addresses.collect() };
         for (phase, reached) in [(Founding::Reserve(ClusterId(7)), 5), (found, founded)] {
             for url in &cluster.endpoints()[..reached] {
@@ -49,7 +54,8 @@ fn an_interrupted_init_can_be_run_again() -> Result<()> {
                 ensure!(answer.contains("Ok"), "{url}: {answer}");
             }
         }
-        succeeds(&format!("init {}", endpoints(&cluster))).with_context(|| format!("{founded} were founded"))?;
+        succeeds(&format!("init {}", endpoints(&cluster)))
+            .with_context(|| format!("{founded} were founded"))?;
         cluster.wait_until_serving(&cluster.all())?;
     }
     Ok(())
@@ -60,7 +66,11 @@ fn status_finds_the_other_members_and_names_those_that_are_missing() -> Result<(
     let mut cluster = Cluster::found(&Options::default())?;
     let follower = cluster.all_but(&[cluster.wait_for_leader()?])[0];
     let through_one = format!("status --json --endpoints {}", cluster[follower].endpoint());
-    let healthy = || serde_json::from_str::<Value>(&succeeds(&through_one).ok()?).ok().filter(|it| it["condition"] == "healthy");
+    let healthy = || {
+        serde_json::from_str::<Value>(&succeeds(&through_one).ok()?)
+            .ok()
+            .filter(|it| it["condition"] == "healthy")
+    };
     let report = poll(PROMISED_RECOVERY, healthy).context("one endpoint does not lead to all five")?;
     ensure!(report["takes_writes"] == true && report["nodes"][4]["state"] == "serving", "{report}");
 
@@ -107,7 +117,8 @@ fn free_ports() -> u16 {
 }
 
 fn dev(dir: &Path, port: u16) -> Result<Running> {
-    let (mut dev, output) = (command(&format!("dev --dir {} --port {port}", dir.join("dev").display()))?, dir.join("output"));
+    let (mut dev, output) =
+        (command(&format!("dev --dir {} --port {port}", dir.join("dev").display()))?, dir.join("output"));
     let file = fs::File::create(&output)?;
     let running = Running(dev.stdout(file.try_clone()?).stderr(file).spawn()?);
     let printed = wait_for_words(&output, "The cluster takes writes")?;
@@ -129,6 +140,8 @@ fn dev_keeps_its_data_and_leaves_no_process_behind() -> Result<()> {
     let second = dev(dir.path(), port)?;
     ensure!(post(&url, "/v3/kv/range", r#"{"key": "YQ=="}"#)?.contains("a2VwdA=="));
     drop(second);
-    let stopped = |node| succeeds(&format!("inspect --data-dir {}/dev/n{node}", dir.path().display())).is_ok();
-    poll(PROMISED_RECOVERY, || (1..=5).all(stopped).then_some(())).context("the nodes outlived a killed `dev`")
+    let stopped =
+        |node| succeeds(&format!("inspect --data-dir {}/dev/n{node}", dir.path().display())).is_ok();
+    poll(PROMISED_RECOVERY, || (1..=5).all(stopped).then_some(()))
+        .context("the nodes outlived a killed `dev`")
 }

@@ -31,7 +31,11 @@ fn command(line: &str) -> Result<Command> {
 fn outcome(mut command: Command) -> Result<(bool, String)> {
     let output = command.output()?;
     let printed = String::from_utf8([output.stdout, output.stderr].concat())?;
-    ensure!(matches!(output.status.code(), Some(0..=2)), "{command:?} ended with {}:\n{printed}", output.status);
+    ensure!(
+        matches!(output.status.code(), Some(0..=2)),
+        "{command:?} ended with {}:\n{printed}",
+        output.status
+    );
     Ok((output.status.success(), printed))
 }
 

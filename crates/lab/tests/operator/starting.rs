@@ -44,8 +44,11 @@ fn the_environment_sets_flags_and_systemd_hears_when_it_listens() -> Result<()> 
     let mut serve = command("serve")?;
     serve.env("CAULK_NAME", "from-the-environment").env("CAULK_STRICT_RECOVERY", "true");
     serve.env("CAULK_DATA_DIR", &node.data_dir).env("CAULK_RUN_DIR", &node.run_dir);
-    serve.env("CAULK_LISTEN_CLIENT_URLS", node.endpoint()).env("CAULK_LISTEN_PEER_URLS", node.peer_address.to_string());
-    let _running = Running(serve.env("NOTIFY_SOCKET", socket).stderr(std::fs::File::create(&node.log)?).spawn()?);
+    serve
+        .env("CAULK_LISTEN_CLIENT_URLS", node.endpoint())
+        .env("CAULK_LISTEN_PEER_URLS", node.peer_address.to_string());
+    let _running =
+        Running(serve.env("NOTIFY_SOCKET", socket).stderr(std::fs::File::create(&node.log)?).spawn()?);
 
     let mut heard = [0; 64];
     let length = systemd.recv(&mut heard)?;
@@ -75,7 +78,8 @@ fn connections_past_the_limit_are_closed_until_others_leave() -> Result<()> {
     let mut cluster = Cluster::new(&lone(&["--max-client-connections=4"]))?;
     cluster.start(&[0])?;
     wait_for_words(&cluster[0].log, "has its data in")?;
-    let mut held = (0..5).map(|_| TcpStream::connect(cluster[0].client_address)).collect::<Result<Vec<_>, _>>()?;
+    let mut held =
+        (0..5).map(|_| TcpStream::connect(cluster[0].client_address)).collect::<Result<Vec<_>, _>>()?;
     held[4].set_read_timeout(Some(PROMISED_RECOVERY))?;
     ensure!(held[4].read(&mut [0])? == 0);
     drop(held);

@@ -31,9 +31,12 @@ impl Secured {
         command.args(plain.get_args().map(|arg| arg.to_string_lossy().replace("http://", "https://")));
         for (side, Pair { certificate, key }) in [("", &own), ("peer-", peer.as_ref().unwrap_or(&own))] {
             command.arg(format!("--{side}cert-file={certificate}")).arg(format!("--{side}key-file={key}"));
-            command.arg(format!("--{side}trusted-ca-file={authority}")).arg(format!("--{side}client-cert-auth"));
+            command
+                .arg(format!("--{side}trusted-ca-file={authority}"))
+                .arg(format!("--{side}client-cert-auth"));
         }
-        self.running.push(Running(command.args(flags.split_whitespace()).stderr(fs::File::create(log)?).spawn()?));
+        self.running
+            .push(Running(command.args(flags.split_whitespace()).stderr(fs::File::create(log)?).spawn()?));
         wait_for_words(log, "has its data in").map(drop)
     }
 
@@ -161,7 +164,8 @@ fn the_monitoring_port_offers_nothing_else() -> Result<()> {
     let url = secured.cluster[2].endpoint();
     secured.start(0, None, &format!("--listen-metrics-urls {url}"))?;
     let status = || outcome(command(&format!("status --endpoints {url}")).ok()?).ok();
-    poll(PROMISED_RECOVERY, || status().filter(|(_, printed)| printed.contains("blank"))).context("no status")?;
+    poll(PROMISED_RECOVERY, || status().filter(|(_, printed)| printed.contains("blank")))
+        .context("no status")?;
     for path in ["/admin/founding", "/v3/kv/range"] {
         let answer = ureq::post(format!("{url}{path}")).content_type("application/json").send("{}");
         ensure!(matches!(answer, Err(ureq::Error::StatusCode(404))), "{path}: {answer:?}");

@@ -34,15 +34,26 @@ impl RunDir {
     }
 
     /// The memo of the node whose data directory this is, however the path is spelled.
-    pub fn memory(&self, data_dir: &Path) -> io::Result<Memo> {
+    pub fn memory(&self, data_dir: &Path) -> Result<Memo> {
         let data_dir = data_dir.canonicalize()?;
+        let name = format!("memo-{:032x}", xxh3_128(data_dir.as_os_str().as_bytes()));
+        // In containers, two nodes can have one path for different directories, and would read each other's memo.
+        let claim = self
+            .file(&format!("{name}.lock"))
+            .with_context(|| format!("cannot write in {}", self.path.display()))?;
+        ensure!(
+            claim.try_lock().is_ok(),
+            "the path {} is in use by another node with this --run-dir; give each a path of its own",
+            data_dir.display()
+        );
         let data_dir = data_dir.as_os_str().as_bytes();
         // A container may have no machine id, but has a name.
         let host = fs::read("/etc/machine-id").ok().filter(|id| !id.is_empty());
         let host = host.unwrap_or_else(|| rustix::system::uname().nodename().to_bytes().into());
         Ok(Memo {
             machine: xxh3_64(&[&host, data_dir, self.path.as_os_str().as_bytes()].join(&0)),
-            name: format!("memo-{:032x}", xxh3_128(data_dir)),
+            name,
+            _claim: claim,
             run_dir: self.clone(),
             file: None,
         })
@@ -66,6 +77,7 @@ pub(crate) struct Memo {
     run_dir: RunDir,
     name: String,
     machine: u64,
+    _claim: File,
     /// Kept open, for there is a store before each promise. If someone empties the folder meanwhile, the
     /// next start finds no memo and takes that for a power loss, which is safe.
     file: Option<File>,
@@ -121,6 +133,7 @@ mod tests {
         let mut rebooted = open(&data);
         rebooted.run_dir.boot ^= 1;
         assert_eq!(rebooted.load(), None);
+        assert!(rebooted.run_dir.memory(&data).is_err(), "one path has one memo");
     }
 
     #[test]

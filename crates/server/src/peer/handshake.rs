@@ -70,7 +70,14 @@ pub(crate) struct Greeter {
 
 impl Greeter {
     pub fn new(roster: Roster, handle: Handle, tls: Option<Tls>, allowed_names: Vec<String>) -> Greeter {
-        Greeter { roster, handle, tls, allowed_names, process: rand::random(), complaints: Throttle::default() }
+        Greeter {
+            roster,
+            handle,
+            tls,
+            allowed_names,
+            process: rand::random(),
+            complaints: Throttle::default(),
+        }
     }
 
     /// A refusal is `PermissionDenied`.

@@ -1,0 +1,79 @@
+# Prometheus rules. They expect the job to be named `caulk`, and each target to have a `cluster` label.
+groups:
+  - name: caulk
+    rules:
+      - alert: CaulkLoss
+        expr: max by (cluster) (caulk_loss) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has stopped: an acknowledged write is lost, or may be."
+          action: "Delete nothing. `caulk status` names the entries, and `caulk recover` says what can be kept."
+      - alert: CaulkTakesNoWrites
+        expr: max by (cluster) (caulk_takes_writes) == 0 unless max by (cluster) (caulk_loss) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has taken no writes for 30 seconds."
+          action: "`caulk status` says which members it waits for."
+      - alert: CaulkAllMembersDown
+        expr: max by (cluster) (up{job="caulk"}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has no member that answers."
+          action: "Start them all. After all five have lost power, the cluster waits for all five."
+      - alert: CaulkMemberDown
+        expr: up{job="caulk"} == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has lacked {{ $labels.instance }} for ten minutes."
+          action: "Bring it back, with its old data directory or an empty one."
+      - alert: CaulkMemberNotServing
+        expr: caulk_state{state="serving"} == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has had {{ $labels.instance }} out of service for 15 minutes."
+          action: "`caulk status` says how far its repair has come, or whom it waits for."
+      - alert: CaulkDiskKeepsFailing
+        expr: changes(caulk_damage_found_total[1d]) >= 3
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} keeps finding damage on {{ $labels.instance }}."
+          action: "caulk repairs it each time, but the disk should be replaced."
+      - alert: CaulkDiskFull
+        expr: caulk_disk_full == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has a full disk on {{ $labels.instance }}."
+          action: "Make room, but not by deleting caulk's files."
+      - alert: CaulkNotVerified
+        expr: caulk_verified == 0
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has not finished reading its log on {{ $labels.instance }} in six hours."
+          action: "Damage in old log would go unnoticed. Check the machine's --recovery-budget."
+      - alert: CaulkLeaderChanges
+        expr: max by (cluster) (increase(etcd_server_leader_changes_seen_total[15m])) >= 4
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} keeps changing its leader."
+          action: "Look for a slow disk, an overloaded machine or a bad link."
+      - alert: CaulkSlowDisk
+        expr: histogram_quantile(0.99, rate(etcd_disk_wal_fsync_duration_seconds_bucket[5m])) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has syncs of over half a second on {{ $labels.instance }}."
+          action: "Look at what else uses that disk."
+      - alert: CaulkRequestsFail
+        expr: sum by (cluster) (rate(etcd_server_proposals_failed_total[5m])) > 5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} fails more than five requests a second."
+          action: "Look for overload, or for members that are not serving."
