@@ -3,7 +3,9 @@
 use crate::Findings;
 use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
 use crate::usage::Usage;
-use anyhow::{Context, Result};
+use anyhow::Result;
+use caulk_server::Url;
+use caulk_server::dial::DialArgs;
 use serde::Serialize;
 use std::fmt;
 use std::path::PathBuf;
@@ -16,10 +18,16 @@ use std::time::Duration;
 pub struct Args {
     /// Client URLs. Calls are spread over all of them
     #[arg(long, required = true, value_delimiter = ',')]
-    endpoints: Vec<String>,
+    endpoints: Vec<Url>,
     /// The authority that signed the servers' certificates, for https endpoints
     #[arg(long)]
     cacert: Option<PathBuf>,
+    /// The certificate to show them
+    #[arg(long, requires = "key")]
+    cert: Option<PathBuf>,
+    /// The key of --cert
+    #[arg(long, requires = "cert")]
+    key: Option<PathBuf>,
     /// Writes a second, sent whether or not earlier ones were answered. Without it the loop is closed
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -72,8 +80,8 @@ impl fmt::Display for Report {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<Report> {
-    let trusted = args.cacert.map(std::fs::read_to_string).transpose().context("reading --cacert")?;
-    let endpoints = Endpoint::parse_all(&args.endpoints, trusted.as_deref())?;
+    let Args { endpoints, cacert, cert, key, .. } = args;
+    let endpoints = Endpoint::all(&DialArgs { endpoints, cacert, cert, key })?;
     let mut shape = args.mix.shape(args.state);
     shape.keys = args.keys.unwrap_or(shape.keys);
     let keys = Arc::new(Keys::new(shape));

@@ -1,6 +1,7 @@
 //! Faulty disk, simulator, chaos runs, drills and benchmarks for caulk.
 
 pub mod bench;
+pub mod cap;
 pub mod chaos;
 pub mod clients;
 pub mod cluster;
@@ -11,6 +12,7 @@ pub mod history;
 pub mod load;
 pub mod node;
 pub mod page;
+pub mod rack;
 pub mod usage;
 
 /// What a command found: in words for a person, and as JSON for a script.

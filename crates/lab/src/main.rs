@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, full_log, node};
+use caulk_lab::{Findings, bench, chaos, compare, full_log, node, rack};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -22,6 +22,9 @@ enum Command {
     Compare(compare::Args),
     FullLog(full_log::Args),
     Node(Box<node::Args>),
+    RackOutage(rack::OutageArgs),
+    RackShare(rack::ShareArgs),
+    RackMerge(rack::MergeArgs),
 }
 
 fn main() -> Result<ExitCode> {
@@ -32,6 +35,9 @@ fn main() -> Result<ExitCode> {
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
         Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),
+        Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),
+        Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),
+        Command::RackMerge(args) => conclude(&rack::run_merge(args)?, json),
     }
 }
 

@@ -1,5 +1,6 @@
 //! `caulk-lab node`: the product's own server, with the faulty disk between it and its files.
 
+use crate::cap::CapArgs;
 use crate::disk::Folder;
 use anyhow::{Context, Result};
 use caulk_server::{ServeArgs, serve};
@@ -12,11 +13,15 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     side_dir: PathBuf,
     #[command(flatten)]
+    cap: CapArgs,
+    #[command(flatten)]
     serve: ServeArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let folder =
         Folder::new(args.serve.data_dir.as_ref().context("--data-dir is required")?, &args.side_dir)?;
-    serve(args.serve, |device| folder.wrap(device))
+    // Outermost, so that the faulty disk's own reading is not charged to the node.
+    let capped = args.cap.start()?;
+    serve(args.serve, |device| capped(folder.wrap(device)))
 }

@@ -111,7 +111,7 @@ impl Page {
             let label = |value: &f64| rounded(*value).to_string();
             let mut mesh = chart.configure_mesh();
             mesh.y_labels(rows.len() + 2).y_label_formatter(&row).x_label_formatter(&label);
-            mesh.label_style(FONT).max_light_lines(0).draw()?;
+            mesh.label_style(FONT).max_light_lines(1).draw()?;
             for (series, colour) in series.iter().zip(COLOURS) {
                 let dots = series.points.iter().map(|&(x, row)| dot((x, row as i32), colour));
                 chart.draw_series(dots)?.label(&series.name).legend(move |at| dot(at, colour));

@@ -35,10 +35,16 @@ pub struct DialArgs {
 }
 
 impl DialArgs {
+    /// Offers no protocol: the client port tells HTTP/1.1 from HTTP/2 by the first bytes.
     pub fn dialer(&self) -> Result<Dialer> {
+        self.dialer_offering(&[])
+    }
+
+    /// For other servers than caulk, which need to be told through ALPN.
+    pub fn dialer_offering(&self, protocols: &[&str]) -> Result<Dialer> {
         let DialArgs { cacert, cert, key, .. } = self.clone();
         let files = Files { certificate: cert, key, authorities: cacert, revoked: None };
-        Ok(Dialer { tls: Some(Arc::new(Tls::for_dialling(files)?)) })
+        Ok(Dialer { tls: Some(Arc::new(Tls::for_dialling(files, protocols)?)) })
     }
 }
 

@@ -90,9 +90,8 @@ impl Tls {
         wanted.then(|| Tls::new(files, provider(args)?, &[])).transpose()
     }
 
-    /// Offers no protocol: the client port tells HTTP/1.1 from HTTP/2 by the first bytes.
-    pub fn for_dialling(files: Files) -> Result<Tls> {
-        Tls::new(files, ring(), &[])
+    pub fn for_dialling(files: Files, protocols: &[&str]) -> Result<Tls> {
+        Tls::new(files, ring(), protocols)
     }
 
     fn new(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
@@ -210,10 +209,11 @@ impl Tls {
         let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()?;
         let builder = builder.with_webpki_verifier(verifier.clone());
-        let config = match identity {
+        let mut config = match identity {
             Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
             None => builder.with_no_client_auth(),
         };
+        config.alpn_protocols = self.protocols.clone();
         Ok((Arc::new(config), verifier))
     }
 }

@@ -8,12 +8,12 @@ mod children;
 mod link;
 mod node;
 
+pub use address::Subnet;
 pub use children::{caulk, program};
 pub use link::Link;
-pub use node::{Node, Program};
+pub use node::{Node, Program, empty};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
-use address::Subnet;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Role, State, Status};
 use link::Proxy;
@@ -69,6 +69,8 @@ pub struct Cluster {
     proxies: BTreeMap<(usize, usize), Proxy>,
     subnet: Subnet,
     dir: TempDir,
+    /// Holds the run directories. On a disk, the memo would slow every write.
+    memory: TempDir,
 }
 
 impl Cluster {
@@ -76,16 +78,20 @@ impl Cluster {
     pub fn new(options: &Options) -> Result<Cluster> {
         std::fs::create_dir_all(&options.parent)?;
         let dir = tempfile::Builder::new().prefix("caulk-").tempdir_in(&options.parent)?;
-        let mut cluster =
-            Cluster { nodes: Vec::new(), proxies: BTreeMap::new(), subnet: Subnet::claim()?, dir };
+        let mut cluster = Cluster {
+            nodes: Vec::new(),
+            proxies: BTreeMap::new(),
+            subnet: Subnet::claim()?,
+            dir,
+            memory: memory_dir()?,
+        };
         for i in 0..options.nodes {
             let name = format!("n{}", i + 1);
             let mut node = Node::new(&name, &cluster.dir().join(&name), cluster.subnet.next_host()?)?;
             node.program = options.program.clone();
             node.args = options.args.clone();
-            if let Some(run_dir) = options.run_dirs.get(i) {
-                node.run_dir = run_dir.clone();
-            }
+            node.run_dir =
+                options.run_dirs.get(i).cloned().unwrap_or_else(|| cluster.memory.path().join(&name));
             cluster.nodes.push(node);
         }
         for from in cluster.all() {
@@ -276,6 +282,12 @@ impl Cluster {
     pub fn describe(&self) -> String {
         self.nodes.iter().map(Node::describe).collect::<Vec<_>>().join("\n")
     }
+}
+
+/// A directory of its own in memory, if the system has a place for that.
+pub fn memory_dir() -> Result<TempDir> {
+    let mut builder = tempfile::Builder::new();
+    Ok(builder.prefix("caulk-lab-").tempdir_in("/dev/shm").or_else(|_| builder.tempdir())?)
 }
 
 /// Asks until there is an answer, or `patience` has run out.

@@ -47,6 +47,8 @@ pub struct Node {
     pub side_dir: PathBuf,
     /// All that its processes have printed, and between their lines what the harness did to them.
     pub log: PathBuf,
+    /// Of all its URLs. The harness itself speaks only `http`.
+    pub scheme: &'static str,
     pub client_address: SocketAddr,
     pub peer_address: SocketAddr,
     /// Its `--initial-cluster`.
@@ -68,6 +70,7 @@ impl Node {
             run_dir: home.join("run"),
             side_dir: home.join("side"),
             log: home.with_added_extension("log"),
+            scheme: "http",
             client_address,
             peer_address: SocketAddr::new(client_address.ip(), client_address.port() + 1),
             peers: BTreeMap::new(),
@@ -77,7 +80,7 @@ impl Node {
     }
 
     pub fn endpoint(&self) -> String {
-        format!("http://{}", self.client_address)
+        format!("{}://{}", self.scheme, self.client_address)
     }
 
     /// The command that [`Node::start`] runs.
@@ -93,8 +96,9 @@ impl Node {
             }
             Program::Etcd(path) => words.push(path.into()),
         }
-        let (client, peer) = (self.endpoint(), format!("http://{}", self.peer_address));
-        let peers: Vec<_> = self.peers.iter().map(|(name, at)| format!("{name}=http://{at}")).collect();
+        let (client, peer) = (self.endpoint(), format!("{}://{}", self.scheme, self.peer_address));
+        let peers: Vec<_> =
+            self.peers.iter().map(|(name, at)| format!("{name}={}://{at}", self.scheme)).collect();
         let mut command = tethered(&words[0])?;
         command.args(&words[1..]).args(["--name", &self.name, "--initial-cluster", &peers.join(",")]);
         command.arg("--data-dir").arg(&self.data_dir);
@@ -134,6 +138,11 @@ impl Node {
         let last_words = log.rfind("panicked at").and_then(|at| log.get(at..)).or(log.lines().last());
         let last_words: Vec<_> = last_words.unwrap_or_default().lines().take(2).collect();
         bail!("{} ended by itself, with {status}: {}", self.name, last_words.join(" "))
+    }
+
+    /// SIGKILL without waiting for the end, so that thousands can die at one moment. [`Node::crash`] must follow.
+    pub fn kill(&mut self) {
+        self.signal(Signal::KILL);
     }
 
     /// SIGKILL.
@@ -288,7 +297,8 @@ impl Drop for Node {
     }
 }
 
-fn empty(dir: &Path) -> Result<()> {
+/// Removes all that a directory holds.
+pub fn empty(dir: &Path) -> Result<()> {
     fs::create_dir_all(dir)?;
     for entry in fs::read_dir(dir)? {
         let path = entry?.path();

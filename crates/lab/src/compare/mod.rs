@@ -3,10 +3,11 @@
 mod scenario;
 mod summary;
 mod system;
+mod tls;
 
 use crate::load::Threads;
 use anyhow::{Context, Result};
-use bytesize::ByteSize;
+use caulk_server::units::parse_size;
 use clap::ValueEnum;
 use scenario::Scenario;
 use std::path::PathBuf;
@@ -35,8 +36,8 @@ pub struct Args {
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     clients: u32,
     /// What caulk retains. Its log is filled this far before the steady scenario
-    #[arg(long, default_value = "2GB")]
-    log_size: ByteSize,
+    #[arg(long, default_value = "2GB", value_parser = parse_size)]
+    log_size: u64,
     /// Where the nodes keep their data: a real disk, with room for five logs
     #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
     dir: PathBuf,

@@ -1,6 +1,6 @@
 //! The work that both systems are given, and what goes wrong while they do it.
 
-use super::{Args, System};
+use super::{Args, System, tls};
 use crate::cluster::Cluster;
 use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
 use crate::usage::Usage;
@@ -36,6 +36,8 @@ pub enum Scenario {
     TwoFollowersKilled,
     /// Every sync takes 2 ms longer. Needs strace
     SlowFsync,
+    /// Mutual TLS for clients and peers
+    Tls,
 }
 
 impl std::fmt::Display for Scenario {
@@ -90,10 +92,10 @@ impl Scenario {
         args: &Args,
         threads: &Threads,
     ) -> Result<Run> {
-        let endpoints = Endpoint::parse_all(&cluster.endpoints(), None)?;
+        let endpoints = Endpoint::all(&tls::dial_args(cluster)?)?;
         let keys = Arc::new(Keys::new(self.mix().shape(State::Usual)));
         if (self, system) == (Scenario::Steady, System::Caulk) {
-            load::fill_log(&endpoints, args.log_size.as_u64()).await?;
+            load::fill_log(&endpoints, args.log_size).await?;
         }
         load::populate(&endpoints, &keys).await?;
 

@@ -64,6 +64,9 @@ type Figures = BTreeMap<&'static str, Spread>;
 pub struct Report {
     #[serde(flatten)]
     checks: Checks,
+    /// Reported, but not held against caulk. etcd 3.5.1 can call a new lease unknown if its leader is behind.
+    #[serde(skip_serializing_if = "Checks::held")]
+    etcd_checks: Checks,
     #[serde(flatten)]
     scenarios: BTreeMap<Scenario, BTreeMap<System, Figures>>,
 }
@@ -72,7 +75,10 @@ const COLUMNS: [&str; 5] = ["scenario", "figure", "caulk", "etcd", "caulk / etcd
 
 impl Report {
     pub(super) fn add(&mut self, scenario: Scenario, system: System, run: &Run) {
-        self.checks.add(&run.checks);
+        match system {
+            System::Caulk => self.checks.add(&run.checks),
+            System::Etcd => self.etcd_checks.add(&run.checks),
+        }
         let figures = self.scenarios.entry(scenario).or_default().entry(system).or_default();
         for (name, read) in FIGURES {
             let values = &mut figures.entry(name).or_default().0;
@@ -99,7 +105,10 @@ impl Report {
 
     pub(super) fn page(&self) -> Result<String> {
         let mut page = Page::new("caulk beside etcd");
-        page.text(&format!("Medians, with the range over the runs. {}.", self.checks));
+        page.text(&format!(
+            "Medians, with the range over the runs. caulk: {}. etcd: {}.",
+            self.checks, self.etcd_checks
+        ));
         let names: Vec<_> = self.scenarios.keys().map(Scenario::to_string).collect();
         for figure in ["p99_ms", "p50_ms", "cpu_us_per_write", "node_memory_mb", "longest_gap_ms"] {
             let runs = |system: System| {
@@ -119,7 +128,7 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}\n{}", table(COLUMNS, self.rows()), self.checks)
+        write!(f, "{}\ncaulk: {}\netcd: {}", table(COLUMNS, self.rows()), self.checks, self.etcd_checks)
     }
 }
 

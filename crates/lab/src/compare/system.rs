@@ -1,9 +1,10 @@
 //! The two systems: how each is installed, tuned and started.
 
-use super::{Args, Scenario};
-use crate::cluster::{Cluster, Options, Program};
+use super::{Args, Scenario, tls};
+use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program};
 use crate::load::{self, Endpoint};
 use anyhow::{Context, Result, ensure};
+use caulk_server::admin;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -37,7 +38,7 @@ impl System {
     pub async fn start(self, scenario: Scenario, args: &Args) -> Result<Cluster> {
         let (program, flags, mut launcher) = match self {
             System::Caulk => {
-                let retain = format!("--retain-bytes={}", args.log_size.as_u64());
+                let retain = format!("--retain-bytes={}", args.log_size);
                 (Program::Caulk, [&[retain], &args.node_arg[..]].concat(), Vec::new())
             }
             System::Etcd => {
@@ -54,16 +55,22 @@ impl System {
         let options = Options { program, args: flags, parent: args.dir.clone(), ..Options::default() };
         let mut cluster = Cluster::new(&options)?;
         cluster.all().into_iter().for_each(|i| cluster[i].launcher = launcher.clone());
+        if scenario == Scenario::Tls {
+            tls::secure(&mut cluster)?;
+        }
         let started = self.found(&mut cluster).await;
         cluster.keep_on_error(started).map(|()| cluster)
     }
 
     async fn found(self, cluster: &mut Cluster) -> Result<()> {
         cluster.start(&cluster.all())?;
+        let dial = tls::dial_args(cluster)?;
+        let endpoints = Endpoint::all(&dial)?;
+        load::gather(&endpoints, PROMISED_RECOVERY).await?;
         if self == System::Caulk {
-            cluster.init()?;
+            admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?;
         }
-        load::leader(&Endpoint::parse_all(&cluster.endpoints(), None)?).await.map(drop)
+        load::leader(&endpoints).await.map(drop)
     }
 }
 

@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, Options};
 use crate::load::{self, Checks, Endpoint, Keys, Load, Pace, Plan, Shape, State, Threads};
 use crate::page::{rounded, table};
 use anyhow::{Context, Result};
-use bytesize::ByteSize;
+use caulk_server::units::parse_size;
 use clap::ValueEnum;
 use serde::Serialize;
 use std::fmt;
@@ -24,8 +24,8 @@ pub struct Args {
     /// [default: all]
     #[arg(long, value_enum, value_delimiter = ',')]
     trials: Vec<Trial>,
-    #[arg(long, default_value = "2GB")]
-    log_size: ByteSize,
+    #[arg(long, default_value = "2GB", value_parser = parse_size)]
+    log_size: u64,
     /// Writes a second during the soak and the transfers
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
@@ -36,11 +36,11 @@ pub struct Args {
     #[arg(long, default_value_t = State::Large.shape().keys, value_parser = clap::value_parser!(u32).range(1000..))]
     large_keys: u32,
     /// What nodes retain during the transfers: little, so that they trim often
-    #[arg(long, default_value = "100MB")]
-    transfer_log_size: ByteSize,
+    #[arg(long, default_value = "100MB", value_parser = parse_size)]
+    transfer_log_size: u64,
     /// What each connection to the receiver of a transfer carries in a second
-    #[arg(long, default_value = "12MB")]
-    link: ByteSize,
+    #[arg(long, default_value = "12MB", value_parser = parse_size)]
+    link: u64,
     /// Where the nodes keep their data. The large state needs 30 GB there, the other trials 12 GB
     #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
     dir: PathBuf,
@@ -133,12 +133,12 @@ struct Subject {
 
 impl Subject {
     fn found(trial: Trial, args: &Args) -> Result<Subject> {
-        let (usual, whole) = (State::Usual.shape(), args.log_size.as_u64());
+        let (usual, whole) = (State::Usual.shape(), args.log_size);
         let (shape, log_bytes) = match trial {
             Trial::ShortRestart => (usual, whole / 10),
             Trial::Restart | Trial::Soak => (usual, whole),
             Trial::LargeRestart => (Shape { keys: args.large_keys, ..State::Large.shape() }, whole),
-            Trial::Transfers => (usual, args.transfer_log_size.as_u64()),
+            Trial::Transfers => (usual, args.transfer_log_size),
         };
         let cluster = Cluster::found(&Options {
             args: vec![format!("--retain-bytes={log_bytes}"), "--verify-on-start=tail".into()],
@@ -146,7 +146,7 @@ impl Subject {
             parent: args.dir.clone(),
             ..Options::default()
         })?;
-        let endpoints = Endpoint::parse_all(&cluster.endpoints(), None)?;
+        let endpoints = Endpoint::all(&load::plain(&cluster.endpoints())?)?;
         let (keys, threads) = (Arc::new(Keys::new(shape)), Threads::new(Threads::usual_count())?);
         Ok(Subject { cluster, endpoints, keys, threads, log_bytes, checks: Checks::default() })
     }

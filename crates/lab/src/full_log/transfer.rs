@@ -29,7 +29,7 @@ enum Mishap {
 pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Figure>> {
     let mut figures = Vec::new();
     let mut load = subject.load(&subject.endpoints[RECEIVER + 1..], Pace::Open { rate: args.rate }).await;
-    let link = Link::Slow { bytes_per_second: args.link.as_u64().try_into().context("--link is too fast")? };
+    let link = Link::Slow { bytes_per_second: args.link.try_into().context("--link is too fast")? };
     for (need, what) in [(Need::Repair, "three segments missing"), (Need::Transfer, "wiped")] {
         for (mishap, how) in [
             (None, ""),

@@ -48,6 +48,16 @@ pub async fn reachable(endpoints: &[Endpoint]) -> Result<Vec<Endpoint>> {
     Ok(live)
 }
 
+/// Waits until every endpoint accepts a connection.
+pub async fn gather(endpoints: &[Endpoint], patience: Duration) -> Result<()> {
+    let (pool, began) = (connect(endpoints).await, Instant::now());
+    while pool.connected().len() < endpoints.len() {
+        ensure!(began.elapsed() < patience, "only {} nodes have started", pool.connected().len());
+        pool.settle().await;
+    }
+    Ok(())
+}
+
 /// Which of `endpoints` leads, once one does.
 pub async fn leader(endpoints: &[Endpoint]) -> Result<usize> {
     let pool = |endpoint: &Endpoint| Pool::new([endpoint.clone()], TIMEOUT, &Handle::current());
@@ -108,6 +118,12 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
         .buffer_unordered(CALLS_AT_ONCE)
         .try_collect::<()>();
     filled.await.and(insist(|| put(0)).await).context("could not fill the log")
+}
+
+/// Puts a value that the log must hold exactly once, so it is not tried again.
+pub async fn put_once(endpoints: &[Endpoint], value: String) -> Result<()> {
+    let request = pb::PutRequest { key: "/bench/once".into(), value: value.into(), ..Default::default() };
+    connect(endpoints).await.call::<pb::PutResponse>(PUT, &request).await.map(drop).context("a put failed")
 }
 
 /// Reads every key through one endpoint. Returns how many of them lack an acknowledged write.

@@ -182,8 +182,9 @@ impl Client {
 
         let mut renewals = self.pool.stream(KEEP_ALIVE, &[pb::LeaseKeepAliveRequest { id: lease }]).await?;
         let renewal = self.pool.in_time(renewals.next::<pb::LeaseKeepAliveResponse>()).await?;
-        if renewal.as_ref().is_none_or(|renewal| renewal.ttl != LEASE_SECONDS) {
-            self.keys.wrong(format!("renewing the live lease {lease} gave {renewal:?}"));
+        let ttl = renewal.ok_or(Failure::Broken)?.ttl;
+        if ttl != LEASE_SECONDS {
+            self.keys.wrong(format!("renewing the live lease {lease} gave it {ttl} seconds"));
         }
         self.expect_lease(&key, Some(lease)).await?;
 

@@ -3,8 +3,10 @@
 //! The generator shares its machine with the servers that it measures, so it leaves out the layers of a
 //! general client. Like etcd's own client, it spreads calls over all live endpoints and never retries one.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use caulk_server::Url;
+use caulk_server::dial::{DialArgs, Dialer};
 use h2::client::{ResponseFuture, SendRequest};
 use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Uri, header};
@@ -13,13 +15,8 @@ use prost::Message;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -28,41 +25,31 @@ const PREFIX_BYTES: usize = 5;
 
 #[derive(Clone)]
 pub struct Endpoint {
+    url: Url,
     authority: Authority,
-    tls: Option<TlsConnector>,
+    dialer: Dialer,
+}
+
+/// How to reach `urls` with no certificates.
+pub fn plain(urls: &[String]) -> Result<DialArgs> {
+    let endpoints = urls.iter().map(|url| url.parse().map_err(anyhow::Error::msg)).collect::<Result<_>>()?;
+    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None })
 }
 
 impl Endpoint {
-    /// An `https` URL needs `trusted`, the PEM text of the authority that signed the server's certificate.
-    pub fn parse(url: &str, trusted: Option<&str>) -> Result<Endpoint> {
-        let uri: Uri = url.parse().with_context(|| format!("{url} is not a URL"))?;
-        let authority = uri.authority().with_context(|| format!("{url} names no host"))?.clone();
-        let tls = match uri.scheme_str() {
-            Some("https") => Some(connector(trusted.with_context(|| format!("{url} needs --cacert"))?)?),
-            _ => None,
+    pub fn all(args: &DialArgs) -> Result<Vec<Endpoint>> {
+        let dialer = args.dialer_offering(&["h2"])?;
+        let endpoint = |url: &Url| {
+            Ok(Endpoint { url: url.clone(), authority: url.authority().parse()?, dialer: dialer.clone() })
         };
-        Ok(Endpoint { authority, tls })
-    }
-
-    pub fn parse_all(urls: &[String], trusted: Option<&str>) -> Result<Vec<Endpoint>> {
-        urls.iter().map(|url| Endpoint::parse(url, trusted)).collect()
+        args.endpoints.iter().map(endpoint).collect()
     }
 }
 
 impl std::fmt::Display for Endpoint {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        self.authority.fmt(f)
+        self.url.fmt(f)
     }
-}
-
-fn connector(trusted: &str) -> Result<TlsConnector> {
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(trusted.as_bytes()) {
-        roots.add(certificate?)?;
-    }
-    let mut config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(TlsConnector::from(Arc::new(config)))
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -116,18 +103,7 @@ impl Link {
     }
 
     async fn connect(&self) -> Result<()> {
-        let socket = TcpStream::connect(self.endpoint.authority.as_str()).await?;
-        socket.set_nodelay(true)?;
-        match &self.endpoint.tls {
-            None => self.drive(socket).await,
-            Some(tls) => {
-                let name = ServerName::try_from(self.endpoint.authority.host().to_owned())?;
-                self.drive(tls.connect(name, socket).await?).await
-            }
-        }
-    }
-
-    async fn drive(&self, socket: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+        let socket = self.endpoint.dialer.connect(&self.endpoint.url).await?;
         let (sender, connection) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES)
@@ -221,7 +197,7 @@ impl Pool {
 
 fn head(endpoint: &Endpoint, method: &'static str) -> http::Request<()> {
     let uri = Uri::builder()
-        .scheme(if endpoint.tls.is_some() { Scheme::HTTPS } else { Scheme::HTTP })
+        .scheme(if endpoint.url.tls { Scheme::HTTPS } else { Scheme::HTTP })
         .authority(endpoint.authority.clone())
         .path_and_query(PathAndQuery::from_static(method));
     http::Request::post(uri.build().expect("every part is given"))

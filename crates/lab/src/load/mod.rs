@@ -13,9 +13,9 @@ mod mix;
 mod threads;
 mod watch;
 
-pub use bulk::{fill_log, first_read, leader, populate, reachable};
+pub use bulk::{fill_log, first_read, gather, leader, populate, put_once, reachable};
 pub use checks::Checks;
-pub use grpc::Endpoint;
+pub use grpc::{Endpoint, plain};
 pub use keys::Keys;
 pub use meter::{Gap, NOTABLE_GAP, Window};
 pub use mix::{Blend, Mix, Shape, State};

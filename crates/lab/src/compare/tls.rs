@@ -1,0 +1,46 @@
+//! Mutual TLS on both ports of a cluster, with the flags that caulk and etcd have in common.
+
+use crate::cluster::Cluster;
+use crate::load::plain;
+use anyhow::Result;
+use caulk_server::dial::DialArgs;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use std::fs;
+
+/// One certificate serves every node and client. It names the default administrator, who may found a cluster.
+pub fn secure(cluster: &mut Cluster) -> Result<()> {
+    let mut authority = CertificateParams::default();
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    // etcd also checks the address that a peer's connection comes from.
+    let hosts = cluster.all().into_iter().map(|i| cluster[i].client_address.ip().to_string());
+    let mut subject = CertificateParams::new(hosts.chain(["127.0.0.1".into()]).collect::<Vec<_>>())?;
+    subject.distinguished_name.push(DnType::CommonName, "root");
+    let key = KeyPair::generate()?;
+    let certificate = subject.signed_by(&key, &authority)?;
+
+    let mut flags = Vec::new();
+    for (name, pem) in
+        [("trusted-ca", authority.pem()), ("cert", certificate.pem()), ("key", key.serialize_pem())]
+    {
+        let path = cluster.dir().join(format!("{name}.pem"));
+        fs::write(&path, pem)?;
+        flags.extend(["", "peer-"].map(|port| format!("--{port}{name}-file={}", path.display())));
+    }
+    for i in cluster.all() {
+        cluster[i].scheme = "https";
+        cluster[i].args.extend(flags.clone());
+    }
+    Ok(())
+}
+
+/// How a client reaches the cluster, whether it has been secured or not.
+pub fn dial_args(cluster: &Cluster) -> Result<DialArgs> {
+    let file = |name| Some(cluster.dir().join(format!("{name}.pem"))).filter(|path| path.exists());
+    Ok(DialArgs {
+        cacert: file("trusted-ca"),
+        cert: file("cert"),
+        key: file("key"),
+        ..plain(&cluster.endpoints())?
+    })
+}

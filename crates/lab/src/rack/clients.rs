@@ -1,0 +1,175 @@
+//! The clients of the clusters that this machine drives: they found them, fill them, load them and check them.
+
+use super::plan::Plan;
+use super::progress::Progress;
+use super::record::ClientRecord;
+use super::site::Site;
+use crate::load::{self, Checks, Endpoint, Keys, Load, Pace, Threads, Window};
+use anyhow::{Context, Result};
+use caulk_server::{Url, admin, dial::Dialer};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until};
+
+const CLUSTERS_AT_ONCE: usize = 16;
+/// How long the other machines may take to start their nodes.
+const GATHERING: Duration = Duration::from_secs(120);
+/// Short, so that calls stuck in the outage do not use up the generator's room for new ones.
+const TIMEOUT: Duration = Duration::from_secs(2);
+const WINDOW: Duration = Duration::from_millis(500);
+/// Latency above this, and above twice the usual, means that a backlog is still being worked off.
+const CAUGHT_UP_MS: f64 = 250.0;
+const USUAL_WINDOW: Duration = Duration::from_secs(4);
+/// The doomed entry is too young to have been trimmed, which takes a checkpoint as old as the fsync window.
+const DOOMED_AGE: Duration = Duration::from_secs(1);
+/// The bystander is judged on the worst of the recovery, and not on the long scrubbing after it.
+const BYSTANDER_WINDOW: Duration = Duration::from_secs(30);
+
+struct Client {
+    cluster: usize,
+    urls: Vec<Url>,
+    endpoints: Vec<Endpoint>,
+    keys: Arc<Keys>,
+    record: Mutex<ClientRecord>,
+}
+
+pub struct Clients<'a> {
+    plan: &'a Plan,
+    clients: Vec<Client>,
+    threads: Threads,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(plan: &'a Plan, site: &Site) -> Result<Clients<'a>> {
+        let client = |cluster| {
+            let (dial, keys) = (load::plain(&site.endpoints(cluster))?, Arc::new(Keys::new(plan.shape())));
+            Ok(Client {
+                cluster,
+                endpoints: Endpoint::all(&dial)?,
+                urls: dial.endpoints,
+                keys,
+                record: Mutex::default(),
+            })
+        };
+        let clients = plan.all_clusters().filter(|&cluster| site.drives(cluster)).map(client);
+        Ok(Clients {
+            plan,
+            clients: clients.collect::<Result<_>>()?,
+            threads: Threads::new(Threads::usual_count())?,
+        })
+    }
+
+    pub async fn found_and_fill(&self, progress: &Progress) -> Result<()> {
+        progress.begin("founding and filling", self.clients.len());
+        let prepare = async |client: &Client| {
+            client.found().await?;
+            if !self.plan.is_bystander(client.cluster) {
+                load::fill_log(&client.endpoints, self.plan.log_size).await?;
+            }
+            load::populate(&client.endpoints, &client.keys).await.map(|()| progress.advance())
+        };
+        let each = stream::iter(&self.clients).map(|client| async move {
+            prepare(client).await.with_context(|| format!("cluster {}", client.cluster))
+        });
+        each.buffer_unordered(CLUSTERS_AT_ONCE).try_collect().await
+    }
+
+    /// Loads every cluster through an outage at `cut`, and watches until `ended`. The loads go on after that.
+    pub async fn drive(&self, outage: u32, cut: Instant, ended: &watch::Receiver<bool>) -> Result<Vec<Load>> {
+        let drive = async |client: &Client| {
+            let rate = self.plan.rate_of(outage, client.cluster);
+            *client.record.lock() = ClientRecord { cluster: client.cluster, rate, ..ClientRecord::default() };
+            let usual = load::Plan::new(Pace::Open { rate });
+            let connections = usual.connections.min(rate as usize / 100).max(1);
+            let plan = load::Plan { connections, timeout: TIMEOUT, ..usual };
+            let mut load = Load::start(&client.endpoints, &client.keys, plan, &self.threads).await;
+
+            sleep_until((cut - DOOMED_AGE - USUAL_WINDOW).into()).await;
+            let usual_p99_ms = load.measure(USUAL_WINDOW).await.p99_ms;
+            client.record.lock().usual_p99_ms = usual_p99_ms;
+            if self.plan.is_doomed(outage, client.cluster) {
+                load::put_once(&client.endpoints, self.plan.doomed_value(client.cluster)).await?;
+            }
+            sleep_until((cut + self.plan.dark).into()).await;
+            load.take_window();
+            let mut ended = ended.clone();
+            if self.plan.is_bystander(client.cluster) {
+                let _ = tokio::time::timeout(BYSTANDER_WINDOW, ended.wait_for(|&ended| ended)).await;
+                let window = load.take_window();
+                // Calls that failed are in no percentile, but they were slower than any.
+                let failing = window.failed_calls * 100 >= window.writes;
+                client.record.lock().outage_p99_ms =
+                    Some(if failing { TIMEOUT.as_secs_f64() * 1e3 } else { window.p99_ms });
+            } else {
+                tokio::select! {
+                    () = client.watch_recovery(&mut load, cut, self.plan.dark) => {}
+                    _ = ended.wait_for(|&ended| ended) => {}
+                }
+            }
+            Ok(load)
+        };
+        try_join_all(self.clients.iter().map(drive)).await
+    }
+
+    /// Stops the loads, and reads every key back from every node. Returns what prevented that.
+    pub async fn check(&self, loads: Vec<Load>, beyond_help: &[usize], progress: &Progress) -> Vec<String> {
+        progress.begin("reading back", self.clients.len());
+        let check = async |(client, load): (&Client, Load)| {
+            let endpoints = &client.endpoints;
+            let checks = if beyond_help.contains(&client.cluster) {
+                drop(load);
+                Checks::read_back(&[], &client.keys).await
+            } else {
+                Checks::conclude(load, endpoints, &client.keys).await
+            };
+            progress.advance();
+            let recorded = checks.map(|checks| client.record.lock().checks = checks);
+            recorded.err().map(|error| format!("cluster {}: {error:#}", client.cluster))
+        };
+        let each =
+            stream::iter(self.clients.iter().zip(loads)).map(check).buffer_unordered(4 * CLUSTERS_AT_ONCE);
+        each.filter_map(std::future::ready).collect().await
+    }
+
+    pub fn records(&self) -> Vec<ClientRecord> {
+        self.clients.iter().map(|client| client.record.lock().clone()).collect()
+    }
+}
+
+impl Client {
+    async fn found(&self) -> Result<()> {
+        load::gather(&self.endpoints, GATHERING).await?;
+        admin::init(&Dialer::plain(), &self.urls, GATHERING).await.map(drop)
+    }
+
+    /// The full rate counts from the end of the first of two full windows in a row.
+    async fn watch_recovery(&self, load: &mut Load, cut: Instant, dark: Duration) {
+        let mut full_since = None;
+        loop {
+            sleep(WINDOW).await;
+            let (window, mut record) = (load.take_window(), self.record.lock());
+            // Acknowledgements that were on their way at the cut have long arrived by the middle of the dark.
+            let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark / 2);
+            record.first_write = record.first_write.or(resumed.map(|gap| (gap.until - cut).as_secs_f64()));
+            let full = record.first_write.is_some() && is_full(&window, &record);
+            if full && full_since.is_some() {
+                record.full_rate = full_since;
+                return;
+            }
+            full_since = full.then(|| cut.elapsed().as_secs_f64());
+        }
+    }
+}
+
+/// Whether a cluster took all that was offered, within the scatter of random arrivals, with its watchers caught up.
+fn is_full(window: &Window, record: &ClientRecord) -> bool {
+    let offered = f64::from(record.rate) * window.seconds;
+    let enough = |per_s: f64, share: f64| per_s * window.seconds >= offered * share - 3.0 * offered.sqrt();
+    let prompt = window.p99_ms.max(window.event_p99_ms) <= CAUGHT_UP_MS.max(2.0 * record.usual_p99_ms);
+    // A lease's writes show no events to the watchers.
+    prompt && enough(window.writes_per_s, 0.97) && enough(window.events_per_s, 0.93)
+}

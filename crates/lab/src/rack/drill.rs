@@ -1,0 +1,147 @@
+//! The order of events on one machine.
+//!
+//! Alone, a machine moves on as soon as it has seen enough. With others it cannot know what they have seen, so
+//! all keep to a timetable that follows from the plan and the time of the first cut.
+
+use super::clients::Clients;
+use super::hosts::Hosts;
+use super::plan::Plan;
+use super::progress::Progress;
+use super::record::{Outage, Share};
+use super::site::Site;
+use super::verdict::{Outcome, judge_all};
+use anyhow::{Result, ensure};
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+/// The load runs for this long before each cut.
+const WARM_UP: Duration = Duration::from_secs(8);
+/// How long before the cut the nodes are asked for their standing.
+const LAST_LOOK: Duration = Duration::from_secs(3);
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+/// Long enough for a cluster that should refuse to show that it does not.
+const SHORTEST_WATCH: Duration = Duration::from_secs(10);
+/// How far machines' clocks may differ.
+const SKEW: Duration = Duration::from_secs(1);
+/// For the nodes that stayed down to catch up, and then for every key to be read back.
+const SETTLING: Duration = Duration::from_secs(60);
+const CHECKING: Duration = Duration::from_secs(60);
+
+struct Drill<'a> {
+    plan: &'a Plan,
+    /// Given only if other machines take part.
+    first_cut: Option<Instant>,
+    hosts: Hosts<'a>,
+    clients: &'a Clients<'a>,
+    runtime: &'a Runtime,
+    progress: Progress,
+}
+
+pub fn run(plan: &Plan, site: &Site, first_cut: Option<Instant>, dir: &Path, memory: &Path) -> Result<Share> {
+    site.check(plan)?;
+    let runtime = &tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let (clients, progress) = (&Clients::new(plan, site)?, Progress::new());
+    let hosts = Hosts::start(plan, site, dir, memory)?;
+    runtime.block_on(clients.found_and_fill(&progress))?;
+
+    let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress };
+    let mut outages = Vec::new();
+    for number in 0..plan.outages {
+        outages.push(drill.outage(number)?);
+    }
+    // Other machines may still be reading back from this one's nodes.
+    drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - WARM_UP));
+    Ok(Share { plan: plan.clone(), machine: site.here, machines: site.machines.len(), outages })
+}
+
+fn sleep_until(moment: Instant) {
+    std::thread::sleep(moment.saturating_duration_since(Instant::now()));
+}
+
+impl Drill<'_> {
+    fn timetabled(&self, outage: u32) -> Option<Instant> {
+        let period = self.plan.dark + self.plan.patience + SKEW + SETTLING + CHECKING + WARM_UP;
+        self.first_cut.map(|first| first + period * outage)
+    }
+
+    fn outage(&mut self, number: u32) -> Result<Outage> {
+        self.progress.begin(&format!("before outage {}", number + 1), 0);
+        let ready_by = self.timetabled(number).map_or_else(|| Instant::now() + SETTLING, |cut| cut - WARM_UP);
+        ensure!(Instant::now() <= ready_by, "this machine is behind the timetable; give a later --start-at");
+        let unready = self.hosts.settle(&[], ready_by);
+        ensure!(unready.is_empty(), "not ready for outage {}: {}", number + 1, unready.join("\n"));
+        let cut = self.timetabled(number).unwrap_or_else(|| Instant::now() + WARM_UP);
+        sleep_until(cut - WARM_UP);
+        self.hosts.prepare(number)?;
+
+        let (runtime, clients, (end, ended)) = (self.runtime, self.clients, watch::channel(false));
+        let (outage, loads) = std::thread::scope(|scope| {
+            let driving = scope.spawn(|| runtime.block_on(clients.drive(number, cut, &ended)));
+            let outage = self.strike(number, cut).and_then(|()| self.watch(number, cut));
+            end.send_replace(true);
+            (outage, driving.join().expect("the clients panicked"))
+        });
+        let (mut outage, loads) = (outage?, loads?);
+
+        self.progress.begin("bringing all nodes back", 0);
+        std::thread::sleep(SKEW);
+        let doomed: Vec<_> =
+            self.plan.all_clusters().filter(|&cluster| self.plan.is_doomed(number, cluster)).collect();
+        self.hosts.bring_back_all(cut)?;
+        outage.problems = self.hosts.settle(&doomed, Instant::now() + SETTLING);
+        outage.problems.extend(runtime.block_on(clients.check(loads, &doomed, &self.progress)));
+        outage.clients = clients.records();
+        Ok(outage)
+    }
+
+    fn strike(&mut self, number: u32, cut: Instant) -> Result<()> {
+        sleep_until(cut - LAST_LOOK);
+        self.hosts.note_standing()?;
+        sleep_until(cut);
+        // A write that was acknowledged after a late cut would pass for a recovery.
+        ensure!(cut.elapsed() < self.plan.dark / 4, "this machine is too busy to cut the power on time");
+        self.progress.begin("dealing damage", 0);
+        self.hosts.cut_power(number)?;
+        sleep_until(cut + self.plan.dark);
+        self.hosts.restore_power(number, cut)
+    }
+
+    fn watch(&mut self, number: u32, cut: Instant) -> Result<Outage> {
+        let (began, mut outage) = (Instant::now(), Outage::default());
+        let struck =
+            self.clients.records().iter().filter(|client| !self.plan.is_bystander(client.cluster)).count();
+        self.progress.begin(&format!("outage {}: taking writes", number + 1), struck);
+        outage.traffic.push(self.hosts.traffic(cut)?);
+        while cut.elapsed() < self.plan.dark + self.plan.patience {
+            std::thread::sleep(LOOK_INTERVAL);
+            self.hosts.observe(cut)?;
+            outage.traffic.push(self.hosts.traffic(cut)?);
+            (outage.nodes, outage.clients) = (self.hosts.records(), self.clients.records());
+            self.show(&outage);
+            if self.first_cut.is_none() && began.elapsed() >= SHORTEST_WATCH && self.is_over(number, &outage)
+            {
+                break;
+            }
+        }
+        Ok(Outage { nodes: self.hosts.records(), ..outage })
+    }
+
+    fn show(&self, outage: &Outage) {
+        let writing = outage.clients.iter().filter(|client| client.first_write.is_some()).count();
+        let full = outage.clients.iter().filter(|client| client.full_rate.is_some()).count();
+        let returned = outage.nodes.iter().filter(|node| node.started.is_some()).count();
+        let whole = outage.nodes.iter().filter(|node| node.whole.is_some()).count();
+        self.progress
+            .show(writing, format!("{full} at full rate, {whole} of {returned} returned nodes whole"));
+    }
+
+    fn is_over(&self, number: u32, outage: &Outage) -> bool {
+        judge_all(self.plan, number, outage).iter().all(|verdict| match verdict.outcome {
+            Outcome::Recovered => verdict.full_rate_s.is_some() && verdict.whole_s.is_some(),
+            Outcome::CorrectRefusal | Outcome::ShouldHaveRefused => true,
+            Outcome::NeedlessRefusal | Outcome::UnreportedLoss => false,
+        })
+    }
+}

@@ -1,0 +1,317 @@
+//! The nodes that run on this machine, grouped into the smaller machines that the drill pretends they stand in.
+
+use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
+use super::record::{NodeRecord, Permit, Traffic};
+use super::site::Site;
+use super::strike::{Strike, ruin_recent};
+use crate::cap::{Cap, Rates};
+use crate::cluster::{Node, Program, empty, poll};
+use crate::disk::{Faults, wall_clock};
+use crate::usage::evict;
+use anyhow::{Context, Result, ensure};
+use caulk_node::{State, Status};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+/// Threads for work on many nodes at once. Most of it waits for a process or a disk.
+const WORKERS: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// Shares the run directory and the cap of this group, and loses power with it.
+    Rack(usize),
+    /// A bystander's node: it shares the first group's cap, and keeps its power.
+    Beside,
+    Elsewhere,
+}
+
+struct Host {
+    node: Node,
+    place: Place,
+    record: NodeRecord,
+}
+
+struct Group {
+    run_dir: PathBuf,
+    cap: Cap,
+    /// The cap's totals at the cut.
+    moved_before: [u64; 4],
+}
+
+pub struct Hosts<'a> {
+    plan: &'a Plan,
+    hosts: Vec<Host>,
+    groups: Vec<Group>,
+}
+
+fn name(member: usize) -> String {
+    format!("n{}", member + 1)
+}
+
+/// A node of the rack is reached, and reaches the others, through relays under its cap.
+fn new_node(plan: &Plan, site: &Site, dir: &Path, cluster: usize, member: usize) -> Result<Node> {
+    let ports = site.ports(cluster, member);
+    let mut node =
+        Node::new(&name(member), &dir.join(format!("c{cluster}-{}", name(member))), ports.client())?;
+    node.args = vec![
+        format!("--retain-bytes={}", plan.log_size),
+        format!("--segment-bytes={}", plan.segment_bytes()),
+        format!("--allow-plain-text={}", !ports.client().ip().is_loopback()),
+    ];
+    let relayed = |member| !plan.no_cap && plan.in_rack(cluster).contains(&member);
+    for other in 0..MEMBERS {
+        let theirs = site.ports(cluster, other);
+        let mut address = if relayed(other) && other != member { theirs.relay_in() } else { theirs.peer() };
+        if relayed(member) && other == member {
+            node.args.push(format!("--relay-in={}={address}", ports.relay_in()));
+        } else if relayed(member) {
+            node.args.push(format!("--relay-out={}={address}", ports.relay_out(other)));
+            address = ports.relay_out(other);
+        }
+        node.peers.insert(name(other), address);
+    }
+    Ok(node)
+}
+
+impl<'a> Hosts<'a> {
+    /// Starts every node. Data goes under `dir`, and all that a power loss erases under `memory`.
+    pub fn start(plan: &'a Plan, site: &Site, dir: &Path, memory: &Path) -> Result<Hosts<'a>> {
+        let (mut hosts, mut in_rack, mut elsewhere) = (Vec::new(), 0.., 0..);
+        let next_group =
+            |count: &mut std::ops::RangeFrom<usize>| count.next().unwrap_or(0) / NODES_PER_MACHINE;
+        let members =
+            plan.all_clusters().flat_map(|cluster| (0..MEMBERS).map(move |member| (cluster, member)));
+        for (cluster, member) in members.filter(|&(cluster, member)| site.hosts(cluster, member)) {
+            let mut node = new_node(plan, site, dir, cluster, member)?;
+            let (place, machine, group) = if !plan.in_rack(cluster).contains(&member) {
+                (Place::Elsewhere, "elsewhere", next_group(&mut elsewhere))
+            } else if plan.is_bystander(cluster) {
+                (Place::Beside, "beside", 0)
+            } else {
+                let group = next_group(&mut in_rack);
+                (Place::Rack(group), "rack", group)
+            };
+            node.run_dir = memory.join(format!("{machine}-{group}"));
+            node.side_dir = memory.join(format!("side-{cluster}-{member}"));
+            if place != Place::Elsewhere {
+                node.program = Program::Lab;
+                node.args.push(format!("--cap={}", memory.join(format!("cap-{group}")).display()));
+            }
+            hosts.push(Host { node, place, record: NodeRecord { cluster, member, ..NodeRecord::default() } });
+        }
+        let group = |number| {
+            let cap = Cap::open(&memory.join(format!("cap-{number}")))?;
+            Ok(Group { run_dir: memory.join(format!("rack-{number}")), cap, moved_before: [0; 4] })
+        };
+        let groups =
+            (0..in_rack.start.div_ceil(NODES_PER_MACHINE).max(1)).map(group).collect::<Result<_>>()?;
+        let mut hosts = Hosts { plan, hosts, groups };
+        hosts.start_where(|_| true, false, Instant::now())?;
+        Ok(hosts)
+    }
+
+    /// Gives each group the disk and link that are due to those of its nodes that `runs`.
+    fn set_caps(&self, runs: impl Fn(&Host) -> bool) -> Result<()> {
+        for (number, group) in self.groups.iter().enumerate() {
+            let shares = |host: &&Host| {
+                host.place == Place::Rack(number) || (host.place, number) == (Place::Beside, 0)
+            };
+            group
+                .cap
+                .set(self.plan.cap_for(self.hosts.iter().filter(shares).filter(|host| runs(host)).count()))?;
+        }
+        Ok(())
+    }
+
+    /// Starts the nodes that are down and `wanted`, and tells them the budget of the machine that they make up.
+    fn start_where(
+        &mut self,
+        wanted: impl Fn(&Host) -> bool + Sync,
+        naive: bool,
+        cut: Instant,
+    ) -> Result<()> {
+        let (plan, run_dirs) = (self.plan, self.hosts.iter().filter(|host| wanted(host)));
+        let run_dirs: Vec<_> = run_dirs.map(|host| host.node.run_dir.clone()).collect();
+        self.each(|host| {
+            if host.node.pid().is_some() || !wanted(host) {
+                return Ok(());
+            }
+            let neighbours = run_dirs.iter().filter(|&dir| *dir == host.node.run_dir).count();
+            let (verify, budget) = if naive { ("full", 0) } else { ("budget", plan.budget_for(neighbours)) };
+            let usual = host.node.args.clone();
+            host.node
+                .args
+                .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
+            host.record.started = Some(cut.elapsed().as_secs_f64());
+            host.node.start().map(|()| host.node.args = usual)
+        })
+    }
+
+    /// Puts the caps on, and has those disks drop their fsyncs that are fated to.
+    pub fn prepare(&mut self, outage: u32) -> Result<()> {
+        let plan = self.plan;
+        self.set_caps(|_| true)?;
+        self.each(|host| {
+            let NodeRecord { cluster, member, .. } = host.record;
+            host.record = NodeRecord { cluster, member, ..NodeRecord::default() };
+            let drops = plan.fate(outage, cluster, member).dropped_fsyncs;
+            let faults = Faults { dropped_syncs: drops.into(), ..Faults::default() };
+            if host.falls() { host.node.steer(faults) } else { Ok(()) }
+        })
+    }
+
+    /// The verdicts assume that all five were serving, and must know of a permit for the rack's own trio.
+    pub fn note_standing(&mut self) -> Result<()> {
+        let plan = self.plan;
+        self.each(|host| {
+            let status = host.node.status()?;
+            ensure!(status.state == State::Serving, "before the outage it is {}", host.node.describe());
+            let trio = BTreeSet::from(plan.in_rack(host.record.cluster).map(name));
+            if status.permits.into_iter().any(|permit| BTreeSet::from_iter(permit) == trio) {
+                host.record.permit = Permit::Yes;
+                host.record.damage.push("held a permit for the rack's trio".into());
+            }
+            Ok(())
+        })
+    }
+
+    /// A doomed cluster's survivors crash as well, so that no copy of the entry is left in their memory.
+    pub fn cut_power(&mut self, outage: u32) -> Result<()> {
+        let (plan, cut) = (self.plan, wall_clock());
+        let dies = |host: &Host| host.falls() || plan.is_doomed(outage, host.record.cluster);
+        self.hosts.iter_mut().filter(|host| dies(host)).for_each(|host| host.node.kill());
+        self.each(|host| {
+            let NodeRecord { cluster, member, .. } = host.record;
+            if !dies(host) {
+                return Ok(());
+            }
+            host.node.crash();
+            let disk = host.node.disk()?;
+            if host.falls() {
+                let random = plan.random("damage", [outage as usize, cluster, member]);
+                let (damage, permit) = Strike::deal(&disk, plan.fate(outage, cluster, member), cut, random)?;
+                host.record.damage.extend(damage);
+                host.record.permit = host.record.permit.max(permit);
+            }
+            if plan.is_doomed(outage, cluster) {
+                host.record.damage.extend(ruin_recent(&disk, plan.doomed_value(cluster).as_bytes())?);
+            }
+            host.node.note(format_args!("rack outage: {:?}", host.record.damage));
+            evict(&host.node.data_dir)
+        })?;
+        for group in &mut self.groups {
+            empty(&group.run_dir)?;
+            group.moved_before = group.cap.totals()?;
+        }
+        Ok(())
+    }
+
+    pub fn restore_power(&mut self, outage: u32, cut: Instant) -> Result<()> {
+        let plan = self.plan;
+        let returns = |host: &Host| {
+            !host.falls() || !plan.fate(outage, host.record.cluster, host.record.member).stays_down
+        };
+        self.set_caps(returns)?;
+        self.start_where(returns, plan.naive, cut)
+    }
+
+    /// Asks each returned node how it is, until it is whole. One that does not answer is asked next time.
+    pub fn observe(&mut self, cut: Instant) -> Result<()> {
+        self.each(|host| {
+            if host.falls()
+                && host.record.whole.is_none()
+                && let Ok(status) = host.node.status()
+            {
+                host.record.update(status, cut.elapsed().as_secs_f64());
+            }
+            Ok(())
+        })
+    }
+
+    pub fn records(&self) -> Vec<NodeRecord> {
+        self.hosts.iter().filter(|host| host.falls()).map(|host| host.record.clone()).collect()
+    }
+
+    pub fn traffic(&self, cut: Instant) -> Result<Traffic> {
+        let mut traffic = Traffic { at: cut.elapsed().as_secs_f64(), ..Traffic::default() };
+        for group in &self.groups {
+            let totals = group.cap.totals()?;
+            let fields = [&mut traffic.read, &mut traffic.written, &mut traffic.received, &mut traffic.sent];
+            (0..)
+                .zip(fields)
+                .for_each(|(purpose, field)| *field += totals[purpose] - group.moved_before[purpose]);
+        }
+        for counters in self.hosts.iter().map(|host| &host.record.counters) {
+            traffic.read_at_start += counters.bytes_read_at_start;
+            traffic.scrubbed += counters.bytes_scrubbed;
+            traffic.fetched += counters.bytes_fetched;
+        }
+        Ok(traffic)
+    }
+
+    /// Lifts the caps, and starts the nodes that stayed down.
+    pub fn bring_back_all(&mut self, cut: Instant) -> Result<()> {
+        self.groups.iter().try_for_each(|group| group.cap.set(Rates::default()))?;
+        self.start_where(|_| true, false, cut)
+    }
+
+    /// Waits for the nodes of all but the `excused` clusters to serve. Returns what is wrong with the rest.
+    pub fn settle(&mut self, excused: &[usize], deadline: Instant) -> Vec<String> {
+        let problems = Mutex::new(Vec::new());
+        let settled = self.each(|host| {
+            let serving = |node: &Node| node.status().is_ok_and(|status| is_serving(&status));
+            let excused = excused.contains(&host.record.cluster);
+            let patience = deadline.saturating_duration_since(Instant::now());
+            let problem = match host.node.check_alive() {
+                Err(error) => error.to_string(),
+                Ok(()) if excused || poll(patience, || serving(&host.node).then_some(())).is_some() => {
+                    return Ok(());
+                }
+                Ok(()) => format!("with all five back, {}", host.node.describe()),
+            };
+            problems.lock().push(format!("cluster {}: {problem}", host.record.cluster));
+            Ok(())
+        });
+        settled.expect("problems are collected, not returned");
+        problems.into_inner()
+    }
+
+    fn each(&mut self, work: impl Fn(&mut Host) -> Result<()> + Sync) -> Result<()> {
+        let queue = Mutex::new(self.hosts.iter_mut());
+        let worker = || {
+            std::iter::from_fn(|| queue.lock().next()).try_for_each(|host| {
+                work(host).with_context(|| format!("cluster {}, {}", host.record.cluster, host.node.name))
+            })
+        };
+        std::thread::scope(|scope| {
+            let workers: Vec<_> = (0..WORKERS).map(|_| scope.spawn(worker)).collect();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
+        })
+    }
+}
+
+impl Drop for Hosts<'_> {
+    fn drop(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.node.kill());
+    }
+}
+
+impl Host {
+    fn falls(&self) -> bool {
+        matches!(self.place, Place::Rack(_))
+    }
+}
+
+fn is_serving(status: &Status) -> bool {
+    status.state == State::Serving && status.damage.is_empty()
+}
+
+impl NodeRecord {
+    fn update(&mut self, status: Status, now: f64) {
+        self.serving = self.serving.or(is_serving(&status).then_some(now));
+        self.whole = (is_serving(&status) && status.verified).then_some(now);
+        (self.state, self.detail, self.counters) = (status.state, status.detail, status.counters);
+    }
+}

@@ -1,0 +1,142 @@
+//! The rack outage at fleet scale: three of five nodes in every cluster lose power at once, under load, and
+//! return damaged to machines whose disk and link they must share.
+//!
+//! `rack-outage` runs it on one machine. For several, each runs `rack-share` with the same plan and start time,
+//! and `rack-merge` judges the files that they leave. The machines never talk, except as nodes and clients.
+
+mod clients;
+mod drill;
+mod hosts;
+mod plan;
+mod progress;
+mod record;
+mod report;
+mod site;
+mod strike;
+mod verdict;
+
+use crate::Findings;
+use crate::cluster::{Subnet, memory_dir};
+use anyhow::{Context, Result};
+use plan::Plan;
+use record::Share;
+use report::Report;
+use site::Site;
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::{Instant, SystemTime};
+use tempfile::TempDir;
+
+/// Far enough below the ports of outgoing connections for the nodes of 600 clusters.
+const FIRST_PORT: u16 = 7000;
+
+#[derive(clap::Args)]
+struct Local {
+    #[command(flatten)]
+    plan: Plan,
+    /// Where the nodes keep their data: a real disk, with room for five logs for each cluster
+    #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
+    dir: PathBuf,
+}
+
+/// Cut the power of three nodes in every cluster, damage them, and time the recovery
+#[derive(clap::Args)]
+pub struct OutageArgs {
+    #[command(flatten)]
+    local: Local,
+    /// Write every cluster's figures, with plots, as a page that needs nothing else
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+}
+
+/// Run one machine's share of a rack outage. Give every machine the same flags, but for --machine, --dir and --out
+#[derive(clap::Args)]
+pub struct ShareArgs {
+    #[command(flatten)]
+    local: Local,
+    /// Every machine's IP address. Their clocks must agree, and the network must be trusted: nodes use plain text
+    #[arg(long, required = true, value_delimiter = ',')]
+    machines: Vec<IpAddr>,
+    /// Which of them this is, counting from 0
+    #[arg(long)]
+    machine: usize,
+    /// When the power is first cut, as 2027-01-31T12:00:00Z. Leave time to fill the logs
+    #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
+    start_at: SystemTime,
+    /// Each node takes eight ports from here on
+    #[arg(long, default_value_t = FIRST_PORT)]
+    first_port: u16,
+    /// Where to write this machine's record
+    #[arg(long, value_name = "FILE.json")]
+    out: PathBuf,
+}
+
+/// Judge a rack outage from the records of all its machines
+#[derive(clap::Args)]
+pub struct MergeArgs {
+    #[arg(required = true, value_name = "FILE.json")]
+    shares: Vec<PathBuf>,
+    /// Write every cluster's figures, with plots, as a page that needs nothing else
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+}
+
+pub fn run_outage(args: OutageArgs) -> Result<Report> {
+    let mut subnet = Subnet::claim()?;
+    let site = Site { machines: vec![subnet.next_host()?.ip()], here: 0, first_port: FIRST_PORT };
+    let (share, dir) = args.local.run(&site, None)?;
+    let report = judge(vec![share], args.report.as_deref())?;
+    if !report.held() {
+        eprintln!("{}", keep_logs(dir));
+    }
+    Ok(report)
+}
+
+/// Whether anything went wrong shows only when the shares are merged, so the logs are always kept.
+pub fn run_share(args: ShareArgs) -> Result<()> {
+    let wait = args.start_at.duration_since(SystemTime::now()).context("--start-at has passed")?;
+    let site = Site { machines: args.machines, here: args.machine, first_port: args.first_port };
+    let (share, dir) = args.local.run(&site, Some(Instant::now() + wait))?;
+    eprintln!("{}", keep_logs(dir));
+    fs::write(&args.out, serde_json::to_vec(&share)?)
+        .with_context(|| format!("writing {}", args.out.display()))
+}
+
+pub fn run_merge(args: MergeArgs) -> Result<Report> {
+    let read = |path: &PathBuf| anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    let shares =
+        args.shares.iter().map(|path| read(path).with_context(|| format!("reading {}", path.display())));
+    judge(shares.collect::<Result<_>>()?, args.report.as_deref())
+}
+
+fn judge(shares: Vec<Share>, page: Option<&Path>) -> Result<Report> {
+    let report = Report::merge(shares)?;
+    if let Some(path) = page {
+        fs::write(path, report.page()?).with_context(|| format!("writing {}", path.display()))?;
+    }
+    Ok(report)
+}
+
+impl Local {
+    fn run(&self, site: &Site, first_cut: Option<Instant>) -> Result<(Share, TempDir)> {
+        caulk_server::process::raise_file_limit();
+        fs::create_dir_all(&self.dir)?;
+        let (dir, memory) =
+            (tempfile::Builder::new().prefix("caulk-rack-").tempdir_in(&self.dir)?, memory_dir()?);
+        match drill::run(&self.plan, site, first_cut, dir.path(), memory.path()) {
+            Ok(share) => Ok((share, dir)),
+            Err(error) => Err(error.context(keep_logs(dir))),
+        }
+    }
+}
+
+/// Each node's data is in a directory beside its log. It is too large to keep.
+fn keep_logs(dir: TempDir) -> String {
+    let dir = dir.keep();
+    for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
+        // This fails for the logs, which are no directories.
+        let _ = fs::remove_dir_all(entry.path());
+    }
+    format!("the nodes' logs are in {}", dir.display())
+}

@@ -1,0 +1,170 @@
+//! Everything about a drill that follows from its settings and seed, so that machines agree without talking.
+
+use crate::cap::Rates;
+use crate::load::{Shape, State};
+use caulk_server::units::{parse_duration, parse_size};
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+pub const MEMBERS: usize = 5;
+/// The reference machine: this many nodes share this disk and link.
+pub const NODES_PER_MACHINE: usize = 45;
+const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000 };
+/// What caulk's default gives to recovery on the reference machine.
+const MACHINE_BUDGET: u64 = 600_000_000;
+const LIGHTEST_RATE: u32 = 10;
+/// Keeps a doomed entry within the part of the log that every node verifies as it starts.
+const DOOMED_RATE: u32 = 500;
+
+#[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Plan {
+    #[arg(long, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..=1200))]
+    pub clusters: usize,
+    /// What each node retains, and holds before the outage. The state and the segments shrink with it
+    #[arg(long, default_value = "2GB", value_parser = parse_size)]
+    pub log_size: u64,
+    /// Writes a second to each busy cluster. The next takes a half of that, the next a third, and so on down to ten
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// How many clusters are busy
+    #[arg(long, default_value_t = 4)]
+    pub busy: usize,
+    /// Chooses the nodes that fall and their damage
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// One after the other, on the same clusters
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub outages: u32,
+    /// In place of the standard damage, only one node of each cluster returns, and it lacks three segments
+    #[arg(long)]
+    pub worst_case: bool,
+    /// Returning nodes verify their whole log before they vote, with no budget
+    #[arg(long)]
+    pub naive: bool,
+    /// Leave the returning nodes the whole of the real disk and link
+    #[arg(long)]
+    pub no_cap: bool,
+    /// Leave out the extra cluster that keeps its power and shares the cap
+    #[arg(long)]
+    pub no_bystander: bool,
+    /// Clusters that lose every copy of an entry in the last outage [default: a few, from 50 clusters on]
+    #[arg(long)]
+    doomed: Option<usize>,
+    /// How long the power is off
+    #[arg(long, default_value = "5s", value_parser = parse_duration)]
+    pub dark: Duration,
+    /// How long to watch after that, unless all is verified sooner. A cluster that should take writes and has not
+    /// by then has refused needlessly
+    #[arg(long, default_value = "300s", value_parser = parse_duration)]
+    pub patience: Duration,
+}
+
+/// What an outage does to one node of the rack.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Fate {
+    pub torn_tail: bool,
+    pub dropped_fsyncs: bool,
+    pub flipped_bits: u32,
+    pub misplaced_block: bool,
+    pub missing_segments: usize,
+    pub wiped: bool,
+    pub stays_down: bool,
+}
+
+impl Plan {
+    /// The bystander, if there is one, comes after the clusters that are struck.
+    pub fn all_clusters(&self) -> std::ops::Range<usize> {
+        0..self.clusters + usize::from(!self.no_bystander)
+    }
+
+    pub fn is_bystander(&self, cluster: usize) -> bool {
+        cluster == self.clusters
+    }
+
+    /// The last clusters are the doomed ones, because they are the lightest.
+    pub fn is_doomed(&self, outage: u32, cluster: usize) -> bool {
+        let few = if self.clusters >= 50 && !self.worst_case { 2 + self.clusters / 200 } else { 0 };
+        let doomed = self.clusters.saturating_sub(self.doomed.unwrap_or(few))..self.clusters;
+        outage + 1 == self.outages && doomed.contains(&cluster)
+    }
+
+    /// The value of which a doomed cluster loses every copy.
+    pub fn doomed_value(&self, cluster: usize) -> String {
+        let mut random = self.random("doomed", [0, cluster, 0]);
+        (0..64).map(|_| random.alphanumeric()).collect()
+    }
+
+    /// The three members that stand in the rack.
+    pub fn in_rack(&self, cluster: usize) -> [usize; 3] {
+        let mut members: [usize; MEMBERS] = std::array::from_fn(|member| member);
+        self.random("rack", [0, cluster, 0]).shuffle(&mut members);
+        [members[0], members[1], members[2]]
+    }
+
+    pub fn rate_of(&self, outage: u32, cluster: usize) -> u32 {
+        let rank =
+            if self.is_bystander(cluster) { 1 } else { (cluster + 2).saturating_sub(self.busy).max(1) };
+        let rate = (self.rate / rank as u32).max(LIGHTEST_RATE.min(self.rate));
+        if self.is_doomed(outage, cluster) { rate.min(DOOMED_RATE) } else { rate }
+    }
+
+    /// The usual state with a log of 2 GB, and in proportion with a shorter one.
+    pub fn shape(&self) -> Shape {
+        let usual = State::Usual.shape();
+        Shape { keys: (self.log_size / 20_000).clamp(200, usual.keys.into()) as u32, ..usual }
+    }
+
+    pub fn segment_bytes(&self) -> u64 {
+        (self.log_size / 16).next_power_of_two().clamp(256 << 10, 16 << 20)
+    }
+
+    /// The part of the reference machine that is due to this many nodes.
+    pub fn cap_for(&self, nodes: usize) -> Rates {
+        let share = |rate| if self.no_cap { 0 } else { share(rate, nodes) };
+        Rates { disk: share(MACHINE.disk), link: share(MACHINE.link) }
+    }
+
+    /// What an operator would tell caulk of a machine of that size.
+    pub fn budget_for(&self, nodes: usize) -> u64 {
+        if self.no_cap { MACHINE_BUDGET } else { share(MACHINE_BUDGET, nodes) }
+    }
+
+    /// Of a node in the rack.
+    pub fn fate(&self, outage: u32, cluster: usize, member: usize) -> Fate {
+        if self.is_doomed(outage, cluster) {
+            // Only all five together can prove a loss.
+            return Fate::default();
+        } else if self.worst_case {
+            let returns = self.in_rack(cluster)[outage as usize % 3] == member;
+            return Fate {
+                missing_segments: if returns { 3 } else { 0 },
+                stays_down: !returns,
+                ..Fate::default()
+            };
+        }
+        let mut random = self.random("fate", [outage as usize, cluster, member]);
+        let (flips, segments) = (random.u32(1..=10), random.usize(1..=3));
+        let mut percent = |chance| random.u32(..100) < chance;
+        Fate {
+            torn_tail: percent(50),
+            dropped_fsyncs: percent(20),
+            flipped_bits: if percent(30) { flips } else { 0 },
+            misplaced_block: percent(10),
+            missing_segments: if percent(10) { segments } else { 0 },
+            wiped: percent(1),
+            stays_down: percent(5),
+        }
+    }
+
+    pub fn random(&self, purpose: &str, place: [usize; 3]) -> Rng {
+        Rng::with_seed(xxhash_rust::xxh3::xxh3_64_with_seed(
+            format!("{purpose}{place:?}").as_bytes(),
+            self.seed,
+        ))
+    }
+}
+
+fn share(rate: u64, nodes: usize) -> u64 {
+    rate * nodes.max(1) as u64 / NODES_PER_MACHINE as u64
+}

@@ -1,0 +1,76 @@
+//! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
+
+use super::plan::Plan;
+use crate::load::Checks;
+use caulk_node::{Counters, State};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Share {
+    pub plan: Plan,
+    pub machine: usize,
+    pub machines: usize,
+    pub outages: Vec<Outage>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Outage {
+    /// Those of the rack that lost power.
+    pub nodes: Vec<NodeRecord>,
+    pub clients: Vec<ClientRecord>,
+    pub traffic: Vec<Traffic>,
+    /// What went wrong that no figure shows, such as a process that ended by itself.
+    pub problems: Vec<String>,
+}
+
+/// Whether a node holds a permit for the rack's trio, which bars it from recovering on the survivors' word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Permit {
+    #[default]
+    No,
+    /// Every copy of its metadata was hit, though perhaps in bytes that do not matter.
+    Perhaps,
+    Yes,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub cluster: usize,
+    pub member: usize,
+    pub damage: Vec<String>,
+    pub permit: Permit,
+    pub started: Option<f64>,
+    pub serving: Option<f64>,
+    /// Serving, with every byte verified and no damage left.
+    pub whole: Option<f64>,
+    /// The rest is as of its last status, which is taken until it is whole.
+    pub state: State,
+    pub detail: String,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClientRecord {
+    pub cluster: usize,
+    pub rate: u32,
+    pub first_write: Option<f64>,
+    pub full_rate: Option<f64>,
+    pub usual_p99_ms: f64,
+    /// The bystander's, while the others recover.
+    pub outage_p99_ms: Option<f64>,
+    pub checks: Checks,
+}
+
+/// Bytes that this machine's part of the rack has moved since the cut.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub at: f64,
+    pub read: u64,
+    pub written: u64,
+    pub received: u64,
+    pub sent: u64,
+    /// Parts of those, by the nodes' own counts.
+    pub read_at_start: u64,
+    pub scrubbed: u64,
+    pub fetched: u64,
+}

@@ -1,0 +1,298 @@
+//! Every machine's record brought together: the figures that matter, and a page with the rest.
+
+use super::plan::Plan;
+use super::record::{ClientRecord, Outage, Share, Traffic};
+use super::verdict::{Outcome, Verdict, judge_all};
+use crate::Findings;
+use crate::cluster::PROMISED_RECOVERY;
+use crate::load::Checks;
+use crate::page::{Page, Series, rounded};
+use anyhow::{Context, Result, ensure};
+use caulk_server::units::format_size;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// How many clusters' stories a terminal is told.
+const STORIES: usize = 5;
+
+type Time = fn(&Verdict) -> Option<f64>;
+type Bytes = fn(&Traffic) -> u64;
+
+const MILESTONES: [(&str, Time); 3] = [
+    ("taking writes", |verdict| verdict.first_write_s),
+    ("at full rate", |verdict| verdict.full_rate_s),
+    ("verified and repaired", |verdict| verdict.whole_s),
+];
+const DISK: [(&str, Bytes); 4] = [
+    ("verifying at start", |bytes| bytes.read_at_start),
+    ("scrubbing", |bytes| bytes.scrubbed),
+    ("other reads", |bytes| bytes.read.saturating_sub(bytes.read_at_start + bytes.scrubbed)),
+    ("writes", |bytes| bytes.written),
+];
+const LINK: [(&str, Bytes); 3] = [
+    ("fetched for repair", |bytes| bytes.fetched),
+    ("otherwise received", |bytes| bytes.received.saturating_sub(bytes.fetched)),
+    ("sent", |bytes| bytes.sent),
+];
+
+/// A cluster that should have reached a milestone and did not counts with the whole time that it was watched.
+#[derive(Serialize)]
+pub struct Report {
+    clusters: usize,
+    outages: u32,
+    seed: u64,
+    slowest_first_write_s: f64,
+    median_first_write_s: f64,
+    slowest_full_rate_s: f64,
+    slowest_whole_s: f64,
+    /// Of those that took writes again, how many had not reached the milestone when the watch ended.
+    never_at_full_rate: usize,
+    never_whole: usize,
+    needless_refusals: usize,
+    correct_refusals: usize,
+    /// Clusters that should have refused and did not, or did not report their loss.
+    violations: usize,
+    #[serde(flatten)]
+    checks: Checks,
+    /// In the outage where it suffered most: as usual, and while the others recovered.
+    bystander_p99_ms: Option<(f64, f64)>,
+    problems: Vec<String>,
+    #[serde(skip)]
+    plan: Plan,
+    /// The worst first.
+    #[serde(skip)]
+    verdicts: Vec<Verdict>,
+    #[serde(skip)]
+    shares: Vec<Share>,
+}
+
+impl Report {
+    pub fn merge(mut shares: Vec<Share>) -> Result<Report> {
+        shares.sort_by_key(|share| share.machine);
+        let plan = shares.first().context("no shares")?.plan.clone();
+        for (machine, share) in shares.iter().enumerate() {
+            ensure!(share.plan == plan, "machine {}'s share is of another drill", share.machine);
+            ensure!(
+                (share.machine, share.machines) == (machine, shares.len()),
+                "give each machine's share once"
+            );
+        }
+        let outages: Vec<_> =
+            (0..plan.outages as usize).map(|number| whole_outage(&shares, number)).collect();
+        let mut verdicts: Vec<_> =
+            (0..).zip(&outages).flat_map(|(number, outage)| judge_all(&plan, number, outage)).collect();
+        ensure!(verdicts.len() == plan.clusters * outages.len(), "the shares leave some clusters out");
+        let gravity = |verdict: &Verdict| match verdict.outcome {
+            Outcome::Recovered => verdict.first_write_s.unwrap_or(0.0),
+            Outcome::CorrectRefusal => f64::MIN,
+            _ => f64::MAX,
+        };
+        verdicts.sort_by(|a, b| gravity(b).total_cmp(&gravity(a)));
+
+        let count = |outcome| verdicts.iter().filter(|verdict| verdict.outcome == outcome).count();
+        let [first_write, full_rate, whole] = MILESTONES.map(|(_, time)| times(&plan, &verdicts, time));
+        let slowest = |times: &[f64]| rounded(times.last().copied().unwrap_or(0.0));
+        let missed = |time: Time| {
+            verdicts.iter().filter(|one| one.outcome == Outcome::Recovered && time(one).is_none()).count()
+        };
+        let clients = outages.iter().flat_map(|outage| &outage.clients);
+        let bystander = clients.filter_map(|client| Some((client.usual_p99_ms, client.outage_p99_ms?)));
+        Ok(Report {
+            clusters: plan.clusters,
+            outages: plan.outages,
+            seed: plan.seed,
+            slowest_first_write_s: slowest(&first_write),
+            median_first_write_s: slowest(&first_write[..first_write.len().div_ceil(2)]),
+            slowest_full_rate_s: slowest(&full_rate),
+            slowest_whole_s: slowest(&whole),
+            never_at_full_rate: missed(|verdict| verdict.full_rate_s),
+            never_whole: missed(|verdict| verdict.whole_s),
+            needless_refusals: count(Outcome::NeedlessRefusal),
+            correct_refusals: count(Outcome::CorrectRefusal),
+            violations: count(Outcome::ShouldHaveRefused) + count(Outcome::UnreportedLoss),
+            checks: all_checks(&outages),
+            bystander_p99_ms: bystander.max_by(|a, b| (a.1 / a.0).total_cmp(&(b.1 / b.0))),
+            problems: outages.iter().flat_map(|outage| outage.problems.clone()).collect(),
+            plan,
+            verdicts,
+            shares,
+        })
+    }
+
+    pub fn page(&self) -> Result<String> {
+        let mut page = Page::new(&format!("A rack outage in {} clusters", self.clusters));
+        self.summary().iter().for_each(|line| page.text(line));
+        page.text(&format!(
+            "Machines: {}. Settings: {}",
+            self.shares.len(),
+            serde_json::to_string(&self.plan)?
+        ));
+
+        let worst = self.verdicts[0].outage;
+        page.heading(&format!("Outage {}, which had the worst cluster", worst + 1));
+        let reached = |time: Time| {
+            let of_worst = self.verdicts.iter().filter(|verdict| verdict.outage == worst);
+            staircase(of_worst.filter_map(|verdict| Some(verdict.possible_at + time(verdict)?)).collect())
+        };
+        let since_cut = "seconds since the power was cut";
+        let serving: Vec<_> =
+            MILESTONES[..2].iter().map(|&(name, time)| Series::new(name, reached(time))).collect();
+        page.lines("Clusters serving", (since_cut, "clusters"), &serving)?;
+        let rates = |&(name, bytes): &(&str, Bytes)| Series::new(name, self.rates(worst, bytes));
+        page.lines("The rack's disks, by purpose", (since_cut, "MB/s"), &DISK.each_ref().map(rates))?;
+        if !self.plan.no_cap {
+            page.lines(
+                "The rack's links to peers, by purpose",
+                (since_cut, "MB/s"),
+                &LINK.each_ref().map(rates),
+            )?;
+        }
+
+        page.heading("All outages");
+        for (name, time) in MILESTONES {
+            let spread = Series::new(name, staircase(self.verdicts.iter().filter_map(time).collect()));
+            page.lines(
+                &format!("The spread of times until clusters are {name}"),
+                ("seconds since recovery became possible", "clusters"),
+                &[spread],
+            )?;
+        }
+        let columns = [
+            "outage",
+            "cluster",
+            "writes/s",
+            "outcome",
+            "first write",
+            "full rate",
+            "whole",
+            "read",
+            "fetched",
+            "nodes",
+        ];
+        page.table(columns, self.verdicts.iter().map(row));
+        Ok(page.finish())
+    }
+
+    /// Megabytes in each second of an outage, over all machines.
+    fn rates(&self, outage: u32, bytes: Bytes) -> Vec<(f64, f64)> {
+        let mut seconds: BTreeMap<u64, f64> = BTreeMap::new();
+        for pair in self.shares.iter().flat_map(|share| share.outages[outage as usize].traffic.windows(2)) {
+            let (from, until) = (pair[0].at, pair[1].at);
+            let rate = (bytes(&pair[1]) as f64 - bytes(&pair[0]) as f64) / 1e6 / (until - from);
+            for second in from as u64..=until as u64 {
+                *seconds.entry(second).or_default() +=
+                    rate * (until.min(second as f64 + 1.0) - from.max(second as f64));
+            }
+        }
+        // The last second was not watched to its end.
+        seconds.pop_last();
+        seconds.into_iter().map(|(second, megabytes)| (second as f64 + 0.5, megabytes.max(0.0))).collect()
+    }
+
+    fn summary(&self) -> Vec<String> {
+        let Report { clusters, outages, seed, needless_refusals, correct_refusals, violations, .. } = self;
+        let unless =
+            |missed| if missed > 0 { format!(" or more: {missed} had not got there") } else { String::new() };
+        let mut lines = vec![
+            format!(
+                "{clusters} clusters with logs of {}, {outages} outages, seed {seed}",
+                format_size(self.plan.log_size)
+            ),
+            format!(
+                "first write: median {} s, slowest {} s{}",
+                self.median_first_write_s,
+                self.slowest_first_write_s,
+                unless(*needless_refusals)
+            ),
+            format!("full rate: slowest {} s{}", self.slowest_full_rate_s, unless(self.never_at_full_rate)),
+            format!("verified and repaired: slowest {} s{}", self.slowest_whole_s, unless(self.never_whole)),
+            format!(
+                "{correct_refusals} correct refusals, {needless_refusals} needless, {violations} violations"
+            ),
+            self.checks.to_string(),
+        ];
+        lines.extend(self.bystander_p99_ms.map(|(usual, then)| {
+            format!("the bystander's p99: {usual} ms as usual, {then} ms during recovery")
+        }));
+        lines.extend(self.problems.iter().cloned());
+        lines
+    }
+}
+
+fn whole_outage(shares: &[Share], number: usize) -> Outage {
+    let mut whole = Outage::default();
+    for part in shares.iter().filter_map(|share| share.outages.get(number)).cloned() {
+        whole.nodes.extend(part.nodes);
+        whole.clients.extend(part.clients);
+        whole.problems.extend(part.problems);
+    }
+    whole
+}
+
+/// A cluster's count of wrong answers runs on from one outage to the next, so the last has them all.
+fn all_checks(outages: &[Outage]) -> Checks {
+    let mut all = Checks::default();
+    for (age, outage) in outages.iter().rev().enumerate() {
+        for ClientRecord { checks, .. } in &outage.clients {
+            let earlier = Checks { wrong_answers: 0, examples: Vec::new(), ..*checks };
+            all.add(if age == 0 { checks } else { &earlier });
+        }
+    }
+    all
+}
+
+/// Sorted, for the clusters that recovered or should have.
+fn times(plan: &Plan, verdicts: &[Verdict], time: Time) -> Vec<f64> {
+    let due =
+        verdicts.iter().filter(|one| matches!(one.outcome, Outcome::Recovered | Outcome::NeedlessRefusal));
+    let mut times: Vec<_> = due.map(|verdict| time(verdict).unwrap_or(plan.patience.as_secs_f64())).collect();
+    times.sort_by(f64::total_cmp);
+    times
+}
+
+/// How many of `times` have passed, against time.
+fn staircase(mut times: Vec<f64>) -> Vec<(f64, f64)> {
+    times.sort_by(f64::total_cmp);
+    let steps = (0..).zip(&times).flat_map(|(done, &at)| [(at, f64::from(done)), (at, f64::from(done + 1))]);
+    let landing = times.last().map(|last| (last * 1.2, times.len() as f64));
+    [(0.0, 0.0)].into_iter().chain(steps).chain(landing).collect()
+}
+
+fn row(verdict: &Verdict) -> [String; 10] {
+    let seconds = |time: Option<f64>| time.map_or("-".into(), |time| format!("{time:.2}\u{a0}s"));
+    [
+        (verdict.outage + 1).to_string(),
+        verdict.cluster.to_string(),
+        verdict.rate.to_string(),
+        format!("{:?}", verdict.outcome),
+        seconds(verdict.first_write_s),
+        seconds(verdict.full_rate_s),
+        seconds(verdict.whole_s),
+        format_size(verdict.bytes_read),
+        format_size(verdict.bytes_fetched),
+        verdict.story.join("; "),
+    ]
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for verdict in self.verdicts.iter().take(STORIES).rev() {
+            let [outage, cluster, _, outcome, first_write, full_rate, ..] = row(verdict);
+            writeln!(
+                f,
+                "outage {outage}, cluster {cluster}: {outcome}, first write {first_write}, full rate {full_rate}"
+            )?;
+            verdict.story.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
+        }
+        f.write_str(&self.summary().join("\n"))
+    }
+}
+
+impl Findings for Report {
+    fn held(&self) -> bool {
+        // The naive way is measured to show that it is too slow.
+        let in_time = self.plan.naive || self.slowest_first_write_s <= PROMISED_RECOVERY.as_secs_f64();
+        in_time && self.checks.held() && self.needless_refusals + self.violations + self.problems.len() == 0
+    }
+}

@@ -1,0 +1,77 @@
+//! Where a drill's nodes and clients run, and which of them are this machine's.
+
+use super::plan::{MEMBERS, Plan};
+use anyhow::{Result, ensure};
+use std::net::{IpAddr, SocketAddr};
+
+/// Clients, peers, the relay in front of that, and a relay to each member.
+const PORTS_PER_NODE: usize = 3 + MEMBERS;
+
+#[derive(Clone, Debug)]
+pub struct Site {
+    pub machines: Vec<IpAddr>,
+    pub here: usize,
+    pub first_port: u16,
+}
+
+/// One node's addresses.
+#[derive(Clone, Copy)]
+pub struct Ports(SocketAddr);
+
+impl Ports {
+    fn nth(self, offset: usize) -> SocketAddr {
+        SocketAddr::new(self.0.ip(), self.0.port() + offset as u16)
+    }
+
+    pub fn client(self) -> SocketAddr {
+        self.0
+    }
+
+    pub fn peer(self) -> SocketAddr {
+        self.nth(1)
+    }
+
+    pub fn relay_in(self) -> SocketAddr {
+        self.nth(2)
+    }
+
+    pub fn relay_out(self, member: usize) -> SocketAddr {
+        self.nth(3 + member)
+    }
+}
+
+impl Site {
+    pub fn check(&self, plan: &Plan) -> Result<()> {
+        ensure!(self.here < self.machines.len(), "--machine counts from 0, within --machines");
+        let ports = (plan.all_clusters().len() * MEMBERS).div_ceil(self.machines.len()) * PORTS_PER_NODE;
+        ensure!(
+            usize::from(self.first_port) + ports <= u16::MAX.into(),
+            "{ports} ports do not fit after the first"
+        );
+        Ok(())
+    }
+
+    /// Nodes are dealt round the machines, so with five or more no two of a cluster share one.
+    fn place(&self, cluster: usize, member: usize) -> (usize, usize) {
+        let number = cluster * MEMBERS + member;
+        (number % self.machines.len(), number / self.machines.len())
+    }
+
+    pub fn hosts(&self, cluster: usize, member: usize) -> bool {
+        self.place(cluster, member).0 == self.here
+    }
+
+    /// Whether this machine founds the cluster, loads it and checks it.
+    pub fn drives(&self, cluster: usize) -> bool {
+        cluster % self.machines.len() == self.here
+    }
+
+    pub fn ports(&self, cluster: usize, member: usize) -> Ports {
+        let (machine, slot) = self.place(cluster, member);
+        Ports(SocketAddr::new(self.machines[machine], self.first_port + (slot * PORTS_PER_NODE) as u16))
+    }
+
+    pub fn endpoints(&self, cluster: usize) -> Vec<String> {
+        (0..MEMBERS).map(|member| format!("http://{}", self.ports(cluster, member).client())).collect()
+    }
+}

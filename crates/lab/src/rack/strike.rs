@@ -1,0 +1,134 @@
+//! Deals a dead node the damage that its fate calls for, and says what it hit.
+
+use super::plan::Fate;
+use super::record::Permit;
+use crate::disk::damage::{self, Files, Harm, Spot};
+use crate::disk::{Change, Folder, Medium, PowerLoss, Remains, lose_power};
+use anyhow::{Context, Result};
+use caulk_storage::Disk;
+use fastrand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Just inside the default fsync window.
+const LONGEST_FORGETTING_MS: u64 = 1_900;
+const METADATA_COPIES: usize = 3;
+/// How far back from the log's end a doomed entry is looked for.
+const SEARCH_BYTES: u64 = 64 << 20;
+
+pub struct Strike<'a> {
+    disk: &'a Folder,
+    random: Rng,
+    dealt: Vec<String>,
+    metadata_hit: BTreeSet<String>,
+}
+
+impl Strike<'_> {
+    /// `cut` is when the node died, by the wall clock.
+    pub fn deal(disk: &Folder, fate: Fate, cut: Duration, random: Rng) -> Result<(Vec<String>, Permit)> {
+        let mut strike = Strike { disk, random, dealt: Vec::new(), metadata_hit: BTreeSet::new() };
+        if fate.wiped {
+            damage::wipe(disk)?;
+            // An unreadable permit record means all permits (R3).
+            return Ok((vec!["wiped".into()], Permit::Yes));
+        }
+        let torn = strike.lose_power(fate, cut)?;
+        strike.lose_segments(fate.missing_segments)?;
+        for _ in 0..fate.flipped_bits {
+            let bit = strike.random.u8(..8);
+            strike.harm("flipped", Harm::Flip(bit))?;
+        }
+        if fate.misplaced_block {
+            let source = strike.spot()?;
+            strike.harm("misplaced on", Harm::Misplace(source))?;
+        }
+        let doubtful = strike.metadata_hit.len() + torn >= METADATA_COPIES;
+        Ok((strike.dealt, if doubtful { Permit::Perhaps } else { Permit::No }))
+    }
+
+    /// Returns how many writes the power loss itself tore, in files that it does not name.
+    fn lose_power(&mut self, fate: Fate, at: Duration) -> Result<usize> {
+        let last_append = self.last_append()?;
+        let forget = if fate.dropped_fsyncs { self.random.u64(1..=LONGEST_FORGETTING_MS) } else { 0 };
+        let remains = match (fate.torn_tail, fate.dropped_fsyncs) {
+            (true, true) => Remains::Prefix,
+            (true, false) => Remains::All,
+            (false, _) => Remains::Nothing,
+        };
+        let loss = PowerLoss { at, forget: Duration::from_millis(forget), remains };
+        let aftermath = lose_power(self.disk, loss, &mut self.random)?;
+        if fate.dropped_fsyncs {
+            let (changes, torn) = (aftermath.broken_promises, aftermath.torn);
+            self.dealt.push(format!("forgot {changes} synced changes of its last {forget} ms, {torn} torn"));
+        } else if let Some((spot, old)) = last_append.filter(|_| fate.torn_tail) {
+            // A kill seldom falls inside a write, so the last one is torn even if its sync had returned.
+            let point = self.random.usize(..old.len());
+            self.disk.open(&spot.file)?.write(spot.offset + point as u64, &old[point..])?;
+            self.dealt.push(format!("torn after {point} of {} bytes at {spot}", old.len()));
+        }
+        Ok(aftermath.torn as usize)
+    }
+
+    /// Where the newest write into a segment began, and what it replaced.
+    fn last_append(&self) -> Result<Option<(Spot, bytes::Bytes)>> {
+        let mut segments = BTreeMap::new();
+        for (name, _) in Files::Segments.on(self.disk)? {
+            segments.insert(self.disk.open(&name)?.origin()?.inode, name);
+        }
+        Ok(self.disk.records()?.into_iter().rev().find_map(|record| match record.change {
+            // Writes that replace nothing, or zeros, are laying down a new segment's fill.
+            Change::Wrote { offset, old, .. } if old.iter().any(|&byte| byte != 0) => {
+                Some((Spot { file: segments.get(&record.file?)?.clone(), offset }, old))
+            }
+            _ => None,
+        }))
+    }
+
+    fn lose_segments(&mut self, count: usize) -> Result<()> {
+        let mut segments = Files::Segments.on(self.disk)?;
+        // The spare holds nothing to lose.
+        segments.pop();
+        self.random.shuffle(&mut segments);
+        for (name, _) in segments.iter().take(count) {
+            self.disk.remove(name)?;
+            self.dealt.push(format!("lost {name}"));
+        }
+        Ok(())
+    }
+
+    /// Each file is as likely as another, which is harder on the metadata than choosing among bytes.
+    fn spot(&mut self) -> Result<Spot> {
+        Files::Any.spot(self.disk, &mut self.random)?.context("the node has no files")
+    }
+
+    fn harm(&mut self, what: &str, harm: Harm) -> Result<()> {
+        let spot = self.spot()?;
+        harm.apply(self.disk, &spot)?;
+        self.dealt.push(format!("{what} {spot}"));
+        if Files::Metadata.on(self.disk)?.iter().any(|(name, _)| *name == spot.file) {
+            self.metadata_hit.insert(spot.file);
+        }
+        Ok(())
+    }
+}
+
+/// Flips a bit in a value that was written lately, without reading the whole log to find it.
+pub fn ruin_recent(disk: &Folder, value: &[u8]) -> Result<Vec<String>> {
+    let (mut searched, mut dealt) = (0, Vec::new());
+    for (file, length) in Files::Segments.on(disk)?.into_iter().rev() {
+        let mut bytes = vec![0; length as usize];
+        disk.open(&file)?.read(0, &mut bytes)?;
+        // Either half will do, because the value may lie across two segments.
+        let halves = value.chunks(value.len().div_ceil(2));
+        for offset in halves.flat_map(|half| memchr::memmem::find_iter(&bytes, half)) {
+            let spot = Spot { file: file.clone(), offset: offset as u64 };
+            Harm::Flip(0).apply(disk, &spot)?;
+            dealt.push(format!("ruined the doomed entry at {spot}"));
+        }
+        searched += length;
+        if searched >= SEARCH_BYTES {
+            break;
+        }
+    }
+    Ok(dealt)
+}
