@@ -247,3 +247,46 @@ fn route<T: Item>(children: &[Child<T>], key: &T::Key) -> usize {
 fn count<T: Item>(children: &[Child<T>]) -> usize {
     children.iter().map(|child| child.len).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::LeaseId;
+    use std::collections::BTreeSet;
+
+    type Pair = (u64, LeaseId);
+
+    /// Returns the height.
+    fn check_shape(node: &Node<Pair>, is_root: bool) -> usize {
+        assert!(node.width() <= WIDTH && (is_root || node.width() >= WIDTH / 4));
+        let Node::Branch(children) = node else { return 0 };
+        let heights: BTreeSet<usize> = children.iter().map(|child| check_shape(&child.node, false)).collect();
+        assert_eq!(heights.len(), 1);
+        heights.first().unwrap() + 1
+    }
+
+    #[test]
+    fn it_agrees_with_a_plain_set_and_its_snapshots_never_change() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut tree, mut set, mut snapshots) = (Tree::<Pair>::default(), BTreeSet::new(), Vec::new());
+        for step in 0..120_000 {
+            // It grows to three levels, shrinks to nearly nothing, and does so again.
+            let growing = step / 30_000 % 2 == 0;
+            let item = (rng.u64(..4000), LeaseId(0));
+            if rng.u8(..200) < if growing { 170 } else { 1 } {
+                assert_eq!(tree.insert(item).is_none(), set.insert(item));
+            } else {
+                assert_eq!(tree.remove(&item), set.take(&item));
+            }
+            assert_eq!((tree.get(&item), tree.len()), (set.get(&item), set.len()));
+            if step % 500 == 0 {
+                let rank = tree.rank(&item);
+                assert_eq!(rank, set.range(..item).count());
+                assert!(tree.slice(rank..tree.len().min(rank + 70)).eq(set.range(item..).take(70)));
+                check_shape(&tree.root, true);
+                snapshots.push((tree.clone(), set.clone()));
+            }
+        }
+        assert!(snapshots.iter().all(|(tree, set)| tree.iter().eq(set)));
+    }
+}

@@ -1,0 +1,119 @@
+//! A store that executes, another that applies, and the log between them, which really loses what is trimmed.
+
+use bytes::Bytes;
+use caulk_kv::*;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub struct Cluster {
+    pub leader: Store,
+    pub follower: Store,
+    /// The follower's.
+    pub recent: Recent,
+    pub log: BTreeMap<Place, Vec<u8>>,
+    pub end: Place,
+    pub lease_clock: Duration,
+}
+
+pub fn load(chunks: impl IntoIterator<Item = Vec<u8>>) -> Result<Store, Malformed> {
+    let mut loader = Loader::default();
+    chunks.into_iter().try_for_each(|chunk| loader.push(&chunk))?;
+    loader.finish()
+}
+
+impl Cluster {
+    pub fn new() -> Cluster {
+        let (leader, follower, recent) = (Store::default(), Store::default(), Recent::new(Revision(1)));
+        Cluster { leader, follower, recent, log: BTreeMap::new(), end: 0, lease_clock: Duration::ZERO }
+    }
+
+    fn moment(&self) -> Moment {
+        Moment { place: self.end, lease_clock: self.lease_clock, salt: 7 }
+    }
+
+    pub fn op(&mut self, op: Op) -> Result<Response, Error> {
+        self.run(&Command::Op(op))
+    }
+
+    /// Reads run on the follower.
+    pub fn run(&mut self, command: &Command) -> Result<Response, Error> {
+        command.validate(128)?;
+        let mut pasts = Vec::new();
+        loop {
+            let result = match command.is_read() {
+                true => self.follower.read(command, &pasts).map(|response| (response, None)),
+                false => self.leader.execute(command, &pasts, self.moment()),
+            };
+            match result {
+                Ok((response, effects)) => {
+                    effects.into_iter().for_each(|effects| self.commit(effects));
+                    return Ok(response);
+                }
+                Err(Halt::Refused(error)) => return Err(error),
+                Err(Halt::Needs(keys, revision)) => pasts.push(self.past(&keys, revision)),
+            }
+        }
+    }
+
+    pub fn tick(&mut self, seconds: u64) {
+        self.lease_clock += Duration::from_secs(seconds);
+        let effects = self.leader.tick(self.moment());
+        self.commit(effects);
+    }
+
+    pub fn begin_epoch(&mut self) {
+        let effects = self.leader.begin_epoch(Bytes::from_static(b"anchor"), self.moment());
+        self.commit(effects);
+    }
+
+    /// As far as is allowed.
+    pub fn trim(&mut self) {
+        if let Some(to) = self.leader.trim_points().last().map(|epoch| epoch.start).filter(|&to| to > 0) {
+            self.both(|store| store.apply_trim(to));
+            self.log = self.log.split_off(&to);
+        }
+    }
+
+    pub fn both(&mut self, apply: impl Fn(&mut Store)) {
+        apply(&mut self.leader);
+        apply(&mut self.follower);
+    }
+
+    fn commit(&mut self, effects: Effects) {
+        let mut payload = Vec::new();
+        effects.encode(&mut payload);
+        let decoded = Effects::decode(&payload).unwrap();
+        assert!(decoded == effects);
+        self.follower.apply(&decoded, |change| self.recent.push(change)).unwrap();
+        let place = self.end;
+        self.end += payload.len() as u64;
+        self.log.insert(place, payload);
+    }
+
+    /// From the log alone.
+    pub fn changes_from(&self, first: Revision) -> Vec<Change> {
+        let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
+        let entries = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() >= first);
+        let changes = entries.flat_map(|payload| read(payload).changes().to_vec()).map(|(record, prior)| {
+            let previous = match prior {
+                Prior::None | Prior::Forgotten => None,
+                Prior::Inline(previous) => Some(previous),
+                Prior::At(place) => Some(read(&self.log[&place]).put_of(record.key()).unwrap().clone()),
+            };
+            Change { record, previous }
+        });
+        changes.collect()
+    }
+
+    fn past(&self, keys: &Keys, revision: Revision) -> Past {
+        self.recent.rewind(&self.follower, keys, revision).unwrap_or_else(|| {
+            let mut rewind = Rewind::new(&self.follower, keys, revision);
+            for change in self.changes_from(Revision(revision.0 + 1)) {
+                if rewind.wants(change.record.key()) {
+                    rewind.undo(change.record.key(), change.previous);
+                }
+            }
+            rewind.finish()
+        })
+    }
+}

@@ -1,0 +1,8 @@
+//! The store from outside: random commands against a naive model, and short stories.
+
+mod cluster;
+mod commands;
+mod model;
+mod random;
+mod stories;
+mod watches;

@@ -1,0 +1,75 @@
+//! What random commands do not reach: validation, the lease clock, and the shape of checkpoints.
+
+use crate::cluster::{Cluster, load};
+use crate::commands::{delete, keys, put, txn};
+use caulk_kv::*;
+use std::collections::BTreeSet;
+
+#[test]
+fn a_transaction_may_write_a_key_once_on_any_one_path() {
+    let check = |ops| Command::Op(txn(ops, Vec::new())).validate(4);
+    let either = || txn(vec![put("a", "1")], vec![put("a", "2")]);
+    assert_eq!(check(vec![either(), delete("b", "c"), delete("b", "")]), Ok(()));
+    assert_eq!(check(vec![either(), put("a", "3")]), Err(Error::DuplicateKey));
+    assert_eq!(check(vec![either(), delete("a", "b")]), Err(Error::DuplicateKey));
+    assert_eq!(check(vec![either(), put("b", ""), put("c", ""), put("d", "")]), Err(Error::TooManyOps));
+    assert_eq!(check(vec![put("", "")]), Err(Error::EmptyKey));
+}
+
+fn time_to_live(cluster: &mut Cluster, lease: LeaseId) -> i64 {
+    match cluster.run(&Command::TimeToLive { lease, keys: false }).unwrap().outcome {
+        Outcome::TimeToLive { ttl_seconds, .. } => ttl_seconds,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn only_the_first_change_of_leader_after_a_renewal_restores_a_lease() {
+    let (mut cluster, lease) = (Cluster::new(), LeaseId(-5));
+    cluster.run(&Command::Grant { lease, ttl_seconds: 10 }).unwrap();
+    let mut after_an_election = |renew| {
+        if renew {
+            cluster.run(&Command::Renew(lease)).unwrap();
+        }
+        cluster.tick(3);
+        cluster.both(Store::apply_leader_change);
+        cluster.leader = load(cluster.follower.chunks(64)).unwrap();
+        time_to_live(&mut cluster, lease)
+    };
+    assert_eq!([false, false, false, true, false].map(&mut after_an_election), [10, 7, 4, 10, 7]);
+    assert_eq!(time_to_live(&mut cluster, LeaseId(6)), -1);
+}
+
+#[test]
+fn a_few_writes_change_only_a_few_chunks_of_a_checkpoint() {
+    let mut cluster = Cluster::new();
+    (0..5000).for_each(|key| _ = cluster.op(put(&format!("key{key:04}"), vec![1; 100])));
+    let before: BTreeSet<Vec<u8>> = cluster.follower.chunks(4096).collect();
+    for op in [put("key0000a", "new"), put("key2000", vec![2; 300]), delete("key4000", "")] {
+        cluster.op(op).unwrap();
+    }
+    let changed = cluster.follower.chunks(4096).filter(|chunk| !before.contains(chunk)).count();
+    assert!((100..200).contains(&before.len()) && changed <= 7, "{changed} of {}", before.len());
+}
+
+#[test]
+fn a_checkpoint_that_lacks_a_chunk_is_refused() {
+    let mut cluster = Cluster::new();
+    (0..100).for_each(|key| _ = cluster.op(put(&key.to_string(), "value")));
+    let chunks: Vec<Vec<u8>> = cluster.follower.chunks(64).collect();
+    assert!((0..chunks.len()).all(|gone| load([&chunks[..gone], &chunks[gone + 1..]].concat()).is_err()));
+}
+
+#[test]
+fn a_deletion_too_large_to_carry_its_old_values_ends_history() {
+    let mut cluster = Cluster::new();
+    (0..70).for_each(|key| _ = cluster.op(put(&format!("k{key}"), vec![0; 1 << 20])));
+    (0..3).for_each(|_| cluster.begin_epoch());
+    let (end, revision) = (cluster.end, cluster.leader.revision());
+    cluster.op(delete("k", "l")).unwrap();
+    assert!(cluster.end - end < 1000);
+    assert_eq!(
+        cluster.op(Op::Range(Range { keys: keys("k0", ""), revision, ..Range::default() })),
+        Err(Error::Compacted)
+    );
+}

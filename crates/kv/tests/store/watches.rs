@@ -1,0 +1,199 @@
+//! Watchers see exactly the model's events, however slowly they read and wherever those come from.
+
+use crate::cluster::Cluster;
+use crate::commands::{keys, put};
+use crate::model::{Model, contains};
+use crate::random::Run;
+use caulk_kv::*;
+use std::collections::BTreeMap;
+
+const WINDOW: u64 = 1000;
+
+/// One watch, as its client knows it.
+struct Client {
+    watch: Watch,
+    /// It has had every event below this revision.
+    next: Revision,
+    ended: bool,
+}
+
+impl Client {
+    fn owed(&self, model: &Model, through: Revision) -> Vec<Event> {
+        let wanted = model.events.iter().filter(|event| {
+            let filtered = if event.deleted { self.watch.no_deletes } else { self.watch.no_puts };
+            (self.next..=through).contains(&event.kv.mod_revision)
+                && contains(&self.watch.keys, &event.kv.key)
+                && !filtered
+        });
+        wanted.cloned().collect()
+    }
+
+    fn receive(&mut self, events: &[std::sync::Arc<Event>], model: &Model) {
+        let last = events.last().unwrap().kv.mod_revision;
+        let owed = self.owed(model, last);
+        assert_eq!(events.len(), owed.len());
+        for (event, owed) in events.iter().zip(owed) {
+            assert_eq!((event.deleted, &event.kv), (owed.deleted, &owed.kv));
+            if self.watch.prev_kv && event.kv.mod_revision.0 > model.compacted {
+                assert_eq!(event.previous, owed.previous);
+            }
+        }
+        self.next = Revision(last.0 + 1);
+    }
+}
+
+struct Watching {
+    run: Run,
+    watchers: Watchers,
+    clients: BTreeMap<(u64, WatchId), Client>,
+    unsent: [u64; 3],
+    reading: Option<CatchUp>,
+    reads_of_the_log: usize,
+}
+
+impl Watching {
+    fn advance(&mut self) {
+        self.watchers.advance(&self.run.cluster.follower, &self.run.cluster.recent);
+        while let Some(Delivery { stream, response, weight }) = self.watchers.poll() {
+            self.unsent[stream as usize] += weight;
+            let model = &self.run.model;
+            match response.news {
+                WatchNews::Events { watch, events, .. } => {
+                    assert!(
+                        self.unsent[stream as usize] < 20 * WINDOW,
+                        "a slow stream must cost bounded memory"
+                    );
+                    self.clients.get_mut(&(stream, watch)).unwrap().receive(&events, model);
+                }
+                WatchNews::Progress(None) => {
+                    let mut clients =
+                        self.clients.iter().filter(|((of, _), client)| *of == stream && !client.ended);
+                    assert!(clients.all(|(_, client)| client.owed(model, response.revision).is_empty()));
+                }
+                WatchNews::Compacted { watch, .. } => {
+                    self.clients.get_mut(&(stream, watch)).unwrap().ended = true
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn create(&mut self, stream: u64) {
+        self.advance();
+        let random = &mut self.run.random;
+        let watch = Watch {
+            id: WatchId(self.clients.len() as i64 + 1),
+            keys: random.keys(),
+            start: random.revision(2),
+            prev_kv: random.rng.bool(),
+            no_puts: random.one_in(6),
+            no_deletes: random.one_in(6),
+            progress_notify: false,
+        };
+        let next = if watch.start.0 > 0 { watch.start } else { Revision(self.run.model.revision().0 + 1) };
+        self.watchers.handle_request(stream, WatchRequest::Create(watch.clone()));
+        self.clients.insert((stream, watch.id), Client { watch, next, ended: false });
+    }
+
+    fn drain(&mut self, stream: u64) {
+        self.watchers.handle_sent(stream, std::mem::take(&mut self.unsent[stream as usize]));
+    }
+
+    /// Finishes the read that is under way, if the log still holds it, and starts the next.
+    fn read_log(&mut self) {
+        if let Some(catch_up) = self.reading.take() {
+            let (cluster, first) = (&self.run.cluster, catch_up.first);
+            let hash = cluster.follower.read(&Command::Hash(Revision((first.0 - 1).max(1))), &[]);
+            let gone = hash == Err(Halt::Refused(Error::Compacted)) && !cluster.log.contains_key(&0);
+            let next =
+                Revision(if gone { first.0 } else { (first.0 + 10).min(self.watchers.revision().0 + 1) });
+            let mut changes = if gone { Vec::new() } else { cluster.changes_from(first) };
+            changes.retain(|change| change.record.revision() < next && catch_up.wants(change.record.key()));
+            self.watchers.finish_catch_up(catch_up, changes.iter(), next);
+            self.reads_of_the_log += 1;
+        }
+        self.advance();
+        self.reading = self.watchers.start_catch_up();
+    }
+}
+
+#[test]
+fn every_watcher_gets_its_events_once_and_in_order() {
+    for seed in 0..60 {
+        let (run, watchers, clients) = (Run::new(seed), Watchers::new(WINDOW), BTreeMap::new());
+        let mut test =
+            Watching { run, watchers, clients, unsent: [0; 3], reading: None, reads_of_the_log: 0 };
+        for _ in 0..2500 {
+            let stream = test.run.random.rng.u64(..3);
+            match test.run.random.rng.u8(..100) {
+                0..2 => test.create(stream),
+                2..4 => test.watchers.handle_request(stream, WatchRequest::Progress),
+                4..20 if stream > 0 || test.run.random.one_in(20) => test.drain(stream),
+                20..30 => test.read_log(),
+                30..50 => test.advance(),
+                _ => test.run.step(),
+            }
+        }
+        test.run.cluster.run(&Command::Compact(Revision(test.run.model.compacted + 1))).ok();
+        test.run.model.compacted += 1;
+        for _ in 0..500 {
+            (0..3).for_each(|stream| test.drain(stream));
+            test.read_log();
+        }
+        let (model, mut going) = (&test.run.model, test.clients.values().filter(|client| !client.ended));
+        assert!(going.all(|client| client.owed(model, model.revision()).is_empty()), "seed {seed}");
+        assert!(test.reads_of_the_log > 0);
+    }
+}
+
+fn exchange(cluster: &Cluster, watchers: &mut Watchers, requests: Vec<WatchRequest>) -> Vec<WatchNews> {
+    watchers.advance(&cluster.follower, &cluster.recent);
+    requests.into_iter().for_each(|request| watchers.handle_request(0, request));
+    watchers.advance(&cluster.follower, &cluster.recent);
+    std::iter::from_fn(|| watchers.poll()).map(|delivery| delivery.response.news).collect()
+}
+
+fn watch(id: i64, start: i64) -> WatchRequest {
+    let (id, start) = (WatchId(id), Revision(start));
+    WatchRequest::Create(Watch {
+        id,
+        start,
+        keys: keys("a", ""),
+        prev_kv: true,
+        progress_notify: true,
+        ..Watch::default()
+    })
+}
+
+#[test]
+fn ids_are_assigned_around_those_that_the_client_chose() {
+    let news =
+        exchange(&Cluster::new(), &mut Watchers::new(WINDOW), [1, 0, 0, 2].map(|id| watch(id, 0)).into());
+    assert_eq!(news[..3], [1, 0, 2].map(|id| WatchNews::Created(WatchId(id))));
+    assert!(matches!(news[3], WatchNews::Refused { .. }));
+}
+
+#[test]
+fn a_watch_from_the_compaction_point_lacks_its_previous_value_and_an_older_one_is_ended() {
+    let mut cluster = Cluster::new();
+    ["2", "3"].into_iter().for_each(|value| _ = cluster.op(put("a", value)));
+    cluster.run(&Command::Compact(Revision(3))).unwrap();
+    let news = exchange(&cluster, &mut Watchers::new(WINDOW), vec![watch(2, 2), watch(3, 3)]);
+    assert_eq!(news[2], WatchNews::Compacted { watch: WatchId(2), oldest: Revision(3) });
+    assert!(matches!(&news[3], WatchNews::Events { events, .. } if events[0].previous.is_none()));
+}
+
+#[test]
+fn progress_is_told_only_to_quiet_watchers_and_never_while_one_starts_in_the_future() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+    let news = exchange(&cluster, &mut watchers, vec![watch(1, 0), watch(2, 9), WatchRequest::Progress]);
+    assert_eq!(news.len(), 2);
+    cluster.op(put("a", "")).unwrap();
+    let news =
+        exchange(&cluster, &mut watchers, vec![WatchRequest::Cancel(WatchId(2)), WatchRequest::Progress]);
+    assert_eq!(news[1..], [WatchNews::Canceled(WatchId(2)), WatchNews::Progress(None)]);
+    for expected in [vec![], vec![WatchNews::Progress(Some(WatchId(1)))]] {
+        watchers.notify_progress();
+        assert_eq!(exchange(&cluster, &mut watchers, Vec::new()), expected);
+    }
+}
