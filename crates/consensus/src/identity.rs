@@ -67,6 +67,11 @@ pub struct Run {
 }
 
 impl Run {
+    /// The run from one entry of a chain to a later one, if there is anything between them.
+    pub fn between(after: Identity, last: Identity) -> Option<Run> {
+        (after.end < last.end).then_some(Run { after, last })
+    }
+
     pub fn reign(&self) -> Reign {
         self.last.reign
     }
@@ -96,7 +101,16 @@ impl Run {
     pub fn overlap(&self, other: &Run) -> Option<Run> {
         let after = if self.after.end >= other.after.end { self.after } else { other.after };
         let last = if self.last.end <= other.last.end { self.last } else { other.last };
-        (self.reign() == other.reign() && after.end < last.end).then_some(Run { after, last })
+        Run::between(after, last).filter(|_| self.reign() == other.reign())
+    }
+
+    /// The entries that are not in `other`: up to two runs.
+    pub fn without(&self, other: &Run) -> impl Iterator<Item = Run> + use<> {
+        let parts = match self.overlap(other) {
+            Some(gone) => [Run::between(self.after, gone.after), Run::between(gone.last, self.last)],
+            None => [Some(*self), None],
+        };
+        parts.into_iter().flatten()
     }
 }
 

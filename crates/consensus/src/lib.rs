@@ -1,10 +1,37 @@
-//! Consensus with protocol-aware recovery.
+//! Consensus with protocol-aware recovery: Raft, for disks that tear, rot and lie.
+//!
+//! This crate has no I/O, clock or randomness of its own. [`Consensus`] is handed messages and the time,
+//! and gives back writes for the disk, messages for peers and tasks that take a while. It holds every
+//! message until the writes before it are synced, so a caller cannot promise too early.
+//!
+//! `docs/protocol.md` states the rules; comments here cite them as R1 to R9.
 
+mod config;
+mod durable;
+mod event;
+mod fetch;
 mod identity;
+mod log;
+mod machine;
 mod member;
+mod message;
+mod permits;
+mod rng;
+mod rounds;
+mod seats;
+mod survey;
 
+pub use config::Config;
+pub use durable::{Found, Head, Memo, Promises, Record, Remembered, Write};
+pub use event::{Event, Task};
 pub use identity::{Batch, Hash, Identity, Index, Offset, Rank, Reign, Run, Term};
+pub use log::{Chain, Checkpoint, Holdings, Log, Pieces, Stage};
+pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
+pub use message::{Goods, Message, Want};
+pub use rng::Rng;
+pub use seats::Seats;
+pub use survey::{Grounds, Loss, LossCause};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

@@ -1,0 +1,129 @@
+//! What consensus keeps on disk and in the memo, and what it is told of them at boot.
+
+use crate::permits::Trios;
+use crate::{Batch, Chain, Checkpoint, Holdings, Identity, Member, Offset, Run, Seats, Term};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    #[default]
+    Free,
+    For(Member),
+    /// It may have been cast and forgotten.
+    Spent,
+}
+
+/// What a node has promised, apart from its entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promises {
+    pub term: Term,
+    pub vote: Vote,
+    pub permits: Trios,
+    pub seats: Seats,
+    /// A committed entry that some node was asked to cut (R7). Nothing moves until a person decides.
+    pub halted: Option<Identity>,
+}
+
+/// A bound on the entries that a node may have acknowledged. It is in bytes, not indexes, because that
+/// much can still be told of entries that are ruined.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Head {
+    pub term: Term,
+    pub end: Offset,
+}
+
+impl Head {
+    /// The node cannot tell where its log ended.
+    pub const OPEN_ENDED: Head = Head { term: Term(u32::MAX), end: Offset::MAX };
+
+    pub fn of(entry: Identity) -> Head {
+        Head { term: entry.reign.term, end: entry.end }
+    }
+}
+
+/// The metadata.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub promises: Promises,
+    /// The history up to the *mark*: an entry whose sync had returned before this record was written.
+    pub to_mark: Chain,
+    /// Set from the moment a node is unproven until its recovery ends, since refilling hides the evidence.
+    pub head: Option<Head>,
+    /// Damage that was known when this was written is left out, and so is still known after a crash.
+    pub holdings: Holdings,
+    pub trim: Identity,
+    pub commit: Identity,
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+impl Record {
+    /// What a member starts from when its cluster is founded.
+    pub fn founding(addresses: &[String]) -> Record {
+        Record {
+            promises: Promises { seats: Seats::founding(addresses), ..Promises::default() },
+            to_mark: Chain::at(Identity::GENESIS),
+            head: None,
+            holdings: Holdings::default(),
+            trim: Identity::GENESIS,
+            commit: Identity::GENESIS,
+            checkpoints: Vec::new(),
+        }
+    }
+}
+
+/// R6: what a proven node keeps in the machine's memory, so that a crash is not taken for a power loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    pub promises: Promises,
+    pub chain: Chain,
+    pub trim: Identity,
+}
+
+/// What the memo says of the disk that was found. `None` in place of a memo means "was unproven".
+#[derive(Clone, Debug)]
+pub enum Remembered {
+    /// The machine has lost power, or a sync has failed.
+    Nothing,
+    /// This is the disk that the node last ran on, here.
+    ThisDisk(Option<Memo>),
+    /// The disk was wiped, swapped for an older copy, or has run elsewhere since.
+    AnotherDisk(Option<Memo>),
+}
+
+/// What storage found at boot.
+#[derive(Clone, Debug)]
+pub struct Found {
+    /// `None` if no copy of the metadata could be read.
+    pub record: Option<Record>,
+    /// The record's files are copies of the ones that it was written to.
+    pub copied: bool,
+    /// The record was written on another machine.
+    pub moved: bool,
+    pub holdings: Holdings,
+    /// How far past the mark the log may have been acknowledged.
+    pub head: Head,
+    /// The highest trim point that any entry read at boot names.
+    pub trim: Identity,
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+/// For the disk, in order. Each `Save`, `Mark` and `Remember` waits for all before it to be synced.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Put these entries at their place.
+    Put(Batch),
+    /// The log now ends at `end`, which may be further than before. Set `strays` aside.
+    Cut {
+        end: Offset,
+        strays: Vec<Run>,
+    },
+    /// Replace the memo.
+    Remember(Option<Memo>),
+    /// Write every copy of the metadata.
+    Save(Box<Record>),
+    /// Write one copy: nothing in it is a new promise.
+    Mark(Box<Record>),
+    /// Entries that end at or before this offset may be deleted.
+    DeleteLog(Offset),
+    DeleteCheckpoint(Identity),
+}

@@ -1,0 +1,118 @@
+//! Who is asked for what, during repair.
+//!
+//! Each peer has at most one request out, so a transfer draws on all of them at their own speeds. A peer
+//! that refuses, or does not reply, is not asked for the same thing again for a while.
+
+use crate::{Member, Members, PerMember, Time, Want};
+use std::time::Duration;
+
+/// Enough to pass over a long stretch that one peer lacks and another has.
+const MAX_REFUSALS: usize = 64;
+/// How far a peer's time limit may grow, as a multiple of the first.
+const MAX_PATIENCE: u32 = 16;
+
+#[derive(Debug)]
+pub struct Fetcher {
+    sources: PerMember<Source>,
+    /// The first time limit for a reply, and how long a refusal is remembered.
+    patience: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Source {
+    request: Option<Request>,
+    /// Each with the time at which it is forgotten.
+    refusals: Vec<(Want, Time)>,
+    /// Doubles whenever a reply is late, or a slow link would be asked for the same slice for ever.
+    slowness: u32,
+}
+
+#[derive(Debug)]
+struct Request {
+    want: Want,
+    /// `None` while the delay is this node's own: it waits for its budget, or is storing the reply.
+    due: Option<Time>,
+}
+
+impl Fetcher {
+    pub fn new(patience: Duration) -> Fetcher {
+        Fetcher { sources: PerMember::default(), patience }
+    }
+
+    pub fn is_busy(&self, peer: Member) -> bool {
+        self.sources[peer].request.is_some()
+    }
+
+    pub fn is_asked_for(&self, want: &Want) -> bool {
+        self.sources.0.iter().filter_map(|source| source.request.as_ref()).any(|r| r.want.overlaps(want))
+    }
+
+    /// Those of `peers` who have not lately refused `want`.
+    pub fn willing(&self, peers: Members, want: &Want) -> Members {
+        peers.filter(|peer| !self.sources[peer].refusals.iter().any(|(refused, _)| refused == want))
+    }
+
+    pub fn reserve(&mut self, peer: Member, want: Want) {
+        self.sources[peer].request = Some(Request { want, due: None });
+    }
+
+    /// The budget allows the request reserved for `peer`: returns it, to be sent.
+    pub fn send(&mut self, peer: Member, now: Time) -> Option<Want> {
+        let source = &mut self.sources[peer];
+        let request = source.request.as_mut()?;
+        request.due = Some(now + self.patience * source.slowness.max(1));
+        Some(request.want.clone())
+    }
+
+    /// Stops the clock: `peer` stays reserved until `delivered` or `refused`.
+    pub fn hold(&mut self, peer: Member) {
+        if let Some(request) = &mut self.sources[peer].request {
+            request.due = None;
+        }
+    }
+
+    pub fn delivered(&mut self, peer: Member) {
+        self.sources[peer].request = None;
+    }
+
+    /// Counts whatever was asked of `peer` as refused.
+    pub fn refused(&mut self, peer: Member, now: Time) {
+        // A refusal must outlast the wait for the other peers, or "nobody has it" would never be seen.
+        let slowest = self.sources.0.iter().map(|source| source.slowness).max().unwrap_or(0).max(1);
+        let source = &mut self.sources[peer];
+        if let Some(request) = source.request.take() {
+            if source.refusals.len() == MAX_REFUSALS {
+                source.refusals.remove(0);
+            }
+            source.refusals.push((request.want, now + self.patience * slowest * 4));
+        }
+    }
+
+    pub fn was_sent(&self, peer: Member) -> Option<&Want> {
+        self.sources[peer]
+            .request
+            .as_ref()
+            .filter(|request| request.due.is_some())
+            .map(|request| &request.want)
+    }
+
+    pub fn forget_refusals(&mut self, peers: Members) {
+        peers.iter().for_each(|peer| self.sources[peer].refusals.clear());
+    }
+
+    /// There is nothing left to fetch.
+    pub fn rest(&mut self) {
+        self.sources = PerMember::default();
+    }
+
+    pub fn expire(&mut self, peers: Members, now: Time) {
+        for peer in peers.iter() {
+            let source = &mut self.sources[peer];
+            source.refusals.retain(|&(_, until)| now < until);
+            if source.request.as_ref().and_then(|request| request.due).is_some_and(|due| due <= now) {
+                source.slowness = (source.slowness.max(1) * 2).min(MAX_PATIENCE);
+                self.refused(peer, now);
+            }
+        }
+    }
+}

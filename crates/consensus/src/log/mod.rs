@@ -1,0 +1,218 @@
+//! A node's log as consensus sees it: the history that it answers for, and how much of that it holds.
+//!
+//! The difference between the two is its *holes*. Damage, a recovery target and a jump over trimmed log
+//! all come down to holes, so one mechanism repairs them all.
+
+mod chain;
+mod checkpoint;
+mod holdings;
+
+pub use chain::Chain;
+pub use checkpoint::{Checkpoint, Pieces, Stage};
+pub use holdings::Holdings;
+
+use crate::{Batch, Identity, Run};
+use std::collections::VecDeque;
+
+#[derive(Debug)]
+pub struct Log {
+    /// If `anchored`, the history that this node answers for. Otherwise only the way to its mark.
+    chain: Chain,
+    /// False from a power loss until recovery has a target. Once true, `holdings`, `trim` and `commit` are
+    /// all within `chain`.
+    anchored: bool,
+    holdings: Holdings,
+    /// Entries up to here are owed to no one. It is committed.
+    trim: Identity,
+    commit: Identity,
+    /// Oldest first.
+    checkpoints: Vec<Checkpoint>,
+    /// The newest batches, unbroken up to the chain's end, so that replication need not read the disk.
+    recent: VecDeque<Batch>,
+    /// Derived from the rest by `refresh`, since they are asked for at every turn.
+    holes: Vec<Run>,
+    rebuild_from: Option<Identity>,
+}
+
+impl Log {
+    pub(crate) fn new(
+        to_mark: Chain,
+        holdings: Holdings,
+        trim: Identity,
+        commit: Identity,
+        checkpoints: Vec<Checkpoint>,
+    ) -> Log {
+        let committed = checkpoints.iter().map(|checkpoint| checkpoint.at).chain([commit, trim]);
+        let commit = committed.max_by_key(|entry| entry.end).unwrap_or(commit);
+        let (recent, holes) = Default::default();
+        let mut log = Log {
+            chain: to_mark,
+            anchored: false,
+            holdings,
+            trim,
+            commit,
+            checkpoints,
+            recent,
+            holes,
+            rebuild_from: None,
+        };
+        log.refresh();
+        log
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn is_anchored(&self) -> bool {
+        self.anchored
+    }
+
+    pub fn end(&self) -> Identity {
+        self.chain.end()
+    }
+
+    pub fn trim(&self) -> Identity {
+        self.trim
+    }
+
+    pub fn commit(&self) -> Identity {
+        self.commit
+    }
+
+    pub fn holdings(&self) -> &Holdings {
+        &self.holdings
+    }
+
+    pub fn checkpoints(&self) -> &[Checkpoint] {
+        &self.checkpoints
+    }
+
+    /// The entries after the trim point that are not held.
+    pub fn holes(&self) -> &[Run] {
+        &self.holes
+    }
+
+    /// The newest whole checkpoint, or the empty state, from which held entries lead to the trim point.
+    pub fn rebuild_from(&self) -> Option<Identity> {
+        self.rebuild_from
+    }
+
+    /// No known damage: every entry owed is held, and the state can be rebuilt.
+    pub fn is_whole(&self) -> bool {
+        self.holes.is_empty()
+            && self.rebuild_from.is_some()
+            && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
+    }
+
+    /// The entries after `entry` that are not held.
+    pub(crate) fn lacking_after(&self, entry: Identity) -> Vec<Run> {
+        self.holdings.lacking(&self.chain.starting_at(entry))
+    }
+
+    /// The entries that follow `after`, up to the end of their batch, if they are still in memory.
+    pub fn recent(&self, after: Identity) -> Option<Batch> {
+        let batch = self.recent.get(self.recent.partition_point(|batch| batch.run.last.end <= after.end))?;
+        let rest = Run { after, last: batch.run.last };
+        (batch.run.after == after || batch.run.contains(after)).then(|| batch.within(&rest))?
+    }
+
+    /// Adds to the end. Committed batches stay in memory up to about `recent_bytes`.
+    pub(crate) fn append(&mut self, batch: Batch, recent_bytes: u64) {
+        self.chain.push(batch.run);
+        self.holdings.insert(batch.run);
+        while let Some(oldest) = self.recent.front()
+            && oldest.run.last.end.saturating_add(recent_bytes) <= self.commit.end
+        {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(batch);
+    }
+
+    pub(crate) fn fill(&mut self, run: Run) {
+        self.holdings.insert(run);
+        self.refresh();
+    }
+
+    pub(crate) fn lose(&mut self, run: &Run) {
+        self.holdings.remove(run);
+        self.refresh();
+    }
+
+    /// Answers for `chain` from now on. It must allow `commit`. Returns the held entries that are not in it.
+    pub(crate) fn adopt(&mut self, mut chain: Chain, trim: Identity) -> Vec<Run> {
+        // What this node holds before the chain's start may link an older checkpoint to it.
+        while let Some(last_byte) = chain.start().end.checked_sub(1)
+            && let Some(run) = self.holdings.at(last_byte).filter(|run| run.contains(chain.start()))
+        {
+            chain.push_front(run);
+        }
+        let known = [self.trim, trim].into_iter().filter(|&trim| chain.contains(trim));
+        self.trim = known.max_by_key(|trim| trim.end).unwrap_or(chain.start());
+        if self.commit.end < self.trim.end {
+            self.commit = self.trim;
+        }
+        let mut strays = self.holdings.keep_within(&chain);
+        strays.retain(|stray| stray.last.end > chain.start().end);
+        self.chain = chain;
+        self.anchored = true;
+        self.recent.clear();
+        self.refresh();
+        strays
+    }
+
+    /// Returns whether that was news. An entry that is not in the chain is passed over.
+    pub(crate) fn learn_commit(&mut self, commit: Identity) -> bool {
+        let news = self.anchored && commit.end > self.commit.end && self.chain.contains(commit);
+        if news {
+            self.commit = commit;
+        }
+        news
+    }
+
+    /// As `learn_commit`.
+    pub(crate) fn learn_trim(&mut self, trim: Identity) -> bool {
+        let news = self.anchored && trim.end > self.trim.end && self.chain.contains(trim);
+        if news {
+            self.learn_commit(trim);
+            self.trim = trim;
+            self.refresh();
+        }
+        news
+    }
+
+    /// Forgets the entries up to `start`, which is at or before the trim point.
+    pub(crate) fn forget_up_to(&mut self, start: Identity) {
+        assert!(start.end <= self.trim.end);
+        self.chain = self.chain.starting_at(start);
+        self.holdings.keep_within(&self.chain);
+        self.refresh();
+    }
+
+    pub(crate) fn stage(&self, at: Identity) -> Option<&Stage> {
+        self.checkpoints.iter().find(|checkpoint| checkpoint.at == at).map(|checkpoint| &checkpoint.stage)
+    }
+
+    /// Adds or changes a checkpoint, or with `None` forgets it.
+    pub(crate) fn set_stage(&mut self, at: Identity, stage: Option<Stage>) {
+        self.checkpoints.retain(|checkpoint| checkpoint.at != at);
+        self.checkpoints.extend(stage.map(|stage| Checkpoint { at, stage }));
+        self.checkpoints.sort_by_key(|checkpoint| checkpoint.at.end);
+        self.refresh();
+    }
+
+    /// Whether the state at `entry` and the held log together give the state at the trim point or later.
+    pub(crate) fn leads_on_from(&self, entry: Identity) -> bool {
+        self.chain.contains(entry)
+            && (entry.end >= self.trim.end
+                || self.lacking_after(entry).first().is_none_or(|hole| hole.after.end >= self.trim.end))
+    }
+
+    fn refresh(&mut self) {
+        let owed_after = if self.chain.contains(self.trim) { self.trim } else { self.chain.end() };
+        self.holes = self.lacking_after(owed_after);
+        let whole = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.is_whole());
+        let mut bases = whole.map(|checkpoint| checkpoint.at).chain([Identity::GENESIS]);
+        self.rebuild_from = bases.find(|&base| self.leads_on_from(base));
+    }
+}

@@ -1,0 +1,133 @@
+//! R1 and R6: how far a node believes its own disk when it starts.
+
+use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
+use crate::permits::{Permits, Trios};
+use crate::{
+    Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
+    Task, Time,
+};
+
+impl Consensus {
+    pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: Remembered) -> Consensus {
+        let record = found.record.clone().unwrap_or_else(|| Record::founding(&[]));
+        // Another machine may have spoken for this member since this disk did.
+        let displaced = config.size > 1 && record.promises.seats.is_elsewhere(config.me, &config.address);
+        let own_record = found.record.is_some()
+            && !found.copied
+            && !displaced
+            && !matches!(remembered, Remembered::AnotherDisk(_));
+        let trim = if found.trim.end > record.trim.end { found.trim } else { record.trim };
+        let head = if displaced { Head::OPEN_ENDED } else { head(&config, &found, &record, &remembered) };
+
+        let (memo, why) = match remembered {
+            _ if displaced => (None, "its disk was last used at another address"),
+            Remembered::ThisDisk(Some(memo)) => {
+                (Some(memo), "its memo shows that the machine kept its power")
+            }
+            Remembered::ThisDisk(None) => (None, "it had not finished recovering"),
+            _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
+            _ if !own_record => (None, "this is not the disk that it last ran on"),
+            _ => match honest_memo(&config, &found, &record, trim, head) {
+                Some(memo) => (Some(memo), "its disk is whole and is declared honest"),
+                None => (None, "it may have lost power"),
+            },
+        };
+        let promises = match &memo {
+            Some(memo) => memo.promises.clone(),
+            None if own_record => record.promises,
+            None => Promises { permits: Trios::ALL, ..record.promises },
+        };
+
+        let mut rng = Rng::new(seed);
+        // Until the new run id is beyond a lying disk's reach, the old machine's memo could pass for current.
+        let quiet_until = if found.moved { now + config.fsync_window } else { now };
+        let mut node = Consensus {
+            now,
+            term: promises.term,
+            vote: promises.vote,
+            permits: Permits::new(promises.permits),
+            seats: promises.seats,
+            halted: promises.halted,
+            standing: Standing::Unproven { mark: record.to_mark.end(), head },
+            log: Log::new(record.to_mark, found.holdings, trim, record.commit, found.checkpoints),
+            role: Role::Follower(Following { leader: None, until: Time::MAX }),
+            rounds: Default::default(),
+            recovery: memo.is_none().then(|| Recovery::new(&mut rng, now, quiet_until)),
+            repair: Repair::new(&config, now),
+            retention: Retention::new(now),
+            peers: Default::default(),
+            fitness: Default::default(),
+            out: Default::default(),
+            config,
+            rng,
+        };
+        node.out.tell(Event::Booted { proven: memo.is_some(), why });
+        node.start(memo);
+        node
+    }
+
+    /// The member of a cluster that is being founded: proven, since it has never promised anything.
+    pub fn founding_memo(record: &Record) -> Remembered {
+        let memo =
+            Memo { promises: record.promises.clone(), chain: record.to_mark.clone(), trim: record.trim };
+        Remembered::ThisDisk(Some(memo))
+    }
+
+    /// Whether nothing shows that this cluster ever began an election.
+    pub fn is_pristine(&self) -> bool {
+        self.term.0 == 0 && self.log.holdings().runs().is_empty() && self.log.commit() == Identity::GENESIS
+    }
+
+    fn start(&mut self, memo: Option<Memo>) {
+        self.new_stamp();
+        let on_disk = self.log.holdings().runs().iter().map(|run| run.last);
+        let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();
+        self.raise_term(newest.unwrap_or(self.term));
+        if let Some(memo) = memo {
+            self.standing = Standing::Proven;
+            self.adopt(memo.chain, memo.trim);
+            self.owe_everything();
+            self.log.holes().to_vec().into_iter().for_each(|hole| self.out.tell(Event::Damaged(hole)));
+        }
+        for checkpoint in
+            self.log.checkpoints().iter().filter(|checkpoint| checkpoint.stage == Stage::Written)
+        {
+            self.out.start(Task::Verify(checkpoint.at));
+        }
+        for member in self.config.peers().iter() {
+            if let Some(address) = self.seats.moved_to(member) {
+                self.out.tell(Event::Moved { member, address: address.into() });
+            }
+        }
+        self.out.save();
+        self.stand_soon();
+    }
+
+    pub(super) fn owe_everything(&mut self) {
+        self.permits.owe_exactly(self.log.end().rank().max(Rank { term: self.term, ..Rank::default() }));
+    }
+}
+
+/// The highest entry that this node may have acknowledged.
+fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> Head {
+    let on_disk = found.head.max(Head::of(record.to_mark.end())).max(record.head.unwrap_or_default());
+    match remembered {
+        // A disk that cannot tell where its log ended may take the memo's word for it.
+        Remembered::AnotherDisk(Some(memo))
+            if found.record.is_none() && on_disk.term == Head::OPEN_ENDED.term =>
+        {
+            Head::of(memo.chain.end())
+        }
+        Remembered::AnotherDisk(Some(memo)) => on_disk.max(Head::of(memo.chain.end())),
+        _ if config.fsync_window.is_zero() && config.size > 1 && found.record.is_none() => Head::OPEN_ENDED,
+        _ => on_disk,
+    }
+}
+
+/// With W = 0, a disk that is whole and reaches its mark and its head is as good as a memo.
+fn honest_memo(config: &Config, found: &Found, record: &Record, trim: Identity, head: Head) -> Option<Memo> {
+    let chain = Chain::piece_together(trim, found.holdings.runs().iter().copied());
+    let whole =
+        record.head.is_none() && chain.contains(record.to_mark.end()) && Head::of(chain.end()) >= head;
+    (config.fsync_window.is_zero() && whole).then(|| Memo { promises: record.promises.clone(), chain, trim })
+}

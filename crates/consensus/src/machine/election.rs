@@ -1,0 +1,242 @@
+//! Elections: a poll that promises nothing, then the vote, each on R3's quorums.
+
+use super::{Consensus, Following, Role};
+use crate::durable::Vote;
+use crate::message::{Note, Reply, Request};
+use crate::permits::is_quorum;
+use crate::{Event, Index, Member, Members, PerMember, Rank, Term, Time};
+use std::time::Duration;
+
+pub struct Campaign {
+    /// A poll asks who would vote. It spares a working leader, and gives permits their time to age.
+    poll: bool,
+    trio: Option<Members>,
+    granted: Members,
+    /// The aged permit that came with each grant.
+    permits: PerMember<Option<Members>>,
+    denied: Members,
+    began_at: Time,
+    ends_at: Time,
+    ask_at: Time,
+    /// Starts short: a peer that denies a poll may be about to notice that the leader is gone.
+    ask_every: Duration,
+}
+
+impl Campaign {
+    pub fn is_poll(&self) -> bool {
+        self.poll
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.ask_at.min(self.ends_at)
+    }
+
+    pub fn forget_votes(&mut self) {
+        (self.granted, self.permits, self.denied) = Default::default();
+    }
+
+    pub fn ask_at(&mut self, at: Time) {
+        self.ask_at = at;
+    }
+}
+
+impl Consensus {
+    pub(super) fn advance_follower(&mut self) {
+        if let Role::Follower(following) = &mut self.role
+            && following.until <= self.now
+        {
+            *following = Following { leader: None, until: Time::MAX };
+            if self.is_serving() {
+                self.campaign(true, None);
+            }
+        }
+    }
+
+    /// Becomes a follower that waits a full election timeout for a leader.
+    pub(super) fn follow_nobody(&mut self, why: &'static str) {
+        if let Role::Leader(_) = self.role {
+            self.out.tell(Event::SteppedDown { why });
+        }
+        self.role = Role::Follower(Following { leader: None, until: self.election_deadline() });
+    }
+
+    /// Gives up leading or standing, and spares the followers their timeout.
+    pub(super) fn resign(&mut self, why: &'static str) {
+        if let Role::Leader(_) = self.role {
+            self.config.peers().iter().for_each(|peer| self.note(peer, Note::Resigned));
+        }
+        if !matches!(self.role, Role::Follower(_)) {
+            self.follow_nobody(why);
+        }
+    }
+
+    pub(super) fn election_deadline(&mut self) -> Time {
+        self.now + self.config.election_timeout + self.rng.up_to(self.config.election_timeout / 2)
+    }
+
+    /// If this node follows nobody, it stands without waiting for a timeout.
+    pub(super) fn stand_soon(&mut self) {
+        let delay = self.rng.up_to(self.config.heartbeat_interval / 2);
+        self.stand_within(delay);
+    }
+
+    fn stand_within(&mut self, delay: Duration) {
+        // Voting does not wait for the state to load, but those who have it get a head start.
+        let fit = self.fitness.loaded && self.fitness.has_room || self.config.size == 1;
+        let handicap = if fit { Duration::ZERO } else { self.config.heartbeat_interval };
+        if let Role::Follower(Following { leader: None, until }) = &mut self.role {
+            *until = (*until).min(self.now + delay + handicap);
+        }
+    }
+
+    /// `peer` is known to be down or to have resigned. If it led, the others stand in turn.
+    pub(super) fn on_leader_gone(&mut self, peer: Member) {
+        if let Role::Follower(following) = &mut self.role
+            && following.leader.take_if(|(leader, ..)| *leader == peer).is_some()
+        {
+            let turn =
+                (self.config.me.position() + self.config.size - peer.position() - 1) % self.config.size;
+            self.stand_within(self.config.heartbeat_interval / 8 * turn as u32);
+        }
+    }
+
+    /// Begins the real vote.
+    pub(super) fn stand(&mut self, trio: Option<Members>) {
+        let Some(term) = self.term.0.checked_add(1).map(Term) else { return };
+        self.raise_term(term);
+        self.vote = Vote::For(self.config.me);
+        self.out.tell(Event::Stood(term));
+        self.campaign(false, trio);
+    }
+
+    fn campaign(&mut self, poll: bool, trio: Option<Members>) {
+        assert!(self.is_serving(), "promise 4");
+        let patience = if poll { self.config.election_timeout * 2 } else { Duration::ZERO };
+        self.role = Role::Candidate(Campaign {
+            poll,
+            trio,
+            granted: Members::default(),
+            permits: PerMember::default(),
+            denied: Members::default(),
+            began_at: self.now,
+            ends_at: self.election_deadline() + patience,
+            ask_at: self.now,
+            ask_every: self.config.heartbeat_interval / 16,
+        });
+        self.new_round();
+        self.advance_campaign();
+    }
+
+    pub(super) fn advance_campaign(&mut self) {
+        let (now, config) = (self.now, &self.config);
+        let Role::Candidate(campaign) = &mut self.role else { return };
+        if campaign.ends_at <= now {
+            // Grants go stale, so a poll that has not carried starts again from nothing.
+            return self.campaign(true, None);
+        }
+        if now < campaign.ask_at {
+            return;
+        }
+        campaign.ask_at = now + campaign.ask_every;
+        campaign.ask_every = (campaign.ask_every * 2).min(config.heartbeat_interval / 2);
+
+        // A permit can cost its holder a later recovery, so first give a fourth node time to reply, and one
+        // that has a better log time to win.
+        let grace =
+            if campaign.denied.is_empty() { config.heartbeat_interval } else { config.election_timeout };
+        let willing = campaign.granted.with(config.me);
+        if campaign.poll && config.has_trios() && willing.len() == 3 && campaign.began_at + grace <= now {
+            campaign.trio = Some(willing);
+        }
+        let (poll, trio, last) = (campaign.poll, campaign.trio, self.log.end().rank());
+        config.peers().iter().for_each(|peer| self.request(peer, Request::Vote { poll, last, trio }));
+        self.count_votes();
+    }
+
+    pub(super) fn on_vote(
+        &mut self,
+        from: Member,
+        term: Term,
+        poll: bool,
+        last: Rank,
+        trio: Option<Members>,
+    ) -> Reply {
+        if term < self.term || poll && self.has_live_leader() {
+            return Reply::Denied { poll };
+        }
+        if !poll {
+            self.raise_term(term);
+        }
+        if last < self.log.end().rank() {
+            // The candidate may need this very vote, so somebody with a better log had better stand.
+            self.stand_within(Duration::ZERO);
+            return Reply::Denied { poll };
+        }
+        if poll {
+            return Reply::Granted { poll, permit: self.aged_permit(trio) };
+        }
+        match self.vote {
+            Vote::Free => {
+                self.vote = Vote::For(from);
+                self.out.save();
+                self.out.tell(Event::Voted { term, candidate: from });
+                if self.leader().is_none() {
+                    self.follow_nobody("it voted");
+                }
+            }
+            Vote::For(candidate) if candidate == from => {}
+            Vote::For(_) | Vote::Spent => return Reply::Denied { poll },
+        }
+        Reply::Granted { poll, permit: self.use_permit(trio, Index(0)) }
+    }
+
+    fn has_live_leader(&self) -> bool {
+        match self.role {
+            Role::Follower(Following { leader: Some((.., heard_at)), .. }) => {
+                self.now < heard_at + self.config.election_timeout
+            }
+            Role::Leader(_) => true,
+            _ => false,
+        }
+    }
+
+    pub(super) fn on_granted(&mut self, from: Member, poll: bool, permit: Option<Members>) {
+        if let Role::Candidate(campaign) = &mut self.role
+            && campaign.poll == poll
+        {
+            campaign.granted = campaign.granted.with(from);
+            campaign.denied = campaign.denied.without(from);
+            campaign.permits[from] = permit;
+            self.count_votes();
+        }
+    }
+
+    pub(super) fn on_denied(&mut self, from: Member, poll: bool) {
+        if let Role::Candidate(campaign) = &mut self.role
+            && campaign.poll == poll
+            && !campaign.denied.contains(from)
+        {
+            campaign.denied = campaign.denied.with(from);
+            if poll {
+                campaign.granted = campaign.granted.without(from);
+            } else {
+                // Probably a split vote. If the others win it, their leader will end the next poll.
+                let retry =
+                    self.config.heartbeat_interval / 4 + self.rng.up_to(self.config.heartbeat_interval);
+                campaign.ends_at = campaign.ends_at.min(self.now + retry);
+            }
+        }
+    }
+
+    fn count_votes(&mut self) {
+        let Role::Candidate(Campaign { poll, trio, granted, ref permits, .. }) = self.role else { return };
+        let mut permits = permits.clone();
+        permits[self.config.me] = if poll { self.aged_permit(trio) } else { self.use_permit(trio, Index(0)) };
+        let voters = granted.with(self.config.me);
+        match (is_quorum(&self.config, voters, |voter| permits[voter]), poll) {
+            (false, _) => {}
+            (true, true) => self.stand(trio.filter(|_| voters.len() == 3)),
+            (true, false) => self.take_office(voters, trio),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Taking a leader's entries, and the one way in which a log is ever cut.
+
+use super::{Consensus, Following, Role, Standing};
+use crate::message::{Ack, Append, Cargo, Fitness, Reply};
+use crate::{Batch, Chain, Event, Head, Identity, Member, Run, Term, Write};
+
+/// Committed batches kept in memory, in slices, for a follower that is a little behind.
+const RECENT_SLICES: u64 = 4;
+
+impl Consensus {
+    pub(super) fn on_append(&mut self, from: Member, term: Term, append: Append) -> Option<Reply> {
+        if term < self.term {
+            return self.is_acknowledging().then_some(Reply::Denied { poll: false });
+        }
+        if self.is_acknowledging() {
+            self.raise_term(term);
+        }
+        // Even a node that acknowledges nothing wants to know where to forward its clients.
+        if self.leader() != Some((from, append.reign)) {
+            self.out.tell(Event::Follows { term, leader: from });
+        }
+        let leader = Some((from, append.reign, self.now));
+        self.role = Role::Follower(Following { leader, until: self.election_deadline() });
+        if !self.is_acknowledging() {
+            return None;
+        }
+        self.raise_seats(append.moves);
+
+        if let Cargo::Jump(chain) = &append.cargo
+            && chain.end() == append.after
+        {
+            self.jump(chain, append.trim);
+        }
+        if !self.log.chain().contains(append.after) {
+            return Some(Reply::Mismatch { attempt: append.attempt, chain: self.log.chain().clone() });
+        }
+        let upto = match append.cargo {
+            Cargo::Entries(batch) if batch.run.after == append.after => self.take_entries(batch)?,
+            _ => append.after,
+        };
+        self.learn_commit(if append.commit.end < upto.end { append.commit } else { upto });
+        self.learn_trim(append.trim);
+        self.release_permits(append.trio, append.wide);
+        Some(Reply::Ack(Ack {
+            upto,
+            permit: self.use_permit(append.trio, upto.index),
+            ticket: append.ticket,
+            further: Some(self.log.end()).filter(|&end| end != upto),
+            checkpoint: self.aged_checkpoint(),
+            fitness: self.own_fitness(),
+        }))
+    }
+
+    pub(super) fn own_fitness(&self) -> Fitness {
+        Fitness { serving: self.is_serving(), ..self.fitness }
+    }
+
+    /// Returns the batch's last entry, or `None` if taking it would undo a commit.
+    fn take_entries(&mut self, batch: Batch) -> Option<Identity> {
+        let Run { after, last } = batch.run;
+        self.fill_holes(&batch);
+        let shared = self.log.chain().overlap(&batch.run).map_or(after, |known| known.last);
+        if let Some(new) = batch.within(&Run { after: shared, last }) {
+            if shared != self.log.end() && !self.adopt(self.log.chain().up_to(shared), self.log.trim()) {
+                return None;
+            }
+            self.append(new);
+        }
+        Some(last)
+    }
+
+    pub(super) fn append(&mut self, batch: Batch) {
+        self.log.append(batch.clone(), RECENT_SLICES * self.config.slice_bytes);
+        self.out.write(Write::Put(batch));
+        self.out.remember();
+        self.retention.mark_is_stale(self.now);
+    }
+
+    /// Moves on to a committed chain that this node's own cannot be joined to, since the log between them is
+    /// trimmed. All that it had acknowledged is either in that history or can never be committed.
+    pub(super) fn jump(&mut self, committed: &Chain, trim: Identity) {
+        let (from, to) = (self.log.end(), committed.end());
+        if to.end > self.log.commit().end
+            && !self.log.chain().contains(to)
+            && self.adopt(committed.clone(), trim)
+        {
+            self.out.tell(Event::Jumped { from, to });
+            self.learn_commit(to);
+        }
+    }
+
+    /// Answers for `chain` from now on: what is not in it is cut, and what is not held of it is a hole.
+    /// Returns false, and halts, if that would give up an entry that is known to be committed (R7).
+    pub(super) fn adopt(&mut self, chain: Chain, trim: Identity) -> bool {
+        if !chain.allows(self.log.commit()) {
+            self.halt(self.log.commit());
+            return false;
+        }
+        if let Standing::Unproven { mark, head } = &mut self.standing {
+            if !chain.allows(*mark) {
+                let shared = self.log.chain().shared(&chain).filter(|shared| shared.end <= mark.end);
+                *mark = shared.unwrap_or(Identity::GENESIS);
+            }
+            if *head != Head::OPEN_ENDED {
+                *head = (*head).min(Head::of(chain.end()));
+            }
+        }
+        let strays = self.log.adopt(chain, trim);
+        // The mark comes down first, or a crash during the cut would look like a loss.
+        self.save_now();
+        self.out.write(Write::Cut { end: self.log.end().end, strays });
+        self.repair.restart(self.now);
+        true
+    }
+
+    pub(super) fn halt(&mut self, entry: Identity) {
+        if self.halted.is_none() {
+            self.halted = Some(entry);
+            self.resign("the cluster has halted");
+            self.follow_nobody("the cluster has halted");
+            self.out.save();
+            self.out.tell(Event::Halted(entry));
+        }
+    }
+}

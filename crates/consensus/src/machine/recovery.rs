@@ -1,0 +1,219 @@
+//! R5: a node that cannot vouch for its own log asks its peers what it must hold.
+
+use super::{Condition, Consensus, Standing};
+use crate::durable::Vote;
+use crate::message::{Note, Request};
+use crate::rounds::RecoveryId;
+use crate::survey::{self, Answer, Verdict};
+use crate::{Chain, Event, Grounds, Head, Loss, Member, Members, PerMember, Rng, Seats, Term, Time};
+
+pub struct Recovery {
+    /// Kept across retries, so that peers change their stamps once.
+    id: RecoveryId,
+    /// `None` once the log is the target, and only its holes remain to be filled.
+    survey: Option<Survey>,
+    /// It stands until there is a target, whoever goes away meanwhile.
+    loss: Option<Loss>,
+    waiting_for: Option<Members>,
+    /// When the survey began, or gave its target.
+    since: Time,
+    quiet_until: Time,
+}
+
+#[derive(Default)]
+struct Survey {
+    answers: PerMember<Option<Answer>>,
+    highest_term: Term,
+    ask_at: Time,
+    /// When to forget the answers, so that a peer that has gone away is waited for.
+    renew_at: Time,
+    /// Answers are given at different moments, so a loss is reported only when two rounds agree on it.
+    suspected: Option<Loss>,
+}
+
+impl Recovery {
+    pub fn new(rng: &mut Rng, now: Time, quiet_until: Time) -> Recovery {
+        let (id, survey) = (RecoveryId::draw(rng), Some(Survey::default()));
+        Recovery { id, survey, loss: None, waiting_for: None, since: now, quiet_until }
+    }
+
+    pub fn obstacle(&self) -> Option<Condition> {
+        self.loss.map(Condition::Lost).or(self.waiting_for.map(Condition::Waiting))
+    }
+
+    pub fn forget_answers(&mut self) {
+        if let Some(survey) = &mut self.survey {
+            (survey.answers, survey.highest_term) = Default::default();
+        }
+    }
+
+    pub fn ask_at(&mut self, at: Time) {
+        if let Some(survey) = &mut self.survey {
+            survey.ask_at = at;
+        }
+    }
+}
+
+impl Consensus {
+    pub(super) fn answer(&self) -> Answer {
+        let (floor, head) = match self.standing {
+            Standing::Proven => (self.log.end(), Head::of(self.log.end())),
+            Standing::Unproven { mark, head } => (mark, head),
+        };
+        Answer {
+            serving: self.is_serving().then(|| self.log.chain().clone()),
+            floor: floor.rank(),
+            head,
+            holdings: self.log.holdings().clone(),
+            checkpoints: self.log.checkpoints().to_vec(),
+            loaded: self.fitness.loaded,
+            trim: self.log.trim(),
+            commit: self.log.commit(),
+            seats: self.seats.all(self.config.everyone()),
+        }
+    }
+
+    /// Nobody has what this node lacks: it is time to ask whether it is needed at all.
+    pub(super) fn on_repair_stalled(&mut self) {
+        match &mut self.recovery {
+            None => self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now)),
+            Some(recovery) if recovery.survey.is_some() => return,
+            Some(recovery) if self.now < recovery.since + self.config.election_timeout / 2 => return,
+            Some(recovery) => (recovery.survey, recovery.since) = (Some(Survey::default()), self.now),
+        }
+        self.out.tell(Event::Surveying);
+        self.new_round();
+    }
+
+    pub(super) fn is_surveying(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.survey.is_some())
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if let Some(entry) = self.halted {
+            return self.spread_halt(entry);
+        }
+        let Some(recovery) = &self.recovery else { return };
+        if self.is_serving() {
+            // R2: it was proven all along, and its holes are filled.
+            self.recovery = None;
+            self.stand_soon();
+        } else if recovery.survey.is_some() {
+            self.advance_survey();
+        } else if self.log.is_whole() && recovery.quiet_until <= self.now {
+            self.finish_recovery();
+        }
+    }
+
+    fn spread_halt(&mut self, entry: crate::Identity) {
+        if self.repair.is_time_to_speak(self.now, self.config.election_timeout / 2) {
+            self.config.peers().iter().for_each(|peer| self.note(peer, Note::Halt(entry)));
+        }
+    }
+
+    fn advance_survey(&mut self) {
+        let now = self.now;
+        if let Some(survey) = self.survey().filter(|survey| survey.renew_at <= now) {
+            let first = survey.renew_at.is_zero();
+            survey.renew_at = Time::MAX;
+            if !first {
+                self.new_round();
+            }
+        }
+        let (heartbeat, timeout) = (self.config.heartbeat_interval, self.config.election_timeout);
+        let Some(Recovery { id, loss, survey: Some(survey), .. }) = &mut self.recovery else { return };
+        survey.renew_at = survey.renew_at.min(now + timeout * 3);
+        if survey.ask_at <= now {
+            // Those who have answered are asked again too: they may be serving by now.
+            survey.ask_at = now + heartbeat;
+            let request = Request::Survey { recovery: *id, loss: *loss };
+            self.config.peers().iter().for_each(|peer| self.request(peer, request.clone()));
+            self.decide();
+        }
+    }
+
+    fn survey(&mut self) -> Option<&mut Survey> {
+        self.recovery.as_mut()?.survey.as_mut()
+    }
+
+    pub(super) fn on_answer(&mut self, from: Member, term: Term, answer: Answer) {
+        let round = self.rounds.round();
+        self.raise_seats(answer.seats.clone());
+        let current = round == self.rounds.round() && self.halted.is_none();
+        if let Some(survey) = self.survey().filter(|_| current) {
+            survey.answers[from] = Some(answer);
+            survey.highest_term = survey.highest_term.max(term);
+            self.decide();
+        }
+    }
+
+    fn decide(&mut self) {
+        let (own, now) = (self.answer(), self.now);
+        let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
+        let Some(survey) = &mut recovery.survey else { return };
+        survey.answers[self.config.me] = Some(own);
+        match survey::decide(&self.config, &survey.answers, self.permits.held()) {
+            Verdict::Target { chain, grounds } => self.take_target(chain, grounds),
+            Verdict::Lost(loss) if recovery.loss == Some(loss) => {}
+            Verdict::Lost(loss) if survey.suspected.replace(loss) == Some(loss) => {
+                (recovery.loss, survey.ask_at) = (Some(loss), now);
+                self.out.tell(Event::Lost(loss));
+            }
+            Verdict::Lost(_) => self.new_round(),
+            // Replies get a moment to arrive before anyone is named.
+            Verdict::Waiting(silent) => {
+                let settled = recovery.since + self.config.heartbeat_interval * 3 <= now;
+                let absent = silent.filter(|peer| {
+                    self.peers[peer].heard_at.is_none_or(|at| at + self.config.heartbeat_interval * 3 <= now)
+                });
+                let named = if absent.is_empty() { recovery.waiting_for.unwrap_or(silent) } else { absent };
+                if settled && recovery.waiting_for.replace(named) != Some(named) {
+                    self.out.tell(Event::Waiting(named));
+                }
+            }
+        }
+    }
+
+    /// Steps 1 and 2. Step 3 is ordinary repair.
+    fn take_target(&mut self, target: Chain, grounds: Grounds) {
+        let Some(recovery) = &mut self.recovery else { return };
+        let Some(survey) = recovery.survey.take() else { return };
+        (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
+        if self.is_proven() {
+            self.standing = Standing::Unproven { mark: self.log.end(), head: Head::of(self.log.end()) };
+        }
+        self.raise_term_quietly(survey.highest_term);
+        self.vote = Vote::Spent;
+        self.out.tell(Event::Decided { target: target.end(), grounds });
+        if self.adopt(target, survey::highest_trim(&survey.answers)) {
+            survey.answers.0.iter().flatten().for_each(|answer| self.learn_commit(answer.commit));
+            self.advance_repair();
+            self.advance_recovery();
+        }
+    }
+
+    /// Raises the term of a node that acknowledges nothing, without making it forget a leader of that term.
+    pub(super) fn raise_term_quietly(&mut self, term: Term) {
+        if self.leader().is_some_and(|(leader, reign)| leader != self.config.me && reign.term >= term) {
+            if term > self.term {
+                (self.term, self.vote) = (term, Vote::Free);
+                self.out.save();
+            }
+        } else {
+            self.raise_term(term);
+        }
+    }
+
+    /// Step 4.
+    fn finish_recovery(&mut self) {
+        (self.standing, self.recovery) = (Standing::Proven, None);
+        if !self.seats.is_known(self.config.me) {
+            // Every copy of the seats is gone, so each member is taken to be where it is.
+            self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);
+        }
+        self.owe_everything();
+        self.out.save();
+        self.out.tell(Event::Recovered(self.log.end()));
+        self.stand_soon();
+    }
+}

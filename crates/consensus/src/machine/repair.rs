@@ -1,0 +1,365 @@
+//! R2: filling holes and mending checkpoints from whoever has an intact copy. No leader is needed.
+
+use super::Consensus;
+use crate::fetch::Fetcher;
+use crate::message::{Note, Offer, Pin};
+use crate::{
+    Batch, Config, Event, Goods, Identity, Member, Pieces, Run, Stage, Task, Term, Time, Want, Write,
+};
+use std::ops::Range;
+use std::time::Duration;
+
+/// How many slices of each kind are considered at a time.
+const LOOKAHEAD: usize = 16;
+/// Unfinished checkpoints that are kept for their chunks.
+const MAX_UNFINISHED: usize = 3;
+
+pub struct Repair {
+    pub fetcher: Fetcher,
+    /// Checkpoints (or the empty state) that no peer could complete, or link to the trim point.
+    hopeless: Vec<Identity>,
+    /// When something last arrived, or repair began.
+    progress_at: Time,
+    /// There was damage at the last look.
+    active: bool,
+    /// A damaged checkpoint was given up, and should be replaced from the state in memory.
+    pub rebuild: bool,
+    spoke_at: Option<Time>,
+}
+
+impl Repair {
+    pub fn new(config: &Config, now: Time) -> Repair {
+        let fetcher = Fetcher::new(config.election_timeout / 2);
+        Repair {
+            fetcher,
+            hopeless: Vec::new(),
+            progress_at: now,
+            active: false,
+            rebuild: false,
+            spoke_at: None,
+        }
+    }
+
+    /// What is wanted has changed, so past failures say nothing.
+    pub fn restart(&mut self, now: Time) {
+        self.fetcher.forget_refusals(crate::Members::all(crate::MAX_MEMBERS));
+        self.hopeless.clear();
+        self.progress_at = now;
+    }
+
+    pub fn is_time_to_speak(&mut self, now: Time, every: Duration) -> bool {
+        let due = self.spoke_at.is_none_or(|at| at + every <= now);
+        if due {
+            self.spoke_at = Some(now);
+        }
+        due
+    }
+}
+
+/// For the node.
+impl Consensus {
+    /// These entries are not intact on disk after all.
+    pub fn handle_damage(&mut self, now: Time, run: Run) {
+        self.now = now;
+        self.log.lose(&run);
+        self.out.tell(Event::Damaged(run));
+        self.on_damage();
+    }
+
+    /// A checkpoint was read through, and `lacking` are its bad pieces. Answers `Task::Verify`, and reports
+    /// on a checkpoint that the node has written, or on damage that it has found.
+    pub fn handle_checkpoint(&mut self, now: Time, at: Identity, lacking: Pieces) {
+        self.now = now;
+        let held_whole = matches!(self.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged));
+        if !lacking.is_empty() {
+            self.out.tell(Event::CheckpointDamaged { at, pieces: lacking.count() });
+            self.log.set_stage(at, Some(Stage::Lacking(lacking)));
+            self.on_damage();
+        } else if !held_whole {
+            self.log.set_stage(at, Some(Stage::Verified { aged_at: now + self.config.fsync_window }));
+            self.repair.rebuild = false;
+            self.repair.progress_at = now;
+            self.retention.look_at(now);
+            self.out.save();
+        }
+    }
+
+    /// Answers `Task::Allowance`.
+    pub fn handle_allowance(&mut self, now: Time, peer: Member) {
+        self.now = now;
+        if let Some(want) = self.repair.fetcher.send(peer, now) {
+            self.note(peer, Note::Fetch { want, pin: self.pin(), urgent: self.leader().is_none() });
+        }
+    }
+
+    /// Answers `Task::Store` with the pieces that are now in place, or `None` if it failed. A manifest may
+    /// bring many with it, from this node's other checkpoints.
+    pub fn handle_stored(&mut self, now: Time, peer: Member, at: Identity, stored: Option<Vec<Range<u32>>>) {
+        self.now = now;
+        let (Some(stored), Some(Stage::Lacking(lacking))) = (stored, self.log.stage(at)) else {
+            return self.repair.fetcher.refused(peer, now);
+        };
+        let mut lacking = lacking.clone();
+        stored.iter().for_each(|pieces| lacking.remove(pieces));
+        if lacking.is_empty() {
+            self.out.start(Task::Verify(at));
+        }
+        self.log
+            .set_stage(at, Some(if lacking.is_empty() { Stage::Written } else { Stage::Lacking(lacking) }));
+        self.repair.hopeless.retain(|&base| base != at);
+        self.on_progress(peer);
+    }
+
+    /// Whether only a checkpoint of the state in memory can replace one that is damaged.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.repair.rebuild || self.log.is_anchored() && self.log.rebuild_from().is_none() && !self.has_hope()
+    }
+
+    /// About how much repair has yet to fetch.
+    pub fn lacking_bytes(&self) -> u64 {
+        let pieces =
+            self.log.checkpoints().iter().filter_map(|checkpoint| checkpoint.lacking()).map(Pieces::count);
+        self.log.holes().iter().map(Run::bytes).sum::<u64>() + pieces.sum::<u64>() * self.piece_bytes()
+    }
+}
+
+impl Consensus {
+    fn on_damage(&mut self) {
+        // Peers may be counting on the lost copy, even if this node does not need it (R4).
+        self.new_stamp();
+        self.out.save();
+        if !self.log.is_whole() {
+            self.resign("it found damage");
+        }
+    }
+
+    pub(super) fn advance_repair(&mut self) {
+        if self.log.is_whole() || !self.log.is_anchored() || self.halted.is_some() {
+            if std::mem::take(&mut self.repair.active) && self.is_serving() {
+                self.out.save();
+                self.out.tell(Event::Repaired);
+                self.repair.fetcher.rest();
+                self.stand_soon();
+            }
+            return;
+        }
+        if !std::mem::replace(&mut self.repair.active, true) {
+            self.repair.restart(self.now);
+        }
+        self.repair.fetcher.expire(self.config.peers(), self.now);
+        let sources = self.reachable();
+        // With no peer in reach nothing can be concluded, for a while: links take a moment to come up.
+        let conclusive = !sources.is_empty()
+            || self.config.size == 1
+            || self.repair.progress_at + self.config.election_timeout / 2 <= self.now;
+        for want in self.wants() {
+            let willing = self.repair.fetcher.willing(sources, &want);
+            if self.repair.fetcher.is_asked_for(&want) {
+                continue;
+            }
+            let idle = willing.filter(|peer| !self.repair.fetcher.is_busy(peer));
+            if let Some(peer) = idle.iter().max_by_key(|&peer| self.preference(peer)) {
+                self.out.start(Task::Allowance { peer, bytes: self.size_of(&want) });
+                self.repair.fetcher.reserve(peer, want);
+            } else if willing.is_empty() && conclusive {
+                self.on_nobody_has(&want);
+            }
+        }
+        self.drop_needless_checkpoints();
+    }
+
+    /// Prefers a peer that is awake, and spares the leader.
+    fn preference(&self, peer: Member) -> (bool, bool) {
+        (self.heard_lately(peer), self.leader().is_none_or(|(leader, _)| leader != peer))
+    }
+
+    /// What to fetch next: first the state, then the log.
+    fn wants(&self) -> Vec<Want> {
+        let (config, mut wants) = (&self.config, Vec::new());
+        let mut holes = self.log.holes().to_vec();
+        if self.log.rebuild_from().is_none() {
+            if !self.has_hope() {
+                wants.push(Want::AnyCheckpoint);
+            }
+            let hopeful = self.bases().filter(|base| !self.repair.hopeless.contains(base)).last();
+            if let Some(base) = hopeful.or(self.bases().next()).filter(|base| base.end < self.log.trim().end)
+            {
+                holes = self.log.lacking_after(base);
+            }
+        }
+        for checkpoint in
+            self.log.checkpoints().iter().rev().filter(|held| self.log.chain().contains(held.at))
+        {
+            let Some(lacking) = checkpoint.lacking() else { continue };
+            let at = checkpoint.at;
+            if lacking.contains(0) {
+                wants.push(Want::Pieces { at, pieces: 0..1 });
+                continue;
+            }
+            let spans = lacking.ranges().iter().map(|pieces| pieces.start.into()..pieces.end.into());
+            let slices = spans.flat_map(|span| slices(span, config.slice_pieces.into())).take(LOOKAHEAD);
+            wants.extend(
+                slices.map(|slice| Want::Pieces { at, pieces: slice.start as u32..slice.end as u32 }),
+            );
+        }
+        let (below_trim, owed): (Vec<Run>, Vec<Run>) =
+            holes.iter().partition(|hole| hole.last.end <= self.log.trim().end);
+        for holes in [below_trim, owed] {
+            let slice_up = |hole: Run| {
+                slices(hole.span(), config.slice_bytes)
+                    .map(move |span| Want::Entries { reign: hole.reign(), span })
+            };
+            wants.extend(holes.into_iter().flat_map(slice_up).take(LOOKAHEAD));
+        }
+        wants
+    }
+
+    /// Where the state could be rebuilt from, once enough is fetched. Oldest first.
+    fn bases(&self) -> impl Iterator<Item = Identity> {
+        let checkpoints = self.log.checkpoints().iter().map(|checkpoint| checkpoint.at);
+        std::iter::once(Identity::GENESIS).chain(checkpoints).filter(|&base| self.log.chain().contains(base))
+    }
+
+    fn has_hope(&self) -> bool {
+        self.bases().any(|base| !self.repair.hopeless.contains(&base))
+    }
+
+    fn on_nobody_has(&mut self, want: &Want) {
+        let hopeless: Vec<Identity> = match want {
+            Want::Entries { span, .. } if span.start < self.log.trim().end => {
+                self.bases().filter(|base| base.end <= span.start).collect()
+            }
+            Want::Pieces { at, .. } => vec![*at],
+            Want::Entries { .. } | Want::AnyCheckpoint => return self.on_repair_stalled(),
+        };
+        self.repair.hopeless.retain(|base| !hopeless.contains(base) && self.log.chain().contains(*base));
+        self.repair.hopeless.extend(hopeless);
+    }
+
+    /// A damaged checkpoint is given up if another will do and this one is older or cannot be mended.
+    fn drop_needless_checkpoints(&mut self) {
+        let unfinished = self.log.checkpoints().iter().filter(|checkpoint| checkpoint.lacking().is_some());
+        let unfinished: Vec<Identity> = unfinished.map(|checkpoint| checkpoint.at).collect();
+        for (older, &at) in unfinished.iter().enumerate() {
+            let needless = match self.log.rebuild_from() {
+                Some(base) => {
+                    at.end < base.end || self.repair.hopeless.contains(&at) || !self.log.chain().contains(at)
+                }
+                None => unfinished.len() - older > MAX_UNFINISHED,
+            };
+            if needless {
+                self.repair.rebuild |= self.log.rebuild_from().is_some_and(|base| base.end < at.end);
+                self.delete_checkpoint(at);
+            }
+        }
+    }
+
+    /// What this node could not do without, if its sources trimmed it now.
+    fn pin(&self) -> Pin {
+        let newest = self.bases().last().unwrap_or(self.log.trim());
+        let log_after = self.log.lacking_after(newest).first().map_or(self.log.end(), |hole| hole.after);
+        let unfinished = matches!(self.log.stage(newest), Some(Stage::Lacking(_)));
+        Pin { log_after, checkpoint: unfinished.then_some(newest) }
+    }
+
+    fn piece_bytes(&self) -> u64 {
+        self.config.slice_bytes / u64::from(self.config.slice_pieces)
+    }
+
+    fn size_of(&self, want: &Want) -> u64 {
+        match want {
+            Want::Entries { span, .. } => span.end - span.start,
+            Want::Pieces { pieces, .. } => pieces.len() as u64 * self.piece_bytes(),
+            Want::AnyCheckpoint => 0,
+        }
+    }
+
+    pub(super) fn on_fetched(&mut self, from: Member, goods: Goods) {
+        let asked = self.repair.fetcher.was_sent(from).is_some();
+        match goods {
+            Goods::Entries(batch) => {
+                self.fill_holes(&batch);
+                if asked {
+                    self.on_progress(from);
+                }
+            }
+            Goods::Pieces { at, first, pieces } => {
+                let wanted =
+                    |lacking: &Pieces| lacking.contains(first) && lacking.contains(0) == (first == 0);
+                if matches!(self.log.stage(at), Some(Stage::Lacking(lacking)) if wanted(lacking)) {
+                    self.repair.fetcher.hold(from);
+                    self.out.start(Task::Store { peer: from, at, first, pieces });
+                } else if asked {
+                    self.repair.fetcher.delivered(from);
+                }
+            }
+        }
+    }
+
+    fn on_progress(&mut self, from: Member) {
+        self.repair.fetcher.delivered(from);
+        self.repair.progress_at = self.now;
+        self.retention.mark_is_stale(self.now);
+    }
+
+    /// Takes from `batch` the entries that are in this node's chain and not on its disk.
+    pub(super) fn fill_holes(&mut self, batch: &Batch) {
+        let known =
+            self.log.chain().overlap(&batch.run).filter(|_| self.log.is_anchored() && !self.log.is_whole());
+        let Some(known) = known else { return };
+        for hole in self.log.lacking_after(self.log.chain().start()) {
+            if let Some(part) = hole.overlap(&known).and_then(|part| batch.within(&part)) {
+                self.log.fill(part.run);
+                self.out.write(Write::Put(part));
+            }
+        }
+    }
+
+    pub(super) fn on_refused(&mut self, from: Member, term: Term, want: &Want, offer: Option<Offer>) {
+        if self.repair.fetcher.was_sent(from) == Some(want) {
+            self.repair.fetcher.refused(from, self.now);
+        }
+        if let Some(offer) = offer.filter(|_| self.log.is_anchored() && !self.log.is_whole()) {
+            self.consider(term, &offer);
+        }
+    }
+
+    /// What a peer lacks may have been trimmed. If so this node need not have it either, but may need a
+    /// newer checkpoint in its place.
+    fn consider(&mut self, term: Term, offer: &Offer) {
+        let start = self.log.chain().start();
+        let new = |at: &&Identity| {
+            self.log.stage(**at).is_none() && at.end >= start.end && offer.chain.contains(**at)
+        };
+        let needs_one = self.log.rebuild_from().is_none() && !self.has_hope();
+        let checkpoint = offer.checkpoints.iter().rev().find(new).copied().filter(|_| needs_one);
+        let trim =
+            Some(offer.trim).filter(|trim| trim.end > self.log.trim().end && offer.chain.contains(*trim));
+        if checkpoint.is_none() && trim.is_none() || self.halted.is_some() {
+            return;
+        }
+
+        // A node never knows of a commit from a later term than its own, so no leader of its term lacks one.
+        self.raise_term_quietly(term);
+        if [checkpoint, trim].into_iter().flatten().any(|entry| !self.log.chain().contains(entry)) {
+            self.jump(&offer.chain, offer.trim);
+        }
+        self.learn_trim(offer.trim);
+        if let Some(at) = checkpoint.filter(|&at| self.log.chain().contains(at)) {
+            self.learn_commit(at);
+            self.log.set_stage(at, Some(Stage::Lacking(Pieces::all())));
+            self.out.save();
+            self.out.tell(Event::Transferring(at));
+        }
+        // Answers from before this commit might give a target without it.
+        if self.is_surveying() {
+            self.new_round();
+        }
+    }
+}
+
+/// Cuts `span` at the multiples of `size`, so that the slices stay the same while the span shrinks.
+fn slices(span: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    (span.start / size..span.end.div_ceil(size))
+        .map(move |n| (n * size).max(span.start)..((n + 1) * size).min(span.end))
+}

@@ -1,0 +1,168 @@
+//! R8 and R9: keeping the mark fresh, and deleting log and checkpoints without pulling them from under a
+//! repair.
+
+use super::Consensus;
+use crate::message::Pin;
+use crate::{Identity, Member, PerMember, Stage, Time, Want, Write};
+use std::time::Duration;
+
+/// How far the mark may lag, so that a batch costs one sync.
+const MARK_LAG: Duration = Duration::from_millis(100);
+
+pub struct Retention {
+    /// When to look for chores.
+    due_at: Time,
+    record: Freshness,
+    /// Each with the time at which it lapses.
+    pins: PerMember<Option<(Pin, Time)>>,
+    /// What each peer asked for, while it is being read.
+    reads: PerMember<Option<Want>>,
+    /// The log up to here has been handed over for deletion.
+    deleted: Identity,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Freshness {
+    Stale,
+    /// Only one copy has the newest mark. The others follow once the log goes quiet.
+    Marked,
+    Saved,
+}
+
+impl Retention {
+    pub fn new(now: Time) -> Retention {
+        let (pins, reads) = Default::default();
+        Retention { due_at: now, record: Freshness::Saved, pins, reads, deleted: Identity::GENESIS }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.due_at
+    }
+
+    pub fn look_at(&mut self, at: Time) {
+        self.due_at = self.due_at.min(at);
+    }
+
+    pub fn mark_is_stale(&mut self, now: Time) {
+        self.record = Freshness::Stale;
+        self.look_at(now + MARK_LAG);
+    }
+
+    pub fn saved(&mut self) {
+        self.record = Freshness::Saved;
+    }
+
+    pub fn pin(&mut self, peer: Member, pin: Pin, until: Time) {
+        self.pins[peer] = Some((pin, until));
+    }
+
+    pub fn is_reading_for(&self, peer: Member) -> bool {
+        self.reads[peer].is_some()
+    }
+
+    pub fn begin_read(&mut self, peer: Member, want: Want) {
+        self.reads[peer] = Some(want);
+    }
+
+    pub fn end_read(&mut self, peer: Member) -> Option<Want> {
+        self.reads[peer].take()
+    }
+}
+
+impl Consensus {
+    /// An entry that trims the log up to `trim` was committed.
+    pub fn handle_trim(&mut self, now: Time, trim: Identity) {
+        self.now = now;
+        self.learn_trim(trim);
+    }
+
+    pub(super) fn learn_trim(&mut self, trim: Identity) {
+        if self.log.learn_trim(trim) {
+            self.retention.mark_is_stale(self.now);
+        }
+    }
+
+    /// The newest checkpoint that is beyond a power loss and leads on to the log, or the empty state.
+    pub(super) fn aged_checkpoint(&self) -> Identity {
+        let aged = self.log.checkpoints().iter().rev().filter(|checkpoint| checkpoint.stage == Stage::Aged);
+        aged.map(|checkpoint| checkpoint.at)
+            .find(|&at| self.log.leads_on_from(at))
+            .unwrap_or(Identity::GENESIS)
+    }
+
+    pub(super) fn advance_retention(&mut self) {
+        if self.now < self.retention.due_at {
+            return;
+        }
+        self.retention.due_at = Time::MAX;
+        self.age_checkpoints();
+        if self.log.is_anchored() && self.halted.is_none() {
+            self.delete_what_is_free();
+        }
+        match self.retention.record {
+            Freshness::Stale if !self.out.will_save() => {
+                self.out.write(Write::Mark(self.record()));
+                self.retention.record = Freshness::Marked;
+                self.retention.look_at(self.now + MARK_LAG);
+            }
+            Freshness::Stale | Freshness::Marked => self.out.save(),
+            Freshness::Saved => {}
+        }
+    }
+
+    fn age_checkpoints(&mut self) {
+        for checkpoint in self.log.checkpoints().to_vec() {
+            match checkpoint.stage {
+                Stage::Verified { aged_at } if aged_at <= self.now => {
+                    self.log.set_stage(checkpoint.at, Some(Stage::Aged));
+                    self.retention.record = Freshness::Stale;
+                }
+                Stage::Verified { aged_at } => self.retention.look_at(aged_at),
+                _ => {}
+            }
+        }
+    }
+
+    /// A node deletes only below its own aged checkpoint, and only what no pin holds.
+    fn delete_what_is_free(&mut self) {
+        let (aged, trim, now) = (self.aged_checkpoint(), self.log.trim(), self.now);
+        if aged == Identity::GENESIS {
+            return;
+        }
+        let free = if aged.end < trim.end { aged } else { trim };
+        let in_bounds = |entry: &Identity| entry.end.saturating_add(self.config.pin_bytes) >= free.end;
+        let pins: Vec<Pin> =
+            self.retention.pins.0.iter().flatten().filter(|pin| now < pin.1).map(|pin| pin.0).collect();
+        let followers =
+            self.leadership().into_iter().flat_map(|leadership| leadership.needs(self.alive(leadership)));
+        let pinned = pins.iter().map(|pin| pin.log_after).chain(followers);
+        let held = pinned.filter(|&entry| in_bounds(&entry) && self.log.chain().contains(entry));
+        let start = held.chain([free]).min_by_key(|entry| entry.end).unwrap_or(free);
+        let pinned_checkpoints: Vec<Identity> =
+            pins.iter().filter_map(|pin| pin.checkpoint).filter(in_bounds).collect();
+
+        if start.end > self.retention.deleted.end {
+            self.log.forget_up_to(start);
+            self.retention.deleted = start;
+            self.save_now();
+            self.out.write(Write::DeleteLog(start.end));
+        }
+        // One older checkpoint is kept while the log leads on from it: a second way to rebuild the state.
+        let older =
+            self.log.checkpoints().iter().map(|checkpoint| checkpoint.at).filter(|at| at.end < aged.end);
+        let mut older: Vec<Identity> = older.collect();
+        older.pop_if(|&mut at| self.log.leads_on_from(at));
+        let (kept, free_checkpoints): (Vec<_>, Vec<_>) =
+            older.iter().partition(|at| pinned_checkpoints.contains(at));
+        free_checkpoints.into_iter().for_each(|at| self.delete_checkpoint(at));
+        if start != free || !kept.is_empty() {
+            self.retention.look_at(now + self.config.election_timeout);
+        }
+    }
+
+    pub(super) fn delete_checkpoint(&mut self, at: Identity) {
+        self.log.set_stage(at, None);
+        self.save_now();
+        self.out.write(Write::DeleteCheckpoint(at));
+    }
+}

@@ -1,0 +1,68 @@
+//! The other side of repair: every node hands out what it holds intact, whatever its own standing.
+
+use super::Consensus;
+use crate::message::{Note, Offer, Pin};
+use crate::{Goods, Member, Task, Time, Want};
+
+impl Consensus {
+    pub(super) fn on_fetch(&mut self, from: Member, want: Want, pin: Pin, urgent: bool) {
+        self.retention.pin(from, pin, self.now + self.config.election_timeout * 10);
+        match self.held_part(&want) {
+            // One read at a time for each peer. The reply to the one under way answers this request too.
+            Some(_) if self.retention.is_reading_for(from) => {}
+            Some(part) => {
+                self.retention.begin_read(from, want);
+                self.out.start(Task::Serve { peer: from, want: part, urgent });
+            }
+            None => self.refuse(from, want),
+        }
+    }
+
+    /// Answers `Task::Serve`, with `None` if the read failed.
+    pub fn handle_served(&mut self, now: Time, peer: Member, goods: Option<Goods>) {
+        self.now = now;
+        match (self.retention.end_read(peer), goods) {
+            (_, Some(goods)) => self.note(peer, Note::Fetched(goods)),
+            (Some(want), None) => self.refuse(peer, want),
+            (None, None) => {}
+        }
+    }
+
+    /// The first unbroken stretch of `want` that this node holds.
+    fn held_part(&self, want: &Want) -> Option<Want> {
+        match want {
+            Want::Entries { reign, span } => self.log.holdings().runs().iter().find_map(|run| {
+                let start = span.start.max(run.after.end);
+                let span =
+                    start..span.end.min(run.last.end).min(start.saturating_add(self.config.slice_bytes));
+                (run.reign() == *reign && !span.is_empty()).then_some(Want::Entries { reign: *reign, span })
+            }),
+            Want::Pieces { at, pieces } => {
+                let held = self.log.checkpoints().iter().find(|checkpoint| checkpoint.at == *at)?;
+                let has = |piece: &u32| held.lacking().is_none_or(|lacking| !lacking.contains(*piece));
+                let mut asked = pieces.clone().take(self.config.slice_pieces as usize);
+                let first = asked.find(has)?;
+                Some(Want::Pieces {
+                    at: *at,
+                    pieces: first..first + 1 + asked.take_while(has).count() as u32,
+                })
+            }
+            Want::AnyCheckpoint => None,
+        }
+    }
+
+    fn refuse(&mut self, peer: Member, want: Want) {
+        let log = &self.log;
+        let offer = log.is_anchored().then(|| Offer {
+            chain: log.chain().up_to(log.commit()),
+            trim: log.trim(),
+            checkpoints: log
+                .checkpoints()
+                .iter()
+                .filter(|held| held.is_whole())
+                .map(|held| held.at)
+                .collect(),
+        });
+        self.note(peer, Note::Refused { want, offer });
+    }
+}

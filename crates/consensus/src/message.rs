@@ -1,0 +1,216 @@
+//! What nodes say to each other.
+
+use crate::rounds::{RecoveryId, Round, Stamp};
+use crate::seats::{Claim, Moves};
+use crate::survey::{Answer, Loss};
+use crate::{Batch, Chain, Identity, Index, Members, Offset, Rank, Reign, Term};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) claim: Claim,
+    pub(crate) term: Term,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// Acted on only if `stamp` is the receiver's (R4).
+    Request { round: Round, stamp: Stamp, request: Request },
+    /// Counted only if `round` is still the asker's.
+    Reply { round: Round, reply: Reply },
+    /// The request's stamp was wrong, and this is the right one.
+    Stale(Stamp),
+    /// True whenever it arrives, or only a hint: needs no stamp.
+    Note(Note),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// With `poll` it is a pre-vote, which promises nothing.
+    Vote {
+        poll: bool,
+        last: Rank,
+        trio: Option<Members>,
+    },
+    Append(Box<Append>),
+    /// The leader asks this node to stand at once.
+    Succeed {
+        trio: Option<Members>,
+    },
+    /// `loss` is the sender's verdict so far, so that serving nodes can report it too.
+    Survey {
+        recovery: RecoveryId,
+        loss: Option<Loss>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub reign: Reign,
+    pub after: Identity,
+    pub cargo: Cargo,
+    pub commit: Identity,
+    pub trim: Identity,
+    /// The trio that the leader wants permits for.
+    pub trio: Option<Members>,
+    /// The newest entry of this term that four nodes hold.
+    pub wide: Option<Index>,
+    pub moves: Moves,
+    /// Echoed, to confirm reads.
+    pub ticket: u64,
+    /// Echoed, so that the leader rewinds once for one gap.
+    pub attempt: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Cargo {
+    Nothing,
+    /// They follow `after`.
+    Entries(Batch),
+    /// What the follower needs next is trimmed. This committed chain ends at `after`: take it, holes and all.
+    Jump(Chain),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Granted {
+        poll: bool,
+        permit: Option<Members>,
+    },
+    Denied {
+        poll: bool,
+    },
+    Ack(Ack),
+    /// The append did not join the follower's chain, which is this.
+    Mismatch {
+        attempt: u32,
+        chain: Chain,
+    },
+    Answer(Box<Answer>),
+}
+
+/// `upto` and `permit` are used together, and never mixed with another reply's (R3).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    pub upto: Identity,
+    pub permit: Option<Members>,
+    pub ticket: u64,
+    /// Where the follower's log ends, if that is further than `upto`.
+    pub further: Option<Identity>,
+    /// The follower's newest aged checkpoint.
+    pub checkpoint: Identity,
+    pub fitness: Fitness,
+}
+
+/// How good a leader a node would make. Higher is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fitness {
+    pub serving: bool,
+    pub has_room: bool,
+    pub loaded: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Note {
+    Commit(Identity),
+    /// The sender no longer leads, so nobody need wait for it.
+    Resigned,
+    Seats(Moves),
+    Halt(Identity),
+    /// `urgent` says that the sender knows of no leader.
+    Fetch {
+        want: Want,
+        pin: Pin,
+        urgent: bool,
+    },
+    Fetched(Goods),
+    /// The sender has none of `want`, but says what it does have.
+    Refused {
+        want: Want,
+        offer: Option<Offer>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// The entries of `reign` that touch `span`.
+    Entries {
+        reign: Reign,
+        span: Range<Offset>,
+    },
+    Pieces {
+        at: Identity,
+        pieces: Range<u32>,
+    },
+    /// Only an offer.
+    AnyCheckpoint,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Goods {
+    Entries(Batch),
+    Pieces { at: Identity, first: u32, pieces: Vec<Bytes> },
+}
+
+/// What a node asks its sources not to delete yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub log_after: Identity,
+    pub checkpoint: Option<Identity>,
+}
+
+/// Committed history, and the checkpoints in it that the sender has whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub chain: Chain,
+    pub trim: Identity,
+    pub checkpoints: Vec<Identity>,
+}
+
+impl Message {
+    /// The entries that it carries. The caller must verify them before consensus sees the message.
+    pub fn batch(&self) -> Option<&Batch> {
+        match &self.body {
+            Body::Request { request: Request::Append(append), .. } => match &append.cargo {
+                Cargo::Entries(batch) => Some(batch),
+                _ => None,
+            },
+            Body::Note(Note::Fetched(Goods::Entries(batch))) => Some(batch),
+            _ => None,
+        }
+    }
+
+    /// Whether it may be large and in no hurry.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.body, Body::Note(Note::Fetched(_)))
+    }
+
+    /// Where the log would end if this append were taken.
+    pub fn appends_up_to(&self) -> Option<Offset> {
+        self.batch().filter(|_| !self.is_bulk()).map(|batch| batch.run.last.end)
+    }
+
+    /// Turns an append into a heartbeat, for a disk that has no room for it.
+    pub fn drop_entries(&mut self) {
+        if let Body::Request { request: Request::Append(append), .. } = &mut self.body {
+            append.cargo = Cargo::Nothing;
+        }
+    }
+}
+
+impl Want {
+    pub(crate) fn overlaps(&self, other: &Want) -> bool {
+        match (self, other) {
+            (Want::Entries { span: a, .. }, Want::Entries { span: b, .. }) => {
+                a.start < b.end && b.start < a.end
+            }
+            (Want::Pieces { at, pieces: a }, Want::Pieces { at: other, pieces: b }) => {
+                at == other && a.start < b.end && b.start < a.end
+            }
+            _ => self == other,
+        }
+    }
+}

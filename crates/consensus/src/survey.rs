@@ -1,0 +1,152 @@
+//! R5's table: from the answers of one round, the log that a recovering node must have.
+//!
+//! This is a pure function, and the only place where an entry can be given up.
+
+use crate::permits::Trios;
+use crate::seats::Moves;
+use crate::{Chain, Checkpoint, Config, Head, Holdings, Identity, Index, Members, PerMember, Pieces, Rank};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The node's log, if it is serving.
+    pub serving: Option<Chain>,
+    /// The highest entry that it surely finished writing.
+    pub floor: Rank,
+    /// The highest that it may have acknowledged.
+    pub head: Head,
+    pub holdings: Holdings,
+    pub checkpoints: Vec<Checkpoint>,
+    /// Its state is in memory, so it can write a checkpoint afresh.
+    pub loaded: bool,
+    pub trim: Identity,
+    pub commit: Identity,
+    pub seats: Moves,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Target {
+        chain: Chain,
+        grounds: Grounds,
+    },
+    Lost(Loss),
+    /// For those who have not answered.
+    Waiting(Members),
+}
+
+/// Which row of the table gave a target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grounds {
+    /// These serving nodes hold every commit between them.
+    Witnesses(Members),
+    /// Everyone answered, and nothing points beyond the best chain.
+    Everyone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The first entry without an intact copy.
+    pub first: Index,
+    /// The last of that stretch, if anyone knows.
+    pub last: Option<Index>,
+    /// Otherwise it may never have been acknowledged.
+    pub certain: bool,
+    pub cause: LossCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossCause {
+    /// These nodes finished writing an entry beyond the best chain.
+    Floors(Members),
+    /// These nodes, enough for a quorum, may have acknowledged one.
+    Heads(Members),
+    /// The log is trimmed, and no checkpoint can be pieced together to stand for the trimmed part.
+    Checkpoints,
+    /// A node was asked to cut an entry that it knew to be committed (R7).
+    Diverged,
+}
+
+/// `answers` includes the asker's own, and `permits` are the asker's.
+pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Trios) -> Verdict {
+    let everyone = config.everyone();
+    let chain_of = |member| answers[member].as_ref().and_then(|answer| answer.serving.as_ref());
+    let witnesses = everyone.filter(|member| chain_of(member).is_some());
+    let silent = everyone.filter(|member| answers[member].is_none());
+
+    // Row 1: every quorum has a member in any majority.
+    let majority = witnesses.len() >= config.majority();
+    // Row 2: the one quorum without these two is a trio that this node is in, and it gave no permit.
+    let pair = config.has_trios()
+        && witnesses.len() == 2
+        && !config.strict_recovery
+        && !permits.contains(everyone.except(witnesses));
+
+    match witnesses.iter().filter_map(chain_of).max_by_key(|chain| chain.end().rank()) {
+        Some(chain) if majority || pair => {
+            Verdict::Target { chain: chain.clone(), grounds: Grounds::Witnesses(witnesses) }
+        }
+        _ if silent.is_empty() => decide_from_everyone(config, answers),
+        _ => Verdict::Waiting(silent),
+    }
+}
+
+/// Rows 3 and 4.
+fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
+    let all = || answers.0.iter().flatten();
+    let runs = || all().flat_map(|answer| answer.holdings.runs()).copied();
+    let who =
+        |test: &dyn Fn(&Answer) -> bool| config.everyone().filter(|m| answers[m].as_ref().is_some_and(test));
+
+    let trim = highest_trim(answers);
+    let best = Chain::piece_together(trim, runs());
+    let end = best.end();
+    let floors = who(&|answer| answer.floor > end.rank() || answer.commit.rank() > end.rank());
+    let heads = who(&|answer| answer.head > Head::of(end));
+    if !floors.is_empty() || heads.len() >= config.majority() {
+        let resumes = runs().map(|run| run.after.index).filter(|&after| after > end.index).min();
+        let finished = all().map(|answer| answer.floor.index).max().filter(|&floor| floor > end.index);
+        return Verdict::Lost(Loss {
+            first: Index(end.index.0.saturating_add(1)),
+            last: resumes.or(finished),
+            certain: all().any(|answer| answer.commit.index > end.index)
+                || floors.len() >= config.wide_quorum(),
+            cause: if floors.is_empty() { LossCause::Heads(heads) } else { LossCause::Floors(floors) },
+        });
+    }
+
+    // The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it.
+    let mut bases: Vec<Identity> = all().flat_map(|answer| &answer.checkpoints).map(|held| held.at).collect();
+    bases.retain(|&at| lacking_everywhere(answers, at).is_empty());
+    bases.push(Identity::GENESIS);
+    bases.sort_by_key(|base| std::cmp::Reverse(base.end));
+    let from_base = |&base: &Identity| {
+        if best.contains(base) {
+            return Some(best.clone());
+        }
+        Some(Chain::piece_together(base, runs())).filter(|chain| chain.end() == end && chain.contains(trim))
+    };
+    match bases.iter().find_map(from_base).or_else(|| all().any(|answer| answer.loaded).then(|| best.clone()))
+    {
+        Some(chain) => Verdict::Target { chain, grounds: Grounds::Everyone },
+        None => Verdict::Lost(Loss {
+            first: Index(1),
+            last: Some(trim.index),
+            certain: true,
+            cause: LossCause::Checkpoints,
+        }),
+    }
+}
+
+pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
+    let trims = answers.0.iter().flatten().map(|answer| answer.trim);
+    trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS)
+}
+
+fn lacking_everywhere(answers: &PerMember<Option<Answer>>, at: Identity) -> Pieces {
+    let copies =
+        answers.0.iter().flatten().flat_map(|answer| &answer.checkpoints).filter(|held| held.at == at);
+    copies.fold(Pieces::all(), |lacking, held| {
+        held.lacking().map_or(Pieces::default(), |p| p.intersection(&lacking))
+    })
+}

@@ -1,0 +1,262 @@
+//! Checkpoint files: hashed chunks, then the manifest that names them, then a pointer to the manifest.
+//!
+//! The same state gives the same file on every node, so any piece can come from any peer.
+
+use crate::envelope::{self, Purpose};
+use crate::failure::{Failure, sync_file, sync_names};
+use crate::scan::file_length;
+use crate::{ClusterId, Disk, File};
+use bytes::Bytes;
+use caulk_consensus::{Hash, Identity, Pieces};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+pub const PREFIX: &str = "checkpoint-";
+/// Chunks are gathered into writes of about this size.
+const WRITE_BYTES: usize = 256 << 10;
+/// What a chunk's hash is bound to. Its place is the manifest's business, so that it can be reused.
+const CHUNK_PLACE: u64 = 6;
+
+/// Any thread may use its own clone.
+#[derive(Clone)]
+pub struct Checkpoints {
+    disk: Arc<dyn Disk>,
+    cluster: ClusterId,
+    /// The manifest last used, since a transfer needs it for every slice.
+    cached: Arc<Mutex<Option<Arc<Manifest>>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    at: Identity,
+    chunks: Vec<Chunk>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Chunk {
+    offset: u64,
+    length: u32,
+    hash: Hash,
+}
+
+pub fn name(at: Identity) -> String {
+    format!("{PREFIX}{:020}", at.index.0)
+}
+
+impl Checkpoints {
+    pub(crate) fn new(disk: Arc<dyn Disk>, cluster: ClusterId) -> Checkpoints {
+        Checkpoints { disk, cluster, cached: Arc::default() }
+    }
+
+    /// Writes the file under the name `temporary`, and gives it its own once it is durable.
+    pub fn write(
+        &self,
+        at: Identity,
+        temporary: &str,
+        chunks: impl Iterator<Item = Vec<u8>>,
+        spend: &mut dyn FnMut(u64),
+    ) -> Result<(), Failure> {
+        let written = self.write_file(at, temporary, chunks, spend);
+        if written.is_err() {
+            // If this fails too, the next boot removes it.
+            _ = self.disk.remove(temporary);
+        }
+        written
+    }
+
+    fn write_file(
+        &self,
+        at: Identity,
+        temporary: &str,
+        chunks: impl Iterator<Item = Vec<u8>>,
+        spend: &mut dyn FnMut(u64),
+    ) -> Result<(), Failure> {
+        let file = self.disk.create(temporary)?;
+        let mut manifest = Manifest { at, chunks: Vec::new() };
+        let (mut written, mut buffer) = (0, Vec::new());
+        for bytes in chunks {
+            let (offset, length) = (written + buffer.len() as u64, bytes.len() as u32);
+            manifest.chunks.push(Chunk { offset, length, hash: self.cluster.hash(CHUNK_PLACE, &bytes) });
+            buffer.extend(self.padded(&bytes));
+            if buffer.len() >= WRITE_BYTES {
+                spend(buffer.len() as u64);
+                file.write(written, &buffer)?;
+                written += buffer.len() as u64;
+                buffer.clear();
+            }
+        }
+        buffer.extend(self.ending(&manifest));
+        spend(buffer.len() as u64);
+        file.write(written, &buffer)?;
+        sync_file(&*file)?;
+        self.disk.rename(temporary, &name(at))?;
+        sync_names(&*self.disk)
+    }
+
+    /// Reads the pieces from `first` on, for about `max_bytes`. Returns the bad ones, and where to go on.
+    pub fn verify(
+        &self,
+        at: Identity,
+        first: u32,
+        max_bytes: u64,
+        spend: &mut dyn FnMut(u64),
+    ) -> (Pieces, Option<u32>) {
+        let manifest = if first == 0 { self.read_manifest_of(at) } else { self.manifest(at) };
+        let (Some(manifest), Ok(file)) = (manifest, self.disk.open(&name(at))) else {
+            return (Pieces::all(), None);
+        };
+        let (mut bad, mut read) = (Pieces::default(), 0);
+        for (piece, chunk) in (1..).zip(&manifest.chunks).skip(first.saturating_sub(1) as usize) {
+            if read >= max_bytes {
+                return (bad, Some(piece));
+            }
+            spend(chunk.length.into());
+            read += u64::from(chunk.length);
+            if self.read_chunk(&*file, chunk).is_none() {
+                bad.insert(piece);
+            }
+        }
+        (bad, None)
+    }
+
+    /// The pieces in turn, each verified. One that is bad is given by its number.
+    pub fn read(&self, at: Identity, pieces: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
+        let this = self.clone();
+        let opened = self.manifest(at).zip(self.disk.open(&name(at)).ok());
+        let count =
+            opened.as_ref().map_or(pieces.start.saturating_add(1), |(m, _)| m.chunks.len() as u32 + 1);
+        (pieces.start..pieces.end.min(count)).map(move |piece| match (&opened, piece) {
+            (None, _) => Err(0),
+            (Some((manifest, _)), 0) => {
+                Ok(envelope::seal(Purpose::Manifest(this.cluster), manifest, 1).into())
+            }
+            (Some((manifest, file)), _) => {
+                this.read_chunk(&**file, &manifest.chunks[piece as usize - 1]).ok_or(piece)
+            }
+        })
+    }
+
+    /// Writes pieces from a peer, if they check. Returns the pieces that are thereby in place: with a
+    /// manifest, all the chunks that the file already has or that one of the `donors` does.
+    pub fn store(
+        &self,
+        at: Identity,
+        first: u32,
+        pieces: &[Bytes],
+        donors: &[Identity],
+        spend: &mut dyn FnMut(u64),
+    ) -> Option<Vec<Range<u32>>> {
+        if first == 0 {
+            let manifest: Manifest = envelope::open(Purpose::Manifest(self.cluster), pieces.first()?)?;
+            return (manifest.at == at).then(|| self.begin(&manifest, donors, spend).ok())?;
+        }
+        let (manifest, file) = (self.manifest(at)?, self.disk.open(&name(at)).ok()?);
+        let chunks = manifest.chunks.get(first as usize - 1..)?.get(..pieces.len())?;
+        for (chunk, bytes) in chunks.iter().zip(pieces) {
+            (self.cluster.hash(CHUNK_PLACE, bytes) == chunk.hash).then_some(())?;
+            file.write(chunk.offset, &self.padded(bytes)).ok()?;
+        }
+        file.sync().ok()?;
+        Some(std::iter::once(first..first + pieces.len() as u32).collect())
+    }
+
+    fn begin(
+        &self,
+        manifest: &Manifest,
+        donors: &[Identity],
+        spend: &mut dyn FnMut(u64),
+    ) -> Result<Vec<Range<u32>>, Failure> {
+        let mut elsewhere = BTreeMap::new();
+        let mut files = Vec::new();
+        for &donor in donors.iter().filter(|&&donor| donor != manifest.at) {
+            if let (Some(theirs), Ok(file)) = (self.read_manifest_of(donor), self.disk.open(&name(donor))) {
+                elsewhere.extend(theirs.chunks.iter().map(|chunk| (chunk.hash, (files.len(), *chunk))));
+                files.push(file);
+            }
+        }
+        let existed = self.disk.open(&name(manifest.at)).is_ok();
+        let file = self.disk.create(&name(manifest.at))?;
+        let mut stored = vec![0..1, manifest.chunks.len() as u32 + 1..u32::MAX];
+        for (piece, chunk) in (1..).zip(&manifest.chunks) {
+            let donor = elsewhere.get(&chunk.hash);
+            if existed || donor.is_some() {
+                spend(chunk.length.into());
+            }
+            if !existed || self.read_chunk(&*file, chunk).is_none() {
+                let Some(bytes) = donor.and_then(|(from, theirs)| self.read_chunk(&*files[*from], theirs))
+                else {
+                    continue;
+                };
+                file.write(chunk.offset, &self.padded(&bytes))?;
+            }
+            match stored.last_mut() {
+                Some(last) if last.end == piece => last.end += 1,
+                _ => stored.push(piece..piece + 1),
+            }
+        }
+        let ending = self.ending(manifest);
+        file.write(self.chunks_end(manifest), &ending)?;
+        file.set_len(self.chunks_end(manifest) + ending.len() as u64)?;
+        sync_file(&*file)?;
+        sync_names(&*self.disk)?;
+        Ok(stored)
+    }
+
+    /// Which checkpoint a file is, if its manifest can be read.
+    pub(crate) fn identify(&self, name: &str, length: u64) -> Option<Identity> {
+        Some(self.read_manifest(name, length)?.at).filter(|&at| self::name(at) == name)
+    }
+
+    fn manifest(&self, at: Identity) -> Option<Arc<Manifest>> {
+        let cached = self.cached.lock().expect("never poisoned").clone();
+        cached.filter(|manifest| manifest.at == at).or_else(|| self.read_manifest_of(at))
+    }
+
+    fn read_manifest_of(&self, at: Identity) -> Option<Arc<Manifest>> {
+        let length = file_length(&self.disk.list().ok()?, &name(at))?;
+        let manifest =
+            self.read_manifest(&name(at), length).filter(|manifest| manifest.at == at).map(Arc::new);
+        *self.cached.lock().expect("never poisoned") = manifest.clone();
+        manifest
+    }
+
+    fn read_manifest(&self, name: &str, length: u64) -> Option<Manifest> {
+        let (file, block) = (self.disk.open(name).ok()?, self.disk.block_bytes());
+        let pointer_at = length.checked_sub(block).filter(|at| at % block == 0)?;
+        let pointer = envelope::read_exactly(&*file, pointer_at, block)?;
+        let start: u64 = envelope::open(Purpose::Manifest(self.cluster), &pointer)?;
+        let bytes = envelope::read_exactly(&*file, start, pointer_at.checked_sub(start)?)?;
+        envelope::open(Purpose::Manifest(self.cluster), &bytes)
+    }
+
+    /// The manifest and the block that points to it.
+    fn ending(&self, manifest: &Manifest) -> Vec<u8> {
+        let (purpose, block) = (Purpose::Manifest(self.cluster), self.disk.block_bytes());
+        [envelope::seal(purpose, manifest, block), envelope::seal(purpose, &self.chunks_end(manifest), block)]
+            .concat()
+    }
+
+    fn chunks_end(&self, manifest: &Manifest) -> u64 {
+        manifest.chunks.last().map_or(0, |chunk| chunk.offset + self.extent(chunk.length as usize))
+    }
+
+    fn read_chunk(&self, file: &dyn File, chunk: &Chunk) -> Option<Bytes> {
+        let length = chunk.length as usize;
+        let mut bytes = envelope::read_exactly(file, chunk.offset, self.extent(length))?;
+        let clean = bytes.drain(length..).all(|padding| padding == 0);
+        (clean && self.cluster.hash(CHUNK_PLACE, &bytes) == chunk.hash).then(|| bytes.into())
+    }
+
+    /// Each chunk has blocks of its own, so mending one cannot tear another.
+    fn padded(&self, bytes: &[u8]) -> Vec<u8> {
+        let mut padded = bytes.to_vec();
+        padded.resize(self.extent(bytes.len()) as usize, 0);
+        padded
+    }
+
+    fn extent(&self, length: usize) -> u64 {
+        (length.max(1) as u64).next_multiple_of(self.disk.block_bytes())
+    }
+}

@@ -1,0 +1,55 @@
+//! The cluster's id, and what is keyed by it: checksums and the fill.
+
+use caulk_consensus::{Hash, Offset, Rng};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
+
+/// Entries begin on multiples of this, and the fill is recognised in units of it.
+pub const WORD: usize = 8;
+
+/// Drawn at random when a cluster is founded. It keys every checksum, so clients see only a digest of it:
+/// a value that imitated an entry or the fill could otherwise mislead a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterId(pub u128);
+
+impl ClusterId {
+    /// The `cluster_id` of etcd's headers. Never zero.
+    pub fn public(self) -> u64 {
+        xxh3_64(&self.0.to_le_bytes()).max(1)
+    }
+
+    /// A hash that holds only in this cluster, and only at `place`.
+    pub fn hash(self, place: u64, bytes: &[u8]) -> Hash {
+        Hash(xxh3_128_with_seed(bytes, self.seed(place)).to_le_bytes())
+    }
+
+    pub fn short_hash(self, place: u64, bytes: &[u8]) -> u32 {
+        xxh3_64_with_seed(bytes, self.seed(place)) as u32
+    }
+
+    fn seed(self, place: u64) -> u64 {
+        Rng::scramble(self.0 as u64 ^ place)
+    }
+
+    /// What the log holds at `offset` until something is written there. It is not zeros, because a block
+    /// that a disk has zeroed or misplaced must not pass for one that was never written.
+    fn fill_word(self, offset: Offset) -> [u8; WORD] {
+        Rng::scramble((self.0 >> 64) as u64 ^ offset).to_le_bytes()
+    }
+
+    pub(crate) fn fill(self, offset: Offset, bytes: &mut [u8]) {
+        for (word, at) in bytes.as_chunks_mut().0.iter_mut().zip((offset..).step_by(WORD)) {
+            *word = self.fill_word(at);
+        }
+    }
+
+    /// For each word of `bytes`, which were read at `offset`, whether it still holds the fill.
+    pub(crate) fn words_of_fill(self, offset: Offset, bytes: &[u8]) -> impl Iterator<Item = bool> {
+        bytes
+            .as_chunks()
+            .0
+            .iter()
+            .zip((offset..).step_by(WORD))
+            .map(move |(word, at)| *word == self.fill_word(at))
+    }
+}

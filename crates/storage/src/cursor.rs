@@ -1,0 +1,115 @@
+//! Looking for entries in the log's bytes, forwards and backwards, without trusting any of them.
+
+use crate::cluster::WORD;
+use crate::entry::{HEADER_BYTES, Header};
+use crate::segments::Segments;
+use caulk_consensus::{Identity, Offset, Run};
+use std::ops::Range;
+
+/// Reading ahead starts at this many blocks and doubles, so that one entry costs little and a scan is fast.
+const FIRST_READ_BLOCKS: u64 = 2;
+const LONGEST_READ_BLOCKS: u64 = 64;
+
+pub struct Cursor<'a> {
+    pub segments: &'a Segments,
+    /// The bytes from `base` on, in whole blocks.
+    window: Vec<u8>,
+    base: Offset,
+    read_ahead: u64,
+}
+
+/// An entry that passed its checks.
+#[derive(Clone, Copy)]
+pub struct Intact {
+    pub header: Header,
+    pub parent: Identity,
+}
+
+impl Intact {
+    pub fn run(&self) -> Run {
+        Run { after: self.parent, last: self.header.identity }
+    }
+
+    pub fn is_in(&self, run: &Run) -> bool {
+        run.contains(self.header.identity) && (self.parent == run.after || run.contains(self.parent))
+    }
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(segments: &'a Segments) -> Cursor<'a> {
+        Cursor {
+            segments,
+            window: Vec::new(),
+            base: 0,
+            read_ahead: FIRST_READ_BLOCKS * segments.block_bytes(),
+        }
+    }
+
+    pub fn bytes(&mut self, span: Range<Offset>) -> &[u8] {
+        let loaded = self.base..self.base + self.window.len() as u64;
+        if span.start < loaded.start || span.end > loaded.end {
+            self.load(span.clone(), loaded);
+        }
+        &self.window[(span.start - self.base) as usize..(span.end - self.base) as usize]
+    }
+
+    fn load(&mut self, span: Range<Offset>, loaded: Range<Offset>) {
+        let block = self.segments.block_bytes();
+        let (start, end) = (span.start / block * block, span.end.next_multiple_of(block));
+        let missing = if (loaded.start..=loaded.end).contains(&start) {
+            self.window.drain(..(start - loaded.start) as usize);
+            self.base = start;
+            loaded.end..end.max(loaded.end + self.read_ahead)
+        } else {
+            let backwards = start < loaded.start;
+            self.window.clear();
+            self.base = if backwards { start.saturating_sub(self.read_ahead) } else { start };
+            self.base..end
+        };
+        self.segments.read(missing, &mut self.window);
+        self.read_ahead = (self.read_ahead * 2).min(LONGEST_READ_BLOCKS * block);
+    }
+
+    pub fn header(&mut self, start: Offset) -> Option<Header> {
+        let cluster = self.segments.cluster;
+        Header::read(cluster, start, self.bytes(start..start + HEADER_BYTES as u64))
+    }
+
+    /// The entry's bytes, padding included.
+    pub fn entry(&mut self, header: &Header) -> &[u8] {
+        self.bytes(header.start..header.identity.end)
+    }
+
+    /// The intact entry that begins at `start` and ends by `limit`.
+    pub fn intact(&mut self, start: Offset, limit: Offset) -> Option<Intact> {
+        let header = self.header(start).filter(|header| header.identity.end <= limit)?;
+        let parent = header.verify(self.segments.cluster, self.entry(&header))?;
+        Some(Intact { header, parent }).filter(|entry| entry.run().is_well_formed())
+    }
+
+    pub fn holds_any_fill(&mut self, span: Range<Offset>) -> bool {
+        let cluster = self.segments.cluster;
+        cluster.words_of_fill(span.start, self.bytes(span)).any(|is_fill| is_fill)
+    }
+
+    /// The places in `span` where an entry could begin, passing over missing segments.
+    pub fn starts(&self, span: Range<Offset>) -> impl DoubleEndedIterator<Item = Offset> + use<'a> {
+        const STEP: u64 = WORD as u64;
+        self.segments.within(span.clone()).flat_map(move |segment| {
+            let (start, end) = (span.start.max(segment.start), span.end.min(segment.end));
+            (start.div_ceil(STEP)..end.div_ceil(STEP)).map(|word| word * STEP)
+        })
+    }
+
+    /// The first intact entry of `run` that begins at or after `offset`.
+    pub fn next_in(&mut self, run: &Run, offset: Offset) -> Option<Intact> {
+        let mut starts = self.starts(offset..run.last.end);
+        starts.find_map(|start| self.intact(start, run.last.end).filter(|entry| entry.is_in(run)))
+    }
+
+    /// The last intact entry of `run` that begins at or before `offset`.
+    pub fn previous_in(&mut self, run: &Run, offset: Offset) -> Option<Intact> {
+        let mut starts = self.starts(run.after.end..offset + 1).rev();
+        starts.find_map(|start| self.intact(start, run.last.end).filter(|entry| entry.is_in(run)))
+    }
+}

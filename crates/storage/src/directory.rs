@@ -1,0 +1,146 @@
+//! The real disk.
+//!
+//! I/O is direct: a verifying read must see the device and not the page cache, and after a failed sync the
+//! cache would go on showing bytes that the device never got.
+
+use crate::{Disk, File, Origin};
+use rustix::fs::{Advice, FlockOperation, OFlags};
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+/// At least the physical sector of any disk in use, and the page that buffered I/O writes.
+const BLOCK_BYTES: usize = 4096;
+
+/// A real directory, locked against other processes.
+pub struct Directory {
+    path: PathBuf,
+    /// Holds the lock, which is on the directory itself so that there is no lock file to lose.
+    handle: fs::File,
+}
+
+impl Directory {
+    /// Creates the directory if need be. One that is in use is [`io::ErrorKind::WouldBlock`].
+    pub fn open(path: &Path) -> io::Result<Directory> {
+        let path = std::path::absolute(path)?;
+        let new: Vec<&Path> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        for parent in new.iter().filter_map(|made| made.parent()) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let handle = fs::File::open(&path)?;
+        rustix::fs::flock(&handle, FlockOperation::NonBlockingLockExclusive)?;
+        Ok(Directory { path, handle })
+    }
+
+    fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(create).mode(0o600);
+        let path = self.path.join(name);
+        match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(&path) {
+            Ok(file) => Ok(Box::new(RealFile { file, direct: true })),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                Ok(Box::new(RealFile { file: options.open(&path)?, direct: false }))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl Disk for Directory {
+    fn block_bytes(&self) -> u64 {
+        BLOCK_BYTES as u64
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            // A file may be removed by another thread between being listed and being measured.
+            if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
+                files.extend(metadata.is_file().then_some((name, metadata.len())));
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name, false)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name, true)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    /// False on a file system that has no direct I/O.
+    direct: bool,
+}
+
+/// Calls `act` with `length` bytes that are aligned in memory, as direct I/O requires.
+fn with_aligned<T>(length: usize, act: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = vec![0; length + BLOCK_BYTES];
+    let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
+    act(&mut buffer[start..start + length])
+}
+
+impl File for RealFile {
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        let skip = offset as usize % BLOCK_BYTES;
+        let (start, length) = (offset - skip as u64, (skip + into.len()).next_multiple_of(BLOCK_BYTES));
+        if !self.direct {
+            rustix::fs::fadvise(&self.file, start, std::num::NonZero::new(length as u64), Advice::DontNeed)?;
+        }
+        with_aligned(length, |blocks| {
+            let mut read = 0;
+            while read < length && read % BLOCK_BYTES == 0 {
+                match self.file.read_at(&mut blocks[read..], start + read as u64) {
+                    Ok(0) => break,
+                    Ok(more) => read += more,
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            let wanted = read.saturating_sub(skip).min(into.len());
+            into[..wanted].copy_from_slice(&blocks[skip..skip + wanted]);
+            Ok(wanted)
+        })
+    }
+
+    fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        with_aligned(blocks.len(), |aligned| {
+            aligned.copy_from_slice(blocks);
+            self.file.write_all_at(aligned, offset)
+        })
+    }
+
+    fn set_len(&self, bytes: u64) -> io::Result<()> {
+        self.file.set_len(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    fn origin(&self) -> io::Result<Origin> {
+        let metadata = self.file.metadata()?;
+        let born = metadata.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
+        Ok(Origin { inode: metadata.ino(), born_nanos: born.map_or(0, |born| born.as_nanos() as u64) })
+    }
+}

@@ -1,0 +1,111 @@
+//! A leader lays out a batch once, for every node.
+
+use crate::cluster::WORD;
+use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
+use crate::{ClusterId, envelope};
+use caulk_consensus::{Batch, Identity, Index, Offset, Reign, Run};
+
+/// A batch that a leader is putting together.
+pub struct Draft {
+    cluster: ClusterId,
+    block_bytes: u64,
+    segment_bytes: u64,
+    after: Identity,
+    reign: Reign,
+    headers: Vec<Header>,
+    bytes: Vec<u8>,
+}
+
+impl Draft {
+    pub(crate) fn new(
+        cluster: ClusterId,
+        block_bytes: u64,
+        segment_bytes: u64,
+        after: Identity,
+        reign: Reign,
+    ) -> Draft {
+        let (headers, bytes) = Default::default();
+        let mut draft = Draft { cluster, block_bytes, segment_bytes, after, reign, headers, bytes };
+        if reign != after.reign {
+            draft.place(Kind::Opening, &envelope::encode(&after.reign));
+        }
+        draft
+    }
+
+    /// Where the next entry begins, or the seal that precedes it.
+    pub fn end(&self) -> Offset {
+        self.after.end + self.bytes.len() as u64
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    /// Returns the entry's index. Its hash is known only once the draft is finished.
+    pub fn push(&mut self, payload: &[u8]) -> Index {
+        self.push_within_a_segment(Kind::Data, payload)
+    }
+
+    pub fn push_trim(&mut self, to: Identity) -> Index {
+        self.push_within_a_segment(Kind::Trim, &envelope::encode(&to))
+    }
+
+    /// Pads the batch to whole blocks, so that the next one cannot tear it. An empty draft gives one seal.
+    pub fn finish(mut self) -> Batch {
+        if self.is_empty() {
+            self.place(Kind::Seal, &[]);
+        }
+        self.pad_to(self.end().next_multiple_of(self.block_bytes));
+        let mut last = self.after;
+        for header in &mut self.headers {
+            header.parent_hash = last.hash;
+            header.write(self.cluster, &mut self.bytes[(header.start - self.after.end) as usize..]);
+            last = header.identity;
+        }
+        Batch { run: Run { after: self.after, last }, bytes: self.bytes.into() }
+    }
+
+    /// An entry that lay in two segments would be lost with either, so only one too big for any does.
+    fn push_within_a_segment(&mut self, kind: Kind, payload: &[u8]) -> Index {
+        let (size, boundary) = ((HEADER_BYTES + payload.len()) as u64, self.boundary());
+        if self.end() + size > boundary
+            && size <= self.segment_bytes
+            && self.end() + HEADER_BYTES as u64 <= boundary
+        {
+            self.place(Kind::Seal, &[]);
+            self.pad_to(boundary);
+        }
+        self.place(kind, payload)
+    }
+
+    fn place(&mut self, kind: Kind, payload: &[u8]) -> Index {
+        assert!(payload.len() <= MAX_PAYLOAD_BYTES);
+        let index = Index(self.after.index.0 + self.headers.len() as u64 + 1);
+        let identity = Identity { reign: self.reign, index, ..Identity::GENESIS };
+        let (start, payload_bytes) = (self.end(), payload.len());
+        self.headers.push(Header { start, kind, payload_bytes, identity, parent_hash: Default::default() });
+        self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        self.bytes.extend_from_slice(payload);
+        self.pad_to(self.end().next_multiple_of(WORD as u64));
+        if self.boundary() - self.end() < HEADER_BYTES as u64 {
+            self.pad_to(self.boundary());
+        }
+        index
+    }
+
+    /// Where the segment that is being filled ends.
+    fn boundary(&self) -> Offset {
+        (self.end() + 1).next_multiple_of(self.segment_bytes)
+    }
+
+    fn pad_to(&mut self, end: Offset) {
+        self.bytes.resize((end - self.after.end) as usize, 0);
+        if let Some(last) = self.headers.last_mut() {
+            last.identity.end = end;
+        }
+    }
+}

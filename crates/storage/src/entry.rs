@@ -1,0 +1,176 @@
+//! One entry's bytes, which are the same on the wire and on every node's disk.
+
+use crate::ClusterId;
+use crate::cluster::WORD;
+use bytes::Bytes;
+use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Term};
+
+pub const HEADER_BYTES: usize = 64;
+pub const MAX_PAYLOAD_BYTES: usize = (1 << KIND_SHIFT) - 1;
+
+/// The kind shares a word with the payload's length.
+const KIND_SHIFT: u32 = 30;
+/// The header's check covers the rest of the header; the hash covers all that follows it, up to the padding.
+const CHECKED_FROM: usize = 4;
+const HASHED_FROM: usize = 20;
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub parent: Identity,
+    pub identity: Identity,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug)]
+pub enum Content {
+    /// The first entry of a reign.
+    Opening,
+    /// Says nothing. It fills the rest of a segment, or gives a leader something to commit.
+    Seal,
+    /// The log up to and including this entry is no longer owed to anyone.
+    Trim(Identity),
+    /// Opaque to storage.
+    Data(Bytes),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Data,
+    Seal,
+    Opening,
+    Trim,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub start: Offset,
+    pub kind: Kind,
+    pub payload_bytes: usize,
+    /// Its `end` takes in the padding, so it is where the next entry begins.
+    pub identity: Identity,
+    pub parent_hash: Hash,
+}
+
+impl Header {
+    /// The header that `bytes` begin with, if it was written in this cluster and at `start`.
+    pub fn read(cluster: ClusterId, start: Offset, bytes: &[u8]) -> Option<Header> {
+        let header = Header::parse(start, bytes)?;
+        let check = cluster.short_hash(start, &bytes[CHECKED_FROM..HEADER_BYTES]);
+        (check.to_le_bytes() == bytes[..CHECKED_FROM]).then_some(header)
+    }
+
+    fn parse(start: Offset, bytes: &[u8]) -> Option<Header> {
+        let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
+        fn field<const N: usize>(bytes: &[u8; HEADER_BYTES], at: usize) -> [u8; N] {
+            std::array::from_fn(|i| bytes[at + i])
+        }
+        let kind_and_length = u32::from_le_bytes(field(bytes, 20));
+        let payload_bytes = kind_and_length as usize & MAX_PAYLOAD_BYTES;
+        let stride = u32::from_le_bytes(field(bytes, 24)) as usize;
+        let index = Index(u64::from_le_bytes(field(bytes, 40)));
+        if !stride.is_multiple_of(WORD) || stride < HEADER_BYTES + payload_bytes || index.0 == 0 {
+            return None;
+        }
+        let term = Term(u32::from_le_bytes(field(bytes, 28)));
+        let reign = Reign { term, nonce: u64::from_le_bytes(field(bytes, 32)) };
+        Some(Header {
+            start,
+            kind: [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim]
+                [(kind_and_length >> KIND_SHIFT) as usize],
+            payload_bytes,
+            identity: Identity {
+                reign,
+                index,
+                end: start.checked_add(stride as u64)?,
+                hash: Hash(field(bytes, 4)),
+            },
+            parent_hash: Hash(field(bytes, 48)),
+        })
+    }
+
+    /// Writes this header before the payload that is already in `entry`, and gives it its hash.
+    pub fn write(&mut self, cluster: ClusterId, entry: &mut [u8]) {
+        let kind_and_length = (self.kind as u32) << KIND_SHIFT | self.payload_bytes as u32;
+        entry[20..24].copy_from_slice(&kind_and_length.to_le_bytes());
+        entry[24..28].copy_from_slice(&(self.stride() as u32).to_le_bytes());
+        entry[28..32].copy_from_slice(&self.identity.reign.term.0.to_le_bytes());
+        entry[32..40].copy_from_slice(&self.identity.reign.nonce.to_le_bytes());
+        entry[40..48].copy_from_slice(&self.identity.index.0.to_le_bytes());
+        entry[48..64].copy_from_slice(&self.parent_hash.0);
+        self.identity.hash = cluster.hash(self.start, &entry[HASHED_FROM..self.padding_from()]);
+        entry[CHECKED_FROM..HASHED_FROM].copy_from_slice(&self.identity.hash.0);
+        let check = cluster.short_hash(self.start, &entry[CHECKED_FROM..HEADER_BYTES]);
+        entry[..CHECKED_FROM].copy_from_slice(&check.to_le_bytes());
+    }
+
+    pub fn stride(&self) -> usize {
+        (self.identity.end - self.start) as usize
+    }
+
+    pub fn padding_from(&self) -> usize {
+        HEADER_BYTES + self.payload_bytes
+    }
+
+    /// If `entry` is intact, the entry before it. Its padding does not come into that.
+    pub fn verify(&self, cluster: ClusterId, entry: &[u8]) -> Option<Identity> {
+        let hashed = entry.get(HASHED_FROM..self.padding_from())?;
+        (cluster.hash(self.start, hashed) == self.identity.hash).then(|| self.parent(entry))?
+    }
+
+    /// Each entry names its parent in full, so one that survives alone, past a gap, can still be placed.
+    fn parent(&self, entry: &[u8]) -> Option<Identity> {
+        let reign = match self.kind {
+            Kind::Opening => postcard::from_bytes(self.payload(entry)).ok()?,
+            _ => self.identity.reign,
+        };
+        let index = Index(self.identity.index.0 - 1);
+        Some(Identity { reign, index, end: self.start, hash: self.parent_hash })
+    }
+
+    pub fn trim(&self, entry: &[u8]) -> Option<Identity> {
+        (self.kind == Kind::Trim).then(|| postcard::from_bytes(self.payload(entry)).ok())?
+    }
+
+    pub fn has_clean_padding(&self, entry: &[u8]) -> bool {
+        entry[self.padding_from()..self.stride()].iter().fold(0, |any, byte| any | byte) == 0
+    }
+
+    fn payload<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
+        &entry[HEADER_BYTES..self.padding_from()]
+    }
+}
+
+/// Whether a batch from a peer is, byte for byte, the run that it says it is.
+pub fn verify(cluster: ClusterId, batch: &Batch) -> bool {
+    let (mut last, mut rest) = (batch.run.after, &batch.bytes[..]);
+    while !rest.is_empty() {
+        let Some(header) = Header::read(cluster, last.end, rest) else { return false };
+        let Some((entry, after)) = rest.split_at_checked(header.stride()) else { return false };
+        let follows =
+            header.verify(cluster, entry) == Some(last) && header.identity.reign == batch.run.reign();
+        if !follows || !header.has_clean_padding(entry) {
+            return false;
+        }
+        (last, rest) = (header.identity, after);
+    }
+    batch.run.is_well_formed() && last == batch.run.last
+}
+
+/// The entries of a batch that was verified when it was read or received.
+pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
+    let (mut parent, mut rest) = (batch.run.after, batch.bytes.clone());
+    std::iter::from_fn(move || {
+        let header = Header::parse(parent.end, &rest)?;
+        let content = match header.kind {
+            Kind::Data => Content::Data(rest.slice(HEADER_BYTES..header.padding_from())),
+            Kind::Opening => Content::Opening,
+            Kind::Seal | Kind::Trim => header.trim(&rest).map_or(Content::Seal, Content::Trim),
+        };
+        bytes::Buf::advance(&mut rest, header.stride());
+        Some(Entry {
+            parent: std::mem::replace(&mut parent, header.identity),
+            identity: header.identity,
+            content,
+        })
+    })
+}

@@ -1,0 +1,146 @@
+//! `caulk inspect`: the same checks as a boot and the scrubber make, on a stopped node, changing nothing.
+
+use crate::checkpoint::{self, Checkpoints};
+use crate::metadata::{self, COPIES, Copy};
+use crate::scan::{self, Depth, Scan};
+use crate::segments::Segments;
+use crate::storage::identify;
+use crate::tail::Row;
+use crate::writer::MEND;
+use crate::{ClusterId, Disk};
+use caulk_consensus::{Chain, Identity, Record, Run};
+use serde::Serialize;
+use std::io;
+use std::sync::Arc;
+
+/// What a stopped node's files hold.
+#[derive(Debug, Default, Serialize)]
+pub struct Inspection {
+    pub name: Option<String>,
+    pub term: Option<u32>,
+    pub first_index: u64,
+    pub last_index: u64,
+    pub segments: usize,
+    pub checkpoints: usize,
+    pub bytes_verified: u64,
+    /// Remarks that are not damage.
+    pub notes: Vec<String>,
+    /// Empty if the files are whole.
+    pub damage: Vec<String>,
+}
+
+/// Verifies every byte that a node would rely on.
+pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
+    let files = disk.list()?;
+    let mut report = Inspection::default();
+    let copies = report.read_metadata(&*disk, &files);
+    let member = copies.first().map(|copy| copy.metadata.member.clone()).unwrap_or_default();
+    let (cluster, copies) = identify(&files, copies, &member).unwrap_or_default();
+    let Some(cluster) = cluster else {
+        report.damage = vec!["the directory holds no cluster's data".into()];
+        return Ok(report);
+    };
+    let record =
+        copies.into_iter().max_by_key(|copy| copy.metadata.sequence).map(|copy| copy.metadata.record);
+    report.name = Some(member).filter(|name| !name.is_empty());
+    report.term = record.as_ref().map(|record| record.promises.term.0);
+    if record.as_ref().is_some_and(|record| record.head.is_some()) {
+        report.notes.push("the node had not finished recovering".into());
+    }
+    if scan::file_length(&files, MEND).is_some_and(|length| length > 0) {
+        report.notes.push("a repair was interrupted; the next start finishes it".into());
+    }
+    let segments = Segments::new(disk.clone(), cluster, &files);
+    let scan = scan::scan(&segments, record.as_ref(), &scan::short_parts(&segments, &files), Depth::FULL);
+    report.check_log(&segments, &files, record.as_ref(), &scan);
+    report.check_checkpoints(disk, cluster, &files, record.as_ref());
+    Ok(report)
+}
+
+impl Inspection {
+    fn read_metadata(&mut self, disk: &dyn Disk, files: &[(String, u64)]) -> Vec<Copy> {
+        let mut copies = Vec::new();
+        for (number, name) in (0..COPIES).map(|number| (number, metadata::name(number))) {
+            let copy = metadata::read(disk, number);
+            match (&copy, scan::file_length(files, &name)) {
+                (Some(copy), Some(length)) if length == copy.bytes => self.bytes_verified += length,
+                (_, None) => self.damage.push(format!("{name} is missing")),
+                _ => self.damage.push(format!("{name} is damaged")),
+            }
+            copies.extend(copy);
+        }
+        if copies.iter().any(|copy| copy.copied) {
+            self.notes.push("these files are a copy; the node will recover before it votes".into());
+        }
+        copies
+    }
+
+    fn check_log(
+        &mut self,
+        segments: &Segments,
+        files: &[(String, u64)],
+        record: Option<&Record>,
+        scan: &Scan,
+    ) {
+        let runs = scan.holdings.runs();
+        let first = runs.first().map_or(Identity::GENESIS, |run| run.after);
+        let (mark, trim) = record.map_or((first, first), |record| (record.to_mark.end(), record.trim));
+        let end = Chain::piece_together(mark, runs.iter().copied()).end();
+        (self.first_index, self.last_index) = (first.index.0 + 1, end.index.0);
+        self.segments = segments.all().count();
+        self.bytes_verified += segments.all().map(|segment| segment.end - segment.start).sum::<u64>();
+
+        let owed = record.filter(|record| record.to_mark.contains(trim)).map(|r| r.to_mark.starting_at(trim));
+        let mut holes = owed.map(|chain| scan.holdings.lacking(&chain)).unwrap_or_default();
+        holes.extend(
+            scan.findings.holes.iter().filter(|hole| hole.last.end <= trim.end || hole.after.end >= mark.end),
+        );
+        let entries = |run: &Run| format!("entries {} to {}", run.after.index.0 + 1, run.last.index.0);
+        self.damage.extend(holes.iter().map(|hole| format!("{} are damaged or missing", entries(hole))));
+        for smudge in &scan.findings.smudges {
+            self.damage.push(format!("the padding at log offset {} is damaged", smudge.start));
+        }
+        let rest = segments.not_fill(end.end..segments.end());
+        if scan.tail.rows.iter().any(|row| matches!(row, Row::Corrupt | Row::Garbled | Row::Endless)) {
+            self.damage
+                .push(format!("the log is damaged after entry {}; more may have followed", end.index.0));
+        } else if let Some(stray) = rest.first() {
+            self.damage.push(format!("an unfinished write or stray bytes lie at log offset {}", stray.start));
+        }
+        for segment in segments.all() {
+            let name = segments.name(&segment);
+            if scan::file_length(files, &name).is_some_and(|length| length > segment.end - segment.start) {
+                self.damage.push(format!("{name} is too long"));
+            }
+        }
+    }
+
+    fn check_checkpoints(
+        &mut self,
+        disk: Arc<dyn Disk>,
+        cluster: ClusterId,
+        files: &[(String, u64)],
+        record: Option<&Record>,
+    ) {
+        let checkpoints = Checkpoints::new(disk, cluster);
+        for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
+            self.checkpoints += 1;
+            self.bytes_verified += length;
+            match checkpoints
+                .identify(name, *length)
+                .map(|at| checkpoints.verify(at, 0, u64::MAX, &mut |_| {}).0)
+            {
+                Some(bad) if bad.is_empty() => {}
+                Some(bad) => self.damage.push(format!("{name} has {} damaged chunks", bad.count())),
+                None => self.damage.push(format!("the manifest of {name} is damaged")),
+            }
+        }
+        for name in
+            record.iter().flat_map(|record| &record.checkpoints).map(|listed| checkpoint::name(listed.at))
+        {
+            if scan::file_length(files, &name).is_none() {
+                self.damage.push(format!("{name} is missing"));
+            }
+        }
+    }
+}

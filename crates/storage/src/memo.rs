@@ -1,0 +1,38 @@
+//! R6: the memo's wrapping, which ties it to one run on one disk.
+
+use crate::envelope::{self, Purpose};
+use crate::{ClusterId, Memory};
+use caulk_consensus::{Memo, Remembered};
+use serde::{Deserialize, Serialize};
+use std::io;
+
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    pub cluster: ClusterId,
+    pub member: String,
+    pub run: u64,
+    /// The disk's run id until the new one has been written there. A crash in between must not look like a
+    /// change of disk.
+    pub previous_run: Option<u64>,
+    pub memo: Option<Memo>,
+}
+
+impl Note {
+    pub fn load(memory: &mut dyn Memory, member: &str) -> Option<Note> {
+        envelope::open(Purpose::Memo, &memory.load()?).filter(|note: &Note| note.member == member)
+    }
+
+    /// No memo is always safe, and an old one never is.
+    pub fn store(&self, memory: &mut dyn Memory) -> io::Result<()> {
+        memory.store(&envelope::seal(Purpose::Memo, self, 1)).or_else(|_| memory.delete())
+    }
+
+    /// What this says of a disk whose metadata has `run`.
+    pub fn about(self, run: Option<u64>) -> Remembered {
+        if run.is_some() && (run == Some(self.run) || run == self.previous_run) {
+            Remembered::ThisDisk(self.memo)
+        } else {
+            Remembered::AnotherDisk(self.memo)
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Verified reads from any thread. Damaged bytes never get past here, to a client or to a peer.
+
+use crate::checkpoint::Checkpoints;
+use crate::cursor::Cursor;
+use crate::entry::{Entry, entries};
+use crate::scan::{self, Findings};
+use crate::segments::Segments;
+use bytes::Bytes;
+use caulk_consensus::{Batch, Holdings, Identity, Offset, Run};
+use std::ops::Range;
+
+/// Bytes that did not verify. Whoever meets one hands it to the node, which looks again and repairs: the
+/// reader may only have raced with a cut or a trim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspect {
+    Log(Offset),
+    Checkpoint { at: Identity, piece: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadError {
+    /// This node does not hold it: it is trimmed, beyond the end, or a known hole.
+    Absent,
+    Suspect(Suspect),
+}
+
+/// Reads what a node held when the reader was made.
+#[derive(Clone)]
+pub struct Reader {
+    pub(crate) segments: Segments,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) holdings: Holdings,
+}
+
+impl Reader {
+    /// The entries that follow `after`: at least one, about `bytes` of them, and none that ends past `until`.
+    pub fn batch(&self, after: Identity, until: Offset, bytes: u64) -> Result<Batch, ReadError> {
+        let run = self.holdings.after(after).ok_or(ReadError::Absent)?;
+        // Ending on a block lets a follower append the next batch without the mend journal.
+        let (block, enough) = (self.segments.block_bytes(), after.end.saturating_add(bytes));
+        read(&mut Cursor::new(&self.segments), run, until, |end| end >= enough && end % block == 0)
+    }
+
+    /// The entries that touch `span`, as far as one run has them.
+    pub fn span(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
+        let run = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
+        let mut cursor = Cursor::new(&self.segments);
+        let first =
+            cursor.previous_in(&run, span.start).filter(|entry| entry.header.identity.end > span.start);
+        let after = first.ok_or(ReadError::Suspect(Suspect::Log(span.start)))?.parent;
+        read(&mut cursor, Run { after, ..run }, run.last.end, |end| end >= span.end)
+    }
+
+    /// The entry that covers `offset`.
+    pub fn entry_at(&self, offset: Offset) -> Result<Entry, ReadError> {
+        entries(&self.span(offset..offset + 1)?).next().ok_or(ReadError::Absent)
+    }
+
+    /// A checkpoint's chunks, in order.
+    pub fn checkpoint(&self, at: Identity) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
+        self.pieces(at, 1..u32::MAX)
+    }
+
+    pub fn pieces(
+        &self,
+        at: Identity,
+        pieces: Range<u32>,
+    ) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
+        let suspect = move |piece| ReadError::Suspect(Suspect::Checkpoint { at, piece });
+        self.checkpoints.read(at, pieces).map(move |piece| piece.map_err(suspect))
+    }
+
+    /// For the scrubber: whether the held entries that touch `span`, and their padding, all check.
+    pub fn is_sound(&self, span: Range<Offset>) -> bool {
+        let mut findings = Findings::default();
+        self.holdings
+            .runs()
+            .iter()
+            .for_each(|run| scan::check(&self.segments, run, span.clone(), &mut findings));
+        findings.is_empty()
+    }
+
+    /// For the scrubber: whether `span` holds nothing but fill.
+    pub fn is_fill(&self, span: Range<Offset>) -> bool {
+        self.segments.not_fill(span).is_empty()
+    }
+}
+
+/// Reads from the start of `run`. Damage after the first entry only ends the batch early.
+fn read(
+    cursor: &mut Cursor,
+    run: Run,
+    until: Offset,
+    enough: impl Fn(Offset) -> bool,
+) -> Result<Batch, ReadError> {
+    let (mut last, mut bytes) = (run.after, Vec::new());
+    let mut error = ReadError::Absent;
+    while last != run.last && (bytes.is_empty() || !enough(last.end)) && last.end < until {
+        let next =
+            cursor.intact(last.end, run.last.end).filter(|entry| entry.parent == last && entry.is_in(&run));
+        let Some(header) = next.map(|entry| entry.header) else {
+            error = ReadError::Suspect(Suspect::Log(last.end));
+            break;
+        };
+        if header.identity.end > until {
+            break;
+        }
+        // The padding is made afresh, so that a smudge in it is not passed on.
+        bytes.extend_from_slice(&cursor.entry(&header)[..header.padding_from()]);
+        last = header.identity;
+        bytes.resize((last.end - run.after.end) as usize, 0);
+    }
+    Run::between(run.after, last).map(|run| Batch { run, bytes: bytes.into() }).ok_or(error)
+}

@@ -1,0 +1,180 @@
+//! Finding out which entries the segments really hold. Nothing here writes.
+
+use crate::cluster::WORD;
+use crate::cursor::{Cursor, Intact};
+use crate::segments::Segments;
+use crate::tail::{self, Tail};
+use caulk_consensus::{Head, Holdings, Identity, Offset, Record, Run};
+use std::ops::Range;
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// Entries that were thought to be held, and are not intact.
+    pub holes: Vec<Run>,
+    /// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
+    pub smudges: Vec<Range<Offset>>,
+}
+
+impl Findings {
+    pub fn is_empty(&self) -> bool {
+        self.holes.is_empty() && self.smudges.is_empty()
+    }
+
+    fn look_at_padding(&mut self, cursor: &mut Cursor, entry: &Intact) {
+        let header = &entry.header;
+        if !header.has_clean_padding(cursor.entry(header)) {
+            self.smudges.push(header.start + header.padding_from() as u64..header.identity.end);
+        }
+    }
+}
+
+/// Checks the entries of `run` that touch `span`. A hole is followed to its ends, in or out of the span.
+pub fn check(segments: &Segments, run: &Run, span: Range<Offset>, findings: &mut Findings) {
+    let mut cursor = Cursor::new(segments);
+    let span = span.start.max(run.after.end)..span.end.min(run.last.end);
+    if span.is_empty() {
+        return;
+    }
+    let mut after = cursor.previous_in(run, span.start).map_or(run.after, |entry| entry.parent);
+    while after.end < span.end {
+        let next =
+            cursor.intact(after.end, run.last.end).filter(|entry| entry.parent == after && entry.is_in(run));
+        let Some(entry) = next.or_else(|| cursor.next_in(run, after.end + 1)) else {
+            return findings.holes.push(Run { after, last: run.last });
+        };
+        findings.holes.extend(Run::between(after, entry.parent));
+        findings.look_at_padding(&mut cursor, &entry);
+        after = entry.header.identity;
+    }
+}
+
+/// How much of the log a scan reads.
+#[derive(Clone, Copy)]
+pub struct Depth {
+    /// Of what the metadata lists, the newest so many bytes are checked.
+    pub newest_bytes: u64,
+    /// Elsewhere, the rest of a segment is taken to be empty after this much unbroken fill.
+    pub fill_bytes: u64,
+}
+
+impl Depth {
+    pub const FULL: Depth = Depth { newest_bytes: u64::MAX, fill_bytes: u64::MAX };
+}
+
+pub struct Scan {
+    pub holdings: Holdings,
+    pub findings: Findings,
+    pub tail: Tail,
+    /// The highest trim point that any entry found names.
+    pub trim: Identity,
+    /// No byte from here on was seen to be anything but fill.
+    pub written_to: Offset,
+    /// Entries that the metadata does not list. They may never have been synced.
+    pub unlisted: Vec<Run>,
+}
+
+/// Checks part of what `record` lists, and searches everywhere else for entries that it does not.
+/// `short` are the parts of segments that their files do not reach.
+pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>], depth: Depth) -> Scan {
+    let mut holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
+    let listed_to = holdings.runs().last().map_or(0, |run| run.last.end);
+    let mut doubted = short.to_vec();
+    doubted.extend(gaps(segments.all(), 0..listed_to));
+    doubted.push(listed_to.saturating_sub(depth.newest_bytes)..listed_to);
+    let mut findings = Findings::default();
+    for span in doubted {
+        let known = findings.holes.len();
+        holdings.runs().iter().for_each(|run| check(segments, run, span.clone(), &mut findings));
+        findings.holes[known..].iter().for_each(|hole| holdings.remove(hole));
+    }
+
+    let written_to = short.iter().map(|span| span.end).fold(listed_to, Offset::max);
+    let tail = Tail { head: Head::default(), rows: Vec::new() };
+    let mut scan =
+        Scan { holdings, findings, tail, trim: Identity::GENESIS, written_to, unlisted: Vec::new() };
+    let owed = record.map_or(0, |record| record.trim.end)..segments.end();
+    for gap in gaps(scan.holdings.runs().iter().map(Run::span), owed) {
+        scan.search(&mut Cursor::new(segments), gap, depth);
+    }
+    scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
+
+    let mut cursor = Cursor::new(segments);
+    scan.tail = match record {
+        Some(record) => tail::read(&mut cursor, record.to_mark.end().end, record.promises.term),
+        // With no mark, any entry may have been acknowledged, in any term.
+        None => {
+            let lasts = || scan.holdings.runs().iter().map(|run| run.last);
+            let tail = tail::read(
+                &mut cursor,
+                lasts().next_back().map_or(0, |last| last.end),
+                Head::OPEN_ENDED.term,
+            );
+            Tail { head: lasts().map(Head::of).fold(tail.head, Head::max), ..tail }
+        }
+    };
+    scan
+}
+
+impl Scan {
+    /// Collects every intact entry that lies wholly in `span`, of whatever history.
+    fn search(&mut self, cursor: &mut Cursor, span: Range<Offset>, depth: Depth) {
+        let mut at = span.start;
+        for segment in cursor.segments.within(span.clone()) {
+            at = at.max(segment.start);
+            let mut fill_from = at;
+            while at < segment.end.min(span.end) && at - fill_from < depth.fill_bytes {
+                if cursor.holds_any_fill(at..at + WORD as u64) {
+                    at += WORD as u64;
+                    continue;
+                }
+                at = match cursor.intact(at, span.end) {
+                    Some(entry) => self.collect(cursor, &entry),
+                    None => at + WORD as u64,
+                };
+                fill_from = at;
+                self.written_to = self.written_to.max(at);
+            }
+        }
+    }
+
+    /// Returns where the entry ends.
+    fn collect(&mut self, cursor: &mut Cursor, entry: &Intact) -> Offset {
+        let identity = entry.header.identity;
+        match self.unlisted.last_mut() {
+            Some(run) if run.last == entry.parent && run.reign() == identity.reign => run.last = identity,
+            _ => self.unlisted.push(entry.run()),
+        }
+        if let Some(trim) =
+            entry.header.trim(cursor.entry(&entry.header)).filter(|trim| trim.end > self.trim.end)
+        {
+            self.trim = trim;
+        }
+        self.findings.look_at_padding(cursor, entry);
+        identity.end
+    }
+}
+
+/// The parts of `within` that none of `covered`, which are in order, has.
+fn gaps(covered: impl Iterator<Item = Range<Offset>>, within: Range<Offset>) -> Vec<Range<Offset>> {
+    let (mut gaps, mut at) = (Vec::new(), within.start);
+    for span in covered.chain(std::iter::once(within.end..within.end)) {
+        gaps.push(at..span.start.min(within.end));
+        at = at.max(span.end);
+    }
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
+/// The parts of segments that their files do not reach.
+pub fn short_parts(segments: &Segments, files: &[(String, u64)]) -> Vec<Range<Offset>> {
+    let short = |segment: Range<Offset>| {
+        let length = file_length(files, &segments.name(&segment))?;
+        Some(segment.start.saturating_add(length)..segment.end).filter(|rest| !rest.is_empty())
+    };
+    segments.all().filter_map(short).collect()
+}
+
+/// `files` are sorted by name.
+pub fn file_length(files: &[(String, u64)], name: &str) -> Option<u64> {
+    files.binary_search_by(|(other, _)| other.as_str().cmp(name)).ok().map(|found| files[found].1)
+}

@@ -1,0 +1,344 @@
+//! One node's files: opening them, whatever state they are in, and carrying out consensus's writes.
+
+use crate::checkpoint::{self, Checkpoints};
+use crate::failure::Failure;
+use crate::memo::Note;
+use crate::metadata::{self, COPIES, Copy, Metadata};
+use crate::scan::{self, Depth, Findings};
+use crate::segments::{self, Segments, Spare, TEMPORARY};
+use crate::writer::Writer;
+use crate::{ClusterId, Disk, Draft, Memory, Reader, aside};
+use caulk_consensus::{
+    Checkpoint, Found, Holdings, Identity, Offset, Pieces, Record, Reign, Remembered, Rng, Run, Stage, Write,
+};
+use std::ops::Range;
+use std::sync::Arc;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub member: String,
+    pub segment_bytes: u64,
+    /// The newest eight slices are verified at boot.
+    pub slice_bytes: u64,
+    /// Verify the whole log at boot.
+    pub thorough: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("this data directory belongs to member {owner}; nothing was changed")]
+    OtherMember { owner: String },
+    #[error(transparent)]
+    Disk(#[from] Failure),
+}
+
+pub struct Boot {
+    pub storage: Storage,
+    pub found: Found,
+    pub remembered: Remembered,
+    /// Entries that the metadata listed, and that are not intact.
+    pub damage: Vec<Run>,
+    /// Copies of the metadata and stretches of padding that were bad, and need no peer to mend.
+    pub blemishes: usize,
+    pub bytes_read: u64,
+}
+
+pub struct Storage {
+    settings: Settings,
+    log: Writer,
+    metadata: metadata::Writer,
+    checkpoints: Checkpoints,
+    note: Note,
+    /// Files that are out of use, for someone with time to remove.
+    condemned: Vec<String>,
+    bytes_set_aside: u64,
+}
+
+impl Storage {
+    /// Returns `None` if neither the disk nor the memo knows of a cluster, and none is given to `join`.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        memory: &mut dyn Memory,
+        mut settings: Settings,
+        seed: u64,
+        join: Option<ClusterId>,
+    ) -> Result<Option<Boot>, OpenError> {
+        settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
+        let files = disk.list().map_err(Failure::Write)?;
+        let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
+        let note = Note::load(memory, &settings.member);
+        let (cluster, copies) = identify(&files, copies, &settings.member)?;
+        let Some(cluster) = cluster.or(note.as_ref().map(|note| note.cluster)).or(join) else {
+            return Ok(None);
+        };
+        let note = note.filter(|note| note.cluster == cluster);
+        let opened =
+            Storage::boot(Segments::new(disk, cluster, &files), memory, settings, seed, &files, copies, note);
+        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory))?))
+    }
+
+    fn boot(
+        segments: Segments,
+        memory: &dyn Memory,
+        settings: Settings,
+        seed: u64,
+        files: &[(String, u64)],
+        copies: Vec<Copy>,
+        note: Option<Note>,
+    ) -> Result<Boot, Failure> {
+        let (disk, cluster) = (segments.disk.clone(), segments.cluster);
+        let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
+        let newest = copies.into_iter().max_by_key(|copy| copy.metadata.sequence);
+        let last_run = newest.as_ref().map(|copy| copy.metadata.run);
+        let remembered = note.map_or(Remembered::Nothing, |note| note.about(last_run));
+        let record = newest.as_ref().map(|copy| &copy.metadata.record);
+
+        let mut rng = Rng::new(seed);
+        let (run, member) = (rng.draw(), settings.member.clone());
+        let previous_run = last_run.filter(|_| !matches!(remembered, Remembered::AnotherDisk(_)));
+        let mut storage = Storage {
+            log: Writer::new(segments.clone(), settings.segment_bytes, rng.draw()),
+            metadata: metadata::Writer::new(Metadata {
+                cluster,
+                member: member.clone(),
+                sequence: newest.as_ref().map_or(0, |copy| copy.metadata.sequence),
+                run,
+                machine: memory.machine(),
+                origin: Default::default(),
+                record: Record::founding(&[]),
+            }),
+            checkpoints: Checkpoints::new(disk, cluster),
+            note: Note { cluster, member, run, previous_run, memo: None },
+            condemned: files
+                .iter()
+                .map(|(name, _)| name.clone())
+                .filter(|name| name.starts_with(TEMPORARY))
+                .collect(),
+            bytes_set_aside: 0,
+            settings,
+        };
+
+        storage.log.replay_journal()?;
+        storage.shorten_overlong_segments(files)?;
+        let slice = storage.settings.slice_bytes;
+        let quick = Depth { newest_bytes: 8 * slice, fill_bytes: 2 * slice };
+        let depth = if storage.settings.thorough { Depth::FULL } else { quick };
+        let scan = scan::scan(&segments, record, &scan::short_parts(&segments, files), depth);
+        storage.log.found_written_to(scan.written_to);
+        scan.unlisted.iter().try_for_each(|run| storage.log.distrust(run.span()))?;
+        // Padding that lies in a missing segment is left to the scrubber, for when the log's end is known.
+        for smudge in
+            scan.findings.smudges.iter().filter(|smudge| segments.unbroken_to(smudge.start) >= smudge.end)
+        {
+            storage.log.restore_padding(smudge.clone())?;
+        }
+        storage.log.sync()?;
+
+        let found = Found {
+            copied: newest.as_ref().is_some_and(|copy| copy.copied),
+            moved: newest.as_ref().is_some_and(|copy| copy.metadata.machine != memory.machine()),
+            holdings: scan.holdings,
+            head: scan.tail.head,
+            trim: scan.trim,
+            checkpoints: storage.find_checkpoints(files, record.map_or(&[], |record| &record.checkpoints)),
+            record: record.cloned(),
+        };
+        let (damage, blemishes) = (scan.findings.holes, bad_copies + scan.findings.smudges.len());
+        Ok(Boot { storage, found, remembered, damage, blemishes, bytes_read: segments.bytes_read() })
+    }
+
+    fn shorten_overlong_segments(&mut self, files: &[(String, u64)]) -> Result<(), Failure> {
+        let segments = &self.log.segments;
+        for segment in segments.all() {
+            let (name, length) = (segments.name(&segment), segment.end - segment.start);
+            if scan::file_length(files, &name).is_some_and(|actual| actual > length) {
+                segments.disk.open(&name)?.set_len(length)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Only the manifests are read. A file that the metadata does not list is read back before it counts.
+    fn find_checkpoints(&mut self, files: &[(String, u64)], listed: &[Checkpoint]) -> Vec<Checkpoint> {
+        let mut found: Vec<Checkpoint> = Vec::new();
+        for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
+            let known = listed.iter().find(|checkpoint| checkpoint::name(checkpoint.at) == *name);
+            match (self.checkpoints.identify(name, *length), known) {
+                (Some(at), Some(known)) if at == known.at => found.push(known.clone()),
+                (Some(at), None) => found.push(Checkpoint { at, stage: Stage::Written }),
+                (None, None) => self.condemned.extend(self.log.condemn(name)),
+                (_, Some(_)) => {}
+            }
+        }
+        let unreadable: Vec<_> =
+            listed.iter().filter(|listed| found.iter().all(|found| found.at != listed.at)).collect();
+        found.extend(
+            unreadable
+                .iter()
+                .map(|listed| Checkpoint { at: listed.at, stage: Stage::Lacking(Pieces::all()) }),
+        );
+        found.sort_by_key(|checkpoint| checkpoint.at.end);
+        found
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.log.segments.cluster
+    }
+
+    pub fn bytes_set_aside(&self) -> u64 {
+        self.bytes_set_aside
+    }
+
+    pub fn draft(&self, after: Identity, reign: Reign) -> Draft {
+        Draft::new(self.cluster(), self.log.segments.block_bytes(), self.settings.segment_bytes, after, reign)
+    }
+
+    pub fn reader(&self, holdings: &Holdings) -> Reader {
+        let (segments, checkpoints) = (self.log.segments.clone(), self.checkpoints.clone());
+        Reader { segments, checkpoints, holdings: holdings.clone() }
+    }
+
+    pub fn checkpoints(&self) -> &Checkpoints {
+        &self.checkpoints
+    }
+
+    pub fn has_checkpoint_file(&self, at: Identity) -> bool {
+        self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
+    }
+
+    pub fn temporary_name(&mut self) -> String {
+        self.log.temporary_name()
+    }
+
+    /// Returns the work of removing the files that are out of use, if there are any.
+    pub fn take_removals(&mut self) -> Option<impl FnOnce() + Send + use<>> {
+        if self.condemned.is_empty() {
+            return None;
+        }
+        let (disk, names) = (self.log.segments.disk.clone(), std::mem::take(&mut self.condemned));
+        // Whatever cannot be removed now is tried again after the next boot.
+        Some(move || names.iter().for_each(|name| _ = disk.remove(name)))
+    }
+
+    /// The part of the segments that is yet to be written.
+    pub fn unwritten(&self) -> Range<Offset> {
+        self.log.end()..self.log.segments.end()
+    }
+
+    pub fn spare_wanted(&mut self) -> Option<Spare> {
+        self.log.spare_wanted()
+    }
+
+    pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
+        self.log.install(spare)
+    }
+
+    /// Call this before taking entries on: a full disk then refuses them, and nothing is half done.
+    pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
+        self.log.make_room(end)
+    }
+
+    pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
+        let disk = self.log.segments.disk.clone();
+        match write {
+            Write::Put(batch) => self.log.put(batch.run.after.end, &batch.bytes)?,
+            Write::Cut { end, strays } => {
+                self.log.sync()?;
+                if !strays.is_empty() {
+                    // They are provably uncommitted, so a disk too full to keep them is no reason to stop.
+                    let kept = aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes);
+                    self.bytes_set_aside += kept.unwrap_or(0);
+                }
+                self.log.cut(end)?;
+            }
+            Write::Remember(memo) => {
+                self.log.sync()?;
+                self.note.memo = memo;
+                self.note.store(memory)?;
+            }
+            Write::Save(record) => {
+                self.log.sync()?;
+                self.metadata.set(*record);
+                self.metadata.write_all(&*disk)?;
+                if self.note.previous_run.take().is_some() {
+                    self.note.store(memory)?;
+                }
+            }
+            Write::Mark(record) => {
+                self.log.sync()?;
+                self.metadata.set(*record);
+                self.metadata.write_one(&*disk)?;
+            }
+            Write::DeleteLog(end) => self.condemned.extend(self.log.condemn_up_to(end)?),
+            Write::DeleteCheckpoint(at) => self.condemned.extend(self.log.condemn(&checkpoint::name(at))),
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<(), Failure> {
+        self.log.sync()
+    }
+
+    /// Looks again at a suspect part of the log, with no write under way. Mends its padding, and returns the
+    /// entries that need a peer, and whether any padding was bad.
+    pub fn examine(&mut self, holdings: &Holdings, span: Range<Offset>) -> Result<(Vec<Run>, bool), Failure> {
+        self.log.relist()?;
+        let mut findings = Findings::default();
+        holdings
+            .runs()
+            .iter()
+            .for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
+        findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.clone()))?;
+        self.log.sync()?;
+        Ok((findings.holes, !findings.smudges.is_empty()))
+    }
+
+    /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.
+    pub fn mend_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
+        self.log.relist()?;
+        let mended = self.log.restore_fill(span)?;
+        self.log.sync()?;
+        Ok(mended)
+    }
+
+    /// Rewrites the bad copies of the metadata. Returns whether there were any.
+    pub fn mend_metadata(&mut self) -> Result<bool, Failure> {
+        Ok(self.metadata.scrub(&*self.log.segments.disk)? > 0)
+    }
+
+    /// The disk has failed, and this is the last use of it until it is opened again.
+    pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
+        forget_on_failed_sync(failure, memory)
+    }
+}
+
+/// R6: a failed sync is as bad as a power loss, so the memo must not vouch for the disk.
+fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory) -> Failure {
+    if let Failure::Sync(_) = failure {
+        memory.delete().expect("a memo that cannot be deleted would vouch for a failed disk");
+    }
+    failure
+}
+
+/// Which cluster the files are of, and the copies of the metadata that are this member's in it. One stray
+/// copy is a misplaced block; two of the same owner are that member's directory.
+pub(crate) fn identify(
+    files: &[(String, u64)],
+    copies: Vec<Copy>,
+    member: &str,
+) -> Result<(Option<ClusterId>, Vec<Copy>), OpenError> {
+    let (mut own, others): (Vec<Copy>, Vec<Copy>) =
+        copies.into_iter().partition(|c| c.metadata.member == member);
+    if let [first, second, ..] = &others[..]
+        && first.metadata.member == second.metadata.member
+    {
+        return Err(OpenError::OtherMember { owner: first.metadata.member.clone() });
+    }
+    let in_names =
+        files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|(_, cluster)| cluster);
+    let votes: Vec<ClusterId> = in_names.chain(own.iter().map(|copy| copy.metadata.cluster)).collect();
+    let cluster =
+        votes.iter().copied().max_by_key(|cluster| votes.iter().filter(|&other| other == cluster).count());
+    own.retain(|copy| Some(copy.metadata.cluster) == cluster);
+    Ok((cluster, own))
+}

@@ -1,0 +1,112 @@
+//! Telling an unfinished write from a corrupt one, beyond the mark.
+//!
+//! A batch is padded to whole blocks and acknowledged only after its sync. So wherever a word of the fill
+//! shows through, that batch was never finished and nothing from there on was acknowledged. Anything else
+//! that fails its checks *may* have been, and only the cluster can say: it raises the node's head.
+
+use crate::cluster::WORD;
+use crate::cursor::Cursor;
+use crate::entry::{HEADER_BYTES, Header};
+use caulk_consensus::{Head, Offset, Term};
+
+/// What lies where the next entry should begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Row {
+    /// A: header and payload check.
+    Intact,
+    /// B: the header checks, the payload does not, and no fill shows.
+    Corrupt,
+    /// C: the header checks, the payload does not, and fill shows.
+    TornPayload,
+    /// D: no header, and fill shows in the same block, or where the header would be. A log's usual end.
+    Unwritten,
+    /// E: no header and no fill here, but one or the other further on.
+    Garbled,
+    /// F: neither, as far as the files go.
+    Endless,
+}
+
+enum Verdict {
+    /// It may have been acknowledged. Look at what follows.
+    Count,
+    /// The log ends before it.
+    Stop,
+    /// Nobody can tell where the log ended.
+    OpenEnded,
+}
+
+impl Row {
+    fn verdict(self) -> Verdict {
+        match self {
+            Row::Intact | Row::Corrupt | Row::Garbled => Verdict::Count,
+            Row::TornPayload | Row::Unwritten => Verdict::Stop,
+            Row::Endless => Verdict::OpenEnded,
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Tail {
+    pub head: Head,
+    /// The rows met, in order, without repeats in a row.
+    pub rows: Vec<Row>,
+}
+
+/// Reads on from `start`, where an entry ended. `term` bounds the term of an entry whose header is gone.
+pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term) -> Tail {
+    let mut tail = Tail { head: Head::default(), rows: Vec::new() };
+    let mut named = Head::default();
+    loop {
+        let (row, extent) = match cursor.header(start) {
+            Some(header) => (classify_entry(cursor, &header), Head::of(header.identity)),
+            None => {
+                let (row, end) = classify_gap(cursor, start);
+                (row, Head { term, end })
+            }
+        };
+        if tail.rows.last() != Some(&row) {
+            tail.rows.push(row);
+        }
+        match row.verdict() {
+            // Terms never fall along a log, so a later header says more than the bound before it did.
+            Verdict::Count if row == Row::Garbled => tail.head = named.max(extent),
+            Verdict::Count => {
+                named = named.max(extent);
+                tail.head = named;
+            }
+            Verdict::Stop => return tail,
+            Verdict::OpenEnded => return Tail { head: Head::OPEN_ENDED, ..tail },
+        }
+        start = extent.end;
+    }
+}
+
+fn classify_entry(cursor: &mut Cursor, header: &Header) -> Row {
+    // A tear inside an entry's last word leaves no whole word of fill in it, but does in the next.
+    let end = header.identity.end.min(cursor.segments.end());
+    let end = (end + WORD as u64).min(end.next_multiple_of(cursor.segments.block_bytes()));
+    if cursor.intact(header.start, cursor.segments.end()).is_some() {
+        Row::Intact
+    } else if cursor.holds_any_fill(header.start..end) {
+        Row::TornPayload
+    } else {
+        Row::Corrupt
+    }
+}
+
+/// Also returns where the gap ends.
+fn classify_gap(cursor: &mut Cursor, start: Offset) -> (Row, Offset) {
+    let block = cursor.segments.block_bytes();
+    for at in cursor.starts(start..Offset::MAX) {
+        if cursor.holds_any_fill(at..at + WORD as u64) {
+            // The block with the fill was not finished, but whole blocks before it may have been.
+            let unfinished_from = at / block * block;
+            let here = unfinished_from <= start || at < start + HEADER_BYTES as u64;
+            return if here { (Row::Unwritten, start) } else { (Row::Garbled, unfinished_from) };
+        }
+        if cursor.header(at).is_some() {
+            return (Row::Garbled, at);
+        }
+    }
+    (Row::Endless, Offset::MAX)
+}

@@ -1,0 +1,257 @@
+//! Writing to the segments, without ever putting an intact entry at risk.
+//!
+//! An append covers whole blocks of its own. A repair or a cut may share its first and last block with
+//! other entries, so the new images of those two go through the *mend journal* first: if the write tears,
+//! the next boot does it again.
+
+use crate::File;
+use crate::entry::HEADER_BYTES;
+use crate::envelope::{self, Purpose};
+use crate::failure::{Failure, sync_file, sync_names};
+use crate::segments::{Segments, Spare, TEMPORARY};
+use bytes::Bytes;
+use caulk_consensus::{Offset, Rng};
+use std::ops::Range;
+
+pub const MEND: &str = "mend";
+
+pub struct Writer {
+    pub segments: Segments,
+    segment_bytes: u64,
+    /// Where the log ends. From here on the segments hold fill, once `cut` has made that so.
+    end: Offset,
+    /// Nothing has been written from here on.
+    written_to: Offset,
+    /// Adjoining puts, gathered so that they are one write.
+    pending: (Offset, Vec<u8>),
+    /// The files in use, by their segment's start, and whether each awaits a sync.
+    open: Vec<(Offset, Box<dyn File>, bool)>,
+    rng: Rng,
+}
+
+impl Writer {
+    pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
+        let (pending, open) = Default::default();
+        Writer { segments, segment_bytes, end: 0, written_to: 0, pending, open, rng: Rng::new(seed) }
+    }
+
+    pub fn end(&self) -> Offset {
+        self.end
+    }
+
+    pub fn found_written_to(&mut self, offset: Offset) {
+        self.written_to = self.written_to.max(offset);
+    }
+
+    pub fn temporary_name(&mut self) -> String {
+        format!("{TEMPORARY}{:016x}", self.rng.draw())
+    }
+
+    pub fn put(&mut self, start: Offset, bytes: &[u8]) -> Result<(), Failure> {
+        let end = start + bytes.len() as u64;
+        self.provide(start..end)?;
+        if end > self.end {
+            self.make_room(end)?;
+            self.end = end;
+        }
+        if self.pending.0 + self.pending.1.len() as u64 != start {
+            self.flush()?;
+            self.pending.0 = start;
+        }
+        self.pending.1.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// The log now ends at `end`, before or after where it did.
+    pub fn cut(&mut self, end: Offset) -> Result<(), Failure> {
+        self.flush()?;
+        self.end = end;
+        self.make_room(end)?;
+        self.restore_fill(end..self.written_to)?;
+        self.written_to = end;
+        self.sync()
+    }
+
+    /// Returns whether any of `span`, beyond the log's end, had to be rewritten.
+    pub fn restore_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
+        self.flush()?;
+        let spoiled = self.segments.not_fill(span.start.max(self.end)..span.end);
+        for span in &spoiled {
+            let mut fill = vec![0; (span.end - span.start) as usize];
+            self.segments.cluster.fill(span.start, &mut fill);
+            self.write(span.start, &fill)?;
+        }
+        Ok(!spoiled.is_empty())
+    }
+
+    pub fn restore_padding(&mut self, span: Range<Offset>) -> Result<(), Failure> {
+        self.flush()?;
+        self.provide(span.clone())?;
+        self.write(span.start, &vec![0; (span.end - span.start) as usize])
+    }
+
+    /// Sees to it that the log can grow to `end`, and that the fill after that will prove where it ends.
+    pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
+        self.provide(self.end..end.max(self.end) + HEADER_BYTES as u64)
+    }
+
+    /// The next segment, if it is time to prepare it.
+    pub fn spare_wanted(&mut self) -> Option<Spare> {
+        let next = self.segments.unbroken_to(self.end);
+        (next - self.end < self.segment_bytes / 2).then(|| self.spare_for(next))
+    }
+
+    /// Takes a prepared segment into use, unless one had to be made in a hurry meanwhile.
+    pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
+        let needed = self.segments.within(spare.span.clone()).next().is_none();
+        if !needed || spare.fill_from > self.end.max(spare.span.start) {
+            spare.discard();
+            return Ok(());
+        }
+        self.segments.disk.rename(&spare.name, &self.segments.name(&spare.span))?;
+        self.segments.insert(spare.span);
+        sync_names(&*self.segments.disk)
+    }
+
+    /// Takes the segments that end by `offset` out of use. Returns their new names: removing is slow.
+    pub fn condemn_up_to(&mut self, offset: Offset) -> Result<Vec<String>, Failure> {
+        self.sync()?;
+        let old: Vec<_> = self.segments.all().take_while(|segment| segment.end <= offset).collect();
+        let mut condemned = Vec::new();
+        for segment in old {
+            self.segments.remove(&segment);
+            self.open.retain(|(start, ..)| *start != segment.start);
+            condemned.extend(self.condemn(&self.segments.name(&segment)));
+        }
+        Ok(condemned)
+    }
+
+    /// If the file is gone or stuck, it is left for the next boot to find.
+    pub fn condemn(&mut self, name: &str) -> Option<String> {
+        let condemned = self.temporary_name();
+        self.segments.disk.rename(name, &condemned).ok().map(|()| condemned)
+    }
+
+    /// Looks again at which files there are, since an open one may have been removed or replaced.
+    pub fn relist(&mut self) -> Result<(), Failure> {
+        self.sync()?;
+        self.open.clear();
+        let files = self.segments.disk.list()?;
+        self.segments.relist(&files);
+        Ok(())
+    }
+
+    /// What a crashed process wrote may be readable and yet not durable.
+    pub fn distrust(&mut self, span: Range<Offset>) -> Result<(), Failure> {
+        let segments: Vec<_> = self.segments.within(span).collect();
+        segments.iter().try_for_each(|segment| self.file_to_write(segment).map(drop))
+    }
+
+    pub fn sync(&mut self) -> Result<(), Failure> {
+        self.flush()?;
+        for (_, file, unsynced) in &mut self.open {
+            if std::mem::take(unsynced) {
+                sync_file(&**file)?;
+            }
+        }
+        let active = self.segments.at(self.end).map(|segment| segment.start);
+        self.open.retain(|(start, ..)| Some(*start) == active);
+        Ok(())
+    }
+
+    /// Finishes a mend that was interrupted.
+    pub fn replay_journal(&mut self) -> Result<(), Failure> {
+        let disk = self.segments.disk.clone();
+        let journal = disk.create(MEND)?;
+        let blocks = envelope::read(&*journal, disk.block_bytes());
+        let blocks = blocks.and_then(|bytes| envelope::open(Purpose::Mend(self.segments.cluster), &bytes));
+        for (start, block) in blocks.unwrap_or(Vec::<(Offset, Bytes)>::new()) {
+            self.write_blocks(start, &block)?;
+        }
+        self.clear_journal(&*journal)?;
+        sync_names(&*disk)
+    }
+
+    fn clear_journal(&mut self, journal: &dyn File) -> Result<(), Failure> {
+        self.sync()?;
+        journal.set_len(0)?;
+        sync_file(journal)
+    }
+
+    fn provide(&mut self, span: Range<Offset>) -> Result<(), Failure> {
+        loop {
+            let missing = self.segments.unbroken_to(span.start);
+            if missing >= span.end {
+                return Ok(());
+            }
+            let spare = self.spare_for(missing).prepare(&mut |_| {})?;
+            self.install(spare)?;
+        }
+    }
+
+    fn spare_for(&mut self, offset: Offset) -> Spare {
+        let span = self.segments.gap_for(offset, self.segment_bytes);
+        Spare { segments: self.segments.clone(), name: self.temporary_name(), span, fill_from: self.end }
+    }
+
+    fn flush(&mut self) -> Result<(), Failure> {
+        let (start, bytes) = std::mem::take(&mut self.pending);
+        if bytes.is_empty() { Ok(()) } else { self.write(start, &bytes) }
+    }
+
+    fn write(&mut self, start: Offset, bytes: &[u8]) -> Result<(), Failure> {
+        let (block, end) = (self.segments.block_bytes(), start + bytes.len() as u64);
+        self.found_written_to(end);
+        let mut shared: Vec<Offset> = [start, end].into_iter().filter(|edge| edge % block != 0).collect();
+        if shared.is_empty() {
+            return self.write_blocks(start, bytes);
+        }
+        shared.iter_mut().for_each(|edge| *edge -= *edge % block);
+        shared.dedup();
+
+        let first = start - start % block;
+        let place =
+            |offset: Offset, length: u64| (offset - first) as usize..(offset - first + length) as usize;
+        let mut image = vec![0; (end.next_multiple_of(block) - first) as usize];
+        for &at in &shared {
+            let mut old = Vec::new();
+            self.segments.read(at..at + block, &mut old);
+            image[place(at, block)].copy_from_slice(&old);
+        }
+        image[place(start, end - start)].copy_from_slice(bytes);
+
+        let blocks: Vec<_> =
+            shared.iter().map(|&at| (at, Bytes::copy_from_slice(&image[place(at, block)]))).collect();
+        let journal = self.segments.disk.create(MEND)?;
+        journal.write(0, &envelope::seal(Purpose::Mend(self.segments.cluster), &blocks, block))?;
+        sync_file(&*journal)?;
+        self.write_blocks(first, &image)?;
+        self.clear_journal(&*journal)
+    }
+
+    fn write_blocks(&mut self, start: Offset, blocks: &[u8]) -> Result<(), Failure> {
+        let end = start + blocks.len() as u64;
+        for segment in self.segments.within(start..end).collect::<Vec<_>>() {
+            let (from, to) = (start.max(segment.start), end.min(segment.end));
+            let part = &blocks[(from - start) as usize..(to - start) as usize];
+            self.file_to_write(&segment)?.write(from - segment.start, part)?;
+        }
+        Ok(())
+    }
+
+    fn file_to_write(&mut self, segment: &Range<Offset>) -> Result<&dyn File, Failure> {
+        let position = match self.open.iter().position(|(start, ..)| *start == segment.start) {
+            Some(position) => position,
+            None => {
+                self.open.push((
+                    segment.start,
+                    self.segments.disk.open(&self.segments.name(segment))?,
+                    false,
+                ));
+                self.open.len() - 1
+            }
+        };
+        self.open[position].2 = true;
+        Ok(&*self.open[position].1)
+    }
+}
