@@ -14,7 +14,7 @@ pub enum Task {
     Allowance { peer: Member, bytes: u64 },
     /// Check and write pieces of a checkpoint that `peer` sent. `handle_stored`.
     Store { peer: Member, at: Identity, first: u32, pieces: Vec<Bytes> },
-    /// Read a checkpoint back. `handle_checkpoint`.
+    /// Read a checkpoint back. `handle_verified`.
     Verify(Identity),
 }
 

@@ -188,9 +188,9 @@ impl Message {
         matches!(self.body, Body::Note(Note::Fetched(_)))
     }
 
-    /// Where the log would end if this append were taken.
-    pub fn appends_up_to(&self) -> Option<Offset> {
-        self.batch().filter(|_| !self.is_bulk()).map(|batch| batch.run.last.end)
+    /// Where this append's entries would go.
+    pub fn appends(&self) -> Option<Range<Offset>> {
+        self.batch().filter(|_| !self.is_bulk()).map(|batch| batch.run.span())
     }
 
     /// Turns an append into a heartbeat, for a disk that has no room for it.

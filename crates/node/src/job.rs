@@ -28,8 +28,10 @@ pub trait Pace {
 pub struct Job {
     pub name: &'static str,
     pub priority: Priority,
-    work: Box<dyn FnOnce(&mut dyn Pace) -> Done + Send>,
+    work: Work,
 }
+
+type Work = Box<dyn FnOnce(&mut dyn Pace) -> Done + Send>;
 
 /// What a job found. Each half of the node has its own type for that, and takes back only its own.
 pub struct Done(Box<dyn Any + Send>);

@@ -7,7 +7,7 @@ use crate::replica::{OpenError, Replica};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
-use caulk_consensus::{Member, Time};
+use caulk_consensus::{Identity, Member, Time};
 use caulk_kv::WatchRequest;
 
 pub struct Node {
@@ -82,6 +82,19 @@ impl Node {
     /// When `step` is next due, if nothing is handed in. It may be due at once: send the output first.
     pub fn deadline(&self) -> Time {
         self.replica.deadline().min(self.service.deadline(&self.replica))
+    }
+
+    /// The end of the log, its commit and its trim point, for a checker.
+    pub fn end(&self) -> Identity {
+        self.replica.end()
+    }
+
+    pub fn commit(&self) -> Identity {
+        self.replica.commit()
+    }
+
+    pub fn trim(&self) -> Identity {
+        self.replica.trim()
     }
 
     pub fn status(&self) -> Status {

@@ -121,6 +121,14 @@ impl Checkpoints {
         (bad, None)
     }
 
+    /// Reads one piece from the disk, even if it is the manifest and that is cached.
+    pub fn is_bad(&self, at: Identity, piece: u32) -> bool {
+        match piece {
+            0 => self.read_manifest_of(at).is_none(),
+            _ => self.read(at, piece..piece.saturating_add(1)).any(|piece| piece.is_err()),
+        }
+    }
+
     /// The pieces in turn, each verified. One that is bad is given by its number.
     pub fn read(&self, at: Identity, pieces: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
         let this = self.clone();

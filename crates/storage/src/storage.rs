@@ -7,7 +7,7 @@ use crate::metadata::{self, COPIES, Copy, Metadata};
 use crate::scan::{self, Depth, Findings};
 use crate::segments::{self, Segments, Spare, TEMPORARY};
 use crate::writer::Writer;
-use crate::{ClusterId, Disk, Draft, Memory, Reader, aside};
+use crate::{ClusterId, Disk, Draft, HEADER_BYTES, Memory, Reader, aside};
 use caulk_consensus::{
     Checkpoint, Found, Holdings, Identity, Offset, Pieces, Record, Reign, Remembered, Rng, Run, Stage, Write,
 };
@@ -231,6 +231,11 @@ impl Storage {
 
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
         self.log.install(spare)
+    }
+
+    /// Whether entries can be put in `span` without first making a segment.
+    pub fn has_room_for(&self, span: Range<Offset>) -> bool {
+        self.log.segments.unbroken_to(span.start) >= span.end + HEADER_BYTES as u64
     }
 
     /// Call this before taking entries on: a full disk then refuses them, and nothing is half done.

@@ -164,8 +164,9 @@ impl Writer {
         let disk = self.segments.disk.clone();
         let journal = disk.create(MEND)?;
         let blocks = envelope::read(&*journal, disk.block_bytes());
-        let blocks = blocks.and_then(|bytes| envelope::open(Purpose::Mend(self.segments.cluster), &bytes));
-        for (start, block) in blocks.unwrap_or(Vec::<(Offset, Bytes)>::new()) {
+        let blocks: Option<Vec<(Offset, Bytes)>> =
+            blocks.and_then(|bytes| envelope::open(Purpose::Mend(self.segments.cluster), &bytes));
+        for (start, block) in blocks.into_iter().flatten() {
             self.write_blocks(start, &block)?;
         }
         self.clear_journal(&*journal)?;

@@ -2,9 +2,9 @@
 
 use super::progress::Progress;
 use super::{Consensus, Role};
-use crate::message::{Ack, Append, Cargo, Note, Request};
+use crate::message::{Ack, Append, Body, Cargo, Note, Request};
 use crate::permits::is_quorum;
-use crate::{Batch, Chain, Event, Identity, Index, Member, Members, PerMember, Reign, Task, Time};
+use crate::{Batch, Chain, Event, Identity, Index, Member, Members, Message, PerMember, Reign, Task, Time};
 
 /// How much may be on its way to one follower, in slices.
 const WINDOW_SLICES: u64 = 4;
@@ -164,14 +164,11 @@ impl Consensus {
         }
     }
 
-    /// Sends news of the commit to `peer` now, if it has not had it.
-    pub fn announce_commit(&mut self, peer: Member) {
-        let commit = self.log.commit();
-        if let Role::Leader(leadership) = &mut self.role
-            && std::mem::replace(&mut leadership.followers[peer].commit_sent, commit.end) < commit.end
-        {
-            self.note(peer, Note::Commit(commit));
-        }
+    /// News of the commit for `peer`, if it has not had it. It promises nothing, so need wait for no sync.
+    pub fn commit_news(&mut self, peer: Member) -> Option<Message> {
+        let (Role::Leader(leadership), commit) = (&mut self.role, self.log.commit()) else { return None };
+        let news = std::mem::replace(&mut leadership.followers[peer].commit_sent, commit.end) < commit.end;
+        news.then(|| self.message(Body::Note(Note::Commit(commit))))
     }
 
     /// Answers `Task::CatchUp`, with `None` if the read failed.
@@ -259,8 +256,11 @@ impl Consensus {
             self.replicate(peer);
             if self.leadership().is_some_and(|leadership| leadership.followers[peer].due) {
                 self.send_append(peer, Cargo::Nothing);
-            } else if announce && self.heard_lately(peer) {
-                self.announce_commit(peer);
+            } else if announce
+                && self.heard_lately(peer)
+                && let Some(news) = self.commit_news(peer)
+            {
+                self.out.send(peer, news);
             }
         }
     }

@@ -298,7 +298,7 @@ impl Consensus {
             self.raise_seats(seats.clone());
         }
         let mut admission = self.seats.admission(from, &message.claim);
-        if admission != Admission::Admit {
+        if admission != Admission::Admit || !self.seats.is_known(from) {
             self.raise_seats(Seats::claimed(&message.claim).map(|seat| (from, seat)).into_iter().collect());
             admission = self.seats.admission(from, &message.claim);
         }
@@ -413,7 +413,10 @@ impl Consensus {
     }
 
     fn send(&mut self, to: Member, body: Body) {
-        let claim = self.seats.claim(self.config.me, &self.config.address);
-        self.out.send(to, Message { claim, term: self.term, body });
+        self.out.send(to, self.message(body));
+    }
+
+    fn message(&self, body: Body) -> Message {
+        Message { claim: self.seats.claim(self.config.me, &self.config.address), term: self.term, body }
     }
 }

@@ -80,6 +80,11 @@ impl Consensus {
         !self.out.is_settled()
     }
 
+    /// Whether there is anything at all to poll.
+    pub fn has_output(&self) -> bool {
+        self.has_writes() || !self.out.messages.is_empty() || !self.out.tasks.is_empty()
+    }
+
     pub fn poll_message(&mut self) -> Option<(Member, Message)> {
         self.out.is_settled().then(|| self.out.messages.pop_front())?
     }

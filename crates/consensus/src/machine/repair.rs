@@ -66,8 +66,26 @@ impl Consensus {
         self.on_damage();
     }
 
-    /// A checkpoint was read through, and `lacking` are its bad pieces. Answers `Task::Verify`, and reports
-    /// on a checkpoint that the node has written, or on damage that it has found.
+    /// A piece of a checkpoint is not intact on disk after all.
+    pub fn handle_bad_piece(&mut self, now: Time, at: Identity, piece: u32) {
+        let mut lacking = match self.log.stage(at) {
+            None => return,
+            Some(Stage::Lacking(lacking)) if lacking.contains(piece) => return,
+            Some(Stage::Lacking(lacking)) => lacking.clone(),
+            Some(_) => Pieces::default(),
+        };
+        lacking.insert(piece);
+        self.handle_checkpoint(now, at, lacking);
+    }
+
+    /// Answers `Task::Verify`.
+    pub fn handle_verified(&mut self, now: Time, at: Identity, lacking: Pieces) {
+        if self.log.stage(at) == Some(&Stage::Written) {
+            self.handle_checkpoint(now, at, lacking);
+        }
+    }
+
+    /// A checkpoint was written and read back, and `lacking` are its bad pieces.
     pub fn handle_checkpoint(&mut self, now: Time, at: Identity, lacking: Pieces) {
         self.now = now;
         let held_whole = matches!(self.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged));

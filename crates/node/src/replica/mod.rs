@@ -1,13 +1,31 @@
 //! The lower half of a node: its copy of the log.
-#![allow(unused)]
+//!
+//! Here consensus meets storage. Its writes are carried out and synced on the node's own thread, its tasks
+//! become jobs, and whatever a read finds wrong goes back to it as damage. A disk that fails is not worked
+//! around: the replica drops all that it knew and opens the disk again, as after a crash.
 
-use crate::api::{Founding, FoundingError, Output};
-use crate::config::{Config, Machine};
-use crate::job::{Done, Pace};
-use crate::status::Status;
+mod founding;
+mod log;
+mod packet;
+mod report;
+mod scrub;
+mod work;
+
+use crate::api::{Level, Output};
+use crate::config::{Config, Machine, VerifyOnStart};
+use crate::job::Pace;
+use crate::status::Counters;
 use bytes::Bytes;
-use caulk_consensus::{Batch, Identity, Member, Reign, Time};
-use caulk_storage::{Draft, Reader, Suspect};
+use caulk_consensus::{
+    self as consensus, Consensus, Head, Member, Message, PerMember, Record, Rng, Term, Time,
+};
+use caulk_storage::{self as storage, Boot, ClusterId, Failure, Storage};
+use founding::Blank;
+use packet::Packet;
+use scrub::Scrubber;
+use std::collections::VecDeque;
+use std::time::Duration;
+use work::{Checkpointer, Room};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -15,143 +33,308 @@ pub enum OpenError {
     OtherMember { owner: String },
 }
 
-pub struct Replica;
+pub struct Replica {
+    context: Context,
+    life: Life,
+    /// The cluster that `caulk init` has reserved this node for, and when.
+    reserved: Option<(ClusterId, Time)>,
+    links: PerMember<Option<bool>>,
+}
 
-/// For the node.
+/// What outlasts a failure of the disk.
+struct Context {
+    config: Config,
+    machine: Machine,
+    rng: Rng,
+    output: VecDeque<Output>,
+    counters: Counters,
+    loaded: bool,
+    /// The highest term so far. Clients drop a node whose term falls.
+    term: Term,
+}
+
+enum Life {
+    /// No data, and no known cluster.
+    Blank(Blank),
+    Open(Box<Open>),
+    Failed {
+        error: String,
+        retry_at: Time,
+    },
+}
+
+struct Open {
+    consensus: Consensus,
+    storage: Storage,
+    /// Tells this opening's jobs from those of an earlier one, whose results mean nothing now.
+    opening: u64,
+    room: Room,
+    checkpointer: Checkpointer,
+    scrubber: Scrubber,
+    /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
+    damaged_after: Option<u64>,
+}
+
+/// What to do with a disk that knows of no cluster, or of one that has never begun.
+enum Joining<'a> {
+    No,
+    /// It is a member's disk that has lost everything.
+    Wiped(ClusterId),
+    Founding(ClusterId, &'a [String]),
+}
+
 impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, OpenError> {
-        todo!()
+        let rng = Rng::new(!machine.seed);
+        let (output, counters, loaded, term) = Default::default();
+        let context = Context { config, machine, rng, output, counters, loaded, term };
+        let life = Life::Blank(Blank::default());
+        let mut replica = Replica { context, life, reserved: None, links: PerMember::default() };
+        if let Err(storage::OpenError::OtherMember { owner }) = replica.open_disk(Joining::No) {
+            return Err(OpenError::OtherMember { owner });
+        }
+        replica.with_open(|open, context| open.verify_on_start(context, pace));
+        Ok(replica)
     }
+
     /// Returns the message's parcel, if it is one for the service.
     pub fn handle_message(&mut self, from: Member, message: Bytes) -> Option<Bytes> {
-        todo!()
+        let is_peer = from != self.context.config.me && from.position() < self.context.config.names.len();
+        match Packet::decode(&message).filter(|_| is_peer)? {
+            Packet::Hello { address } => self.on_hello(from, &address),
+            Packet::Welcome(cluster) => self.on_welcome(from, cluster),
+            Packet::Consensus { cluster, message } if self.is_of(cluster) => {
+                self.with_open(|open, context| open.on_message(context, from, *message));
+            }
+            Packet::Parcel { cluster, parcel } if self.is_of(cluster) => return Some(parcel),
+            Packet::Consensus { .. } | Packet::Parcel { .. } => {}
+        }
+        None
     }
+
     pub fn handle_link(&mut self, peer: Member, up: bool) {
-        todo!()
+        let (now, changed) = (self.now(), self.links[peer].replace(up) != Some(up));
+        match &mut self.life {
+            Life::Open(open) if changed || up => open.consensus.handle_link(now, peer, up),
+            Life::Blank(blank) if up => blank.ask_at = now,
+            _ => {}
+        }
     }
-    pub fn handle_founding(&mut self, founding: Founding) -> Result<(), FoundingError> {
-        todo!()
-    }
-    /// Gives back a result that is not its own.
-    pub fn handle_done(&mut self, done: Done) -> Option<Done> {
-        todo!()
-    }
+
     pub fn step(&mut self) {
-        todo!()
+        match &self.life {
+            Life::Blank(_) => self.step_blank(),
+            Life::Failed { retry_at, .. } if *retry_at <= self.now() => _ = self.open_disk(Joining::No),
+            Life::Failed { .. } | Life::Open(_) => {}
+        }
+        self.with_open(Open::step);
     }
+
     pub fn poll_output(&mut self) -> Option<Output> {
-        todo!()
+        self.context.output.pop_front()
     }
+
     pub fn deadline(&self) -> Time {
-        todo!()
+        match &self.life {
+            Life::Blank(blank) => blank.ask_at,
+            Life::Failed { retry_at, .. } => *retry_at,
+            Life::Open(open) if open.consensus.has_output() || open.checkpointer.is_ready() => Time::ZERO,
+            Life::Open(open) => {
+                open.consensus.deadline().min(open.room.deadline()).min(open.scrubber.deadline())
+            }
+        }
     }
-    pub fn status(&self) -> Status {
-        todo!()
+
+    fn opened(&self) -> Option<&Open> {
+        match &self.life {
+            Life::Open(open) => Some(open),
+            _ => None,
+        }
+    }
+
+    fn is_of(&self, cluster: u64) -> bool {
+        self.opened().is_some_and(|open| open.storage.cluster().public() == cluster)
+    }
+
+    /// Does something with the disk, if there is one. If that fails, there no longer is.
+    fn with_open<T>(&mut self, act: impl FnOnce(&mut Open, &mut Context) -> Result<T, Failure>) -> Option<T> {
+        let Life::Open(open) = &mut self.life else { return None };
+        match act(open, &mut self.context) {
+            Ok(result) => Some(result),
+            Err(failure) => {
+                let Life::Open(open) = std::mem::replace(&mut self.life, Life::Blank(Blank::default()))
+                else {
+                    unreachable!("it was open a moment ago")
+                };
+                let failure = open.storage.close(failure, &mut *self.context.machine.memory);
+                self.fail(&failure);
+                None
+            }
+        }
+    }
+
+    fn fail(&mut self, failure: &dyn std::error::Error) {
+        let error = failure.to_string();
+        if !matches!(&self.life, Life::Failed { error: known, .. } if *known == error) {
+            let text = format!("{error}; nothing more is promised until the disk has been read again");
+            self.context.notice(Level::Error, text);
+        }
+        self.reserved = None;
+        self.life = Life::Failed { error, retry_at: self.now() + self.context.config.election_timeout / 4 };
+    }
+
+    /// On an error the replica is left failed, and tries again by itself.
+    fn open_disk(&mut self, joining: Joining) -> Result<(), storage::OpenError> {
+        let Context { config, machine, rng, .. } = &mut self.context;
+        let settings = storage::Settings {
+            member: config.name(config.me).into(),
+            segment_bytes: config.segment_bytes,
+            slice_bytes: config.slice_bytes,
+            thorough: config.verify_on_start == VerifyOnStart::Full,
+        };
+        let join = match joining {
+            Joining::No => None,
+            Joining::Wiped(cluster) | Joining::Founding(cluster, _) => Some(cluster),
+        };
+        match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), join) {
+            Ok(Some(mut boot)) => {
+                if let Joining::Founding(_, addresses) = joining {
+                    let record = Record::founding(addresses);
+                    boot.remembered = Consensus::founding_memo(&record);
+                    (boot.found.record, boot.found.moved) = (Some(record), false);
+                }
+                self.life = Life::Open(Box::new(Open::new(&mut self.context, boot, &self.links)));
+                self.with_open(Open::flush);
+            }
+            Ok(None) => self.life = Life::Blank(Blank::default()),
+            Err(error) => {
+                self.fail(&error);
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }
 
-/// For the service. All of these work in every state: blank, recovering, or with a failed disk.
-impl Replica {
-    pub fn now(&self) -> Time {
-        todo!()
-    }
-    /// Changes when an operator's `recover` replaces the history. All that was applied is then void.
-    pub fn era(&self) -> u32 {
-        todo!()
-    }
-    /// The cluster has reported a loss.
-    pub fn is_lost(&self) -> bool {
-        todo!()
-    }
-    /// Who leads, as far as this node knows; it may be this node.
-    pub fn leader(&self) -> Option<(Member, Reign)> {
-        todo!()
-    }
-    /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.
-    pub fn send_parcel(&mut self, to: Member, parcel: Bytes) {
-        todo!()
+impl Context {
+    fn now(&self) -> Time {
+        self.machine.clock.now()
     }
 
-    /// The end of this node's log.
-    pub fn end(&self) -> Identity {
-        todo!()
-    }
-    /// The newest entry known to be committed. It is on this node's chain, though perhaps not yet fetched.
-    /// It falls back if the node has to read its disk afresh.
-    pub fn commit(&self) -> Identity {
-        todo!()
-    }
-    /// Entries up to this one may be gone.
-    pub fn trim(&self) -> Identity {
-        todo!()
-    }
-    /// The entries that follow `after`, if they are still in memory. They may go past `commit`.
-    pub fn recent(&self, after: Identity) -> Option<Batch> {
-        todo!()
-    }
-    /// Whether the entry after `after` is on this node's disk, as far as it knows.
-    pub fn holds_after(&self, after: Identity) -> bool {
-        todo!()
-    }
-    /// `None` while the node has no usable disk.
-    pub fn reader(&self) -> Option<Reader> {
-        todo!()
-    }
-    pub fn handle_suspect(&mut self, suspect: Suspect) {
-        todo!()
+    fn send(&mut self, to: Member, packet: &Packet) {
+        let bulk = matches!(packet, Packet::Consensus { message, .. } if message.is_bulk());
+        self.output.push_back(Output::Send { to, message: packet.encode(), bulk });
     }
 
-    /// An empty batch after `end`, if this node leads and may add to the log now. It may not while it hands
-    /// over, or while too much is uncommitted. The replica itself writes each reign's opening entry.
-    pub fn draft(&mut self) -> Option<Draft> {
-        todo!()
-    }
-    /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with
-    /// nothing written, if the disk has no room for it.
-    pub fn propose(&mut self, draft: Draft) -> Option<Batch> {
-        todo!()
-    }
-    /// Too few disks have room: clients' writes should be refused, so that housekeeping can go on.
-    pub fn is_full(&self) -> bool {
-        todo!()
-    }
-    /// Asks a quorum whether this node still leads. Calls before the next `step` share one exchange.
-    pub fn request_confirmation(&mut self) -> Option<u64> {
-        todo!()
-    }
-    /// Every ticket up to this one is confirmed, and `commit` is of this reign. Zero if this node does not lead.
-    /// Tickets only grow, so one from an earlier reign must be dropped with that reign.
-    pub fn confirmed(&self) -> u64 {
-        todo!()
-    }
-    /// Starts to pass leadership to `to`, or to whoever is fittest.
-    pub fn hand_over(&mut self, to: Option<Member>) {
-        todo!()
-    }
-    /// A node whose state is loaded is preferred as leader.
-    pub fn set_loaded(&mut self, loaded: bool) {
-        todo!()
+    fn notice(&mut self, level: Level, text: String) {
+        self.output.push_back(Output::Notice { level, text });
     }
 
-    /// The newest whole checkpoint from which the held log leads on; `Identity::GENESIS` for the empty state.
-    pub fn rebuild_from(&self) -> Option<Identity> {
-        todo!()
+    fn consensus_config(&self) -> consensus::Config {
+        let config = &self.config;
+        consensus::Config {
+            me: config.me,
+            size: config.names.len(),
+            address: config.address.clone(),
+            fsync_window: config.fsync_window,
+            strict_recovery: config.strict_recovery,
+            heartbeat_interval: config.heartbeat_interval,
+            election_timeout: config.election_timeout,
+            commit_delay: (config.batch_interval * 3 / 2).max(Duration::from_micros(500)),
+            slice_bytes: config.slice_bytes,
+            slice_pieces: (config.slice_bytes / config.chunk_bytes).clamp(1, 1024) as u32,
+            pin_bytes: config.pin_bytes,
+        }
     }
-    /// Writes the state after the committed entry `at`, in the background. While one is being written, only
-    /// the newest request waits. One that the node already has is ignored.
-    pub fn write_checkpoint(&mut self, at: Identity, chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>) {
-        todo!()
+}
+
+impl Open {
+    fn new(context: &mut Context, boot: Boot, links: &PerMember<Option<bool>>) -> Open {
+        context.report_boot(&boot);
+        let (config, now) = (context.consensus_config(), context.now());
+        let last = boot.found.holdings.runs().last().map(|run| run.last);
+        let damaged_after = last.filter(|&last| boot.found.head > Head::of(last)).map(|last| last.index.0);
+        let peers = config.peers();
+        let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found, boot.remembered);
+        for (peer, up) in peers.iter().filter_map(|peer| Some((peer, links[peer]?))) {
+            consensus.handle_link(now, peer, up);
+        }
+        Open {
+            consensus,
+            storage: boot.storage,
+            opening: context.rng.draw(),
+            room: Room::Enough,
+            checkpointer: Checkpointer::default(),
+            scrubber: Scrubber::new(now),
+            damaged_after,
+        }
     }
-    /// No peer can mend this node's checkpoint: write a fresh one at whatever is applied.
-    pub fn wants_checkpoint(&self) -> bool {
-        todo!()
+
+    fn on_message(
+        &mut self,
+        context: &mut Context,
+        from: Member,
+        mut message: Message,
+    ) -> Result<(), Failure> {
+        if let Some(batch) = message.batch() {
+            if !storage::verify(self.storage.cluster(), batch) {
+                return Ok(());
+            }
+            if message.is_bulk() {
+                context.counters.bytes_fetched += batch.run.bytes();
+            }
+        }
+        if let Some(span) = message.appends()
+            && self.consensus.is_proven()
+            && span.start <= self.consensus.log().end().end
+            && !self.make_room(context, span)?
+        {
+            message.drop_entries();
+        }
+        self.consensus.handle_message(context.now(), from, message);
+        Ok(())
     }
-    /// On a leader: the log may be trimmed up to here, for a quorum has an aged, verified checkpoint that new.
-    pub fn trimmable(&self) -> Option<Identity> {
-        todo!()
+
+    fn step(&mut self, context: &mut Context) -> Result<(), Failure> {
+        self.consensus.set_fitness(context.loaded, self.room.is_left());
+        self.consensus.advance(context.now());
+        if self.consensus.needs_entry()
+            && let Some(reign) = self.consensus.may_propose()
+        {
+            let draft = self.storage.draft(self.consensus.log().end(), reign);
+            self.propose(context, draft)?;
+        }
+        self.flush(context)?;
+        self.start_background_work(context);
+        Ok(())
     }
-    /// A `Content::Trim` was applied.
-    pub fn handle_trim(&mut self, to: Identity) {
-        todo!()
+
+    /// Makes all that consensus has decided durable, and only then lets its messages and tasks out.
+    fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
+        while self.consensus.has_writes() {
+            while let Some(write) = self.consensus.poll_write() {
+                self.storage.write(write, &mut *context.machine.memory)?;
+            }
+            self.storage.sync()?;
+            self.consensus.handle_synced(context.now());
+        }
+        context.term = context.term.max(self.consensus.term());
+        while let Some(event) = self.consensus.poll_event() {
+            context.report(event);
+        }
+        while let Some((to, message)) = self.consensus.poll_message() {
+            self.send(context, to, message);
+        }
+        while let Some(task) = self.consensus.poll_task() {
+            self.start_task(context, task);
+        }
+        Ok(())
+    }
+
+    fn send(&self, context: &mut Context, to: Member, message: Message) {
+        context.send(
+            to,
+            &Packet::Consensus { cluster: self.storage.cluster().public(), message: Box::new(message) },
+        );
     }
 }

@@ -1,0 +1,178 @@
+//! The log as the service sees it. All of this works in every state: blank, recovering, or with a failed disk.
+
+use super::packet::Packet;
+use super::{Context, Life, Open, Replica};
+use bytes::Bytes;
+use caulk_consensus::{Batch, Condition, Consensus, Identity, Log, Member, Reign, Time};
+use caulk_storage::{Draft, Failure, Reader, Suspect};
+
+impl Replica {
+    pub fn now(&self) -> Time {
+        self.context.now()
+    }
+
+    /// Changes when an operator's `recover` replaces the history. All that was applied is then void.
+    pub fn era(&self) -> u32 {
+        0
+    }
+
+    /// The cluster has reported a loss.
+    pub fn is_lost(&self) -> bool {
+        self.consensus().is_some_and(|consensus| matches!(consensus.condition(), Condition::Lost(_)))
+    }
+
+    /// Who leads, as far as this node knows; it may be this node.
+    pub fn leader(&self) -> Option<(Member, Reign)> {
+        self.consensus()?.leader()
+    }
+
+    /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.
+    pub fn send_parcel(&mut self, to: Member, parcel: Bytes) {
+        let Life::Open(open) = &mut self.life else { return };
+        if let Some(news) = open.consensus.commit_news(to) {
+            open.send(&mut self.context, to, news);
+        }
+        self.context.send(to, &Packet::Parcel { cluster: open.storage.cluster().public(), parcel });
+    }
+
+    /// The end of this node's log.
+    pub fn end(&self) -> Identity {
+        self.log().map_or(Identity::GENESIS, Log::end)
+    }
+
+    /// The newest entry known to be committed. It is on this node's chain, though perhaps not yet fetched.
+    /// It falls back if the node has to read its disk afresh.
+    pub fn commit(&self) -> Identity {
+        self.log().map_or(Identity::GENESIS, Log::commit)
+    }
+
+    /// Entries up to this one may be gone.
+    pub fn trim(&self) -> Identity {
+        self.log().map_or(Identity::GENESIS, Log::trim)
+    }
+
+    /// The entries that follow `after`, if they are still in memory. They may go past `commit`.
+    pub fn recent(&self, after: Identity) -> Option<Batch> {
+        self.log()?.recent(after)
+    }
+
+    /// Whether the entry after `after` is on this node's disk, as far as it knows.
+    pub fn holds_after(&self, after: Identity) -> bool {
+        self.log().is_some_and(|log| log.holdings().after(after).is_some())
+    }
+
+    /// `None` while the node has no usable disk, or does not know which history it answers for.
+    pub fn reader(&self) -> Option<Reader> {
+        self.log().and(self.opened()).map(Open::reader)
+    }
+
+    pub fn handle_suspect(&mut self, suspect: Suspect) {
+        self.with_open(|open, context| open.examine(context, suspect));
+    }
+
+    /// An empty batch after `end`, if this node leads and may add to the log now. It may not while it hands
+    /// over, or while too much is uncommitted. The replica itself writes each reign's opening entry.
+    pub fn draft(&mut self) -> Option<Draft> {
+        let (open, end) = (self.opened()?, self.end());
+        let reign = open.consensus.may_propose().filter(|&reign| reign == end.reign)?;
+        Some(open.storage.draft(end, reign))
+    }
+
+    /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with
+    /// nothing written, if the disk has no room for it.
+    pub fn propose(&mut self, draft: Draft) -> Option<Batch> {
+        self.with_open(|open, context| open.propose(context, draft))?
+    }
+
+    /// Too few disks have room: clients' writes should be refused, so that housekeeping can go on.
+    pub fn is_full(&self) -> bool {
+        self.consensus().is_some_and(Consensus::is_full)
+    }
+
+    /// Asks a quorum whether this node still leads. Calls before the next `step` share one exchange.
+    pub fn request_confirmation(&mut self) -> Option<u64> {
+        self.consensus_mut()?.request_confirmation()
+    }
+
+    /// Every ticket up to this one is confirmed, and `commit` is of this reign. Zero if this node does not
+    /// lead. Each reign counts its tickets afresh.
+    pub fn confirmed(&self) -> u64 {
+        self.consensus().map_or(0, Consensus::confirmed)
+    }
+
+    /// Starts to pass leadership to `to`, or to whoever is fittest.
+    pub fn hand_over(&mut self, to: Option<Member>) {
+        let now = self.now();
+        if let Some(consensus) = self.consensus_mut() {
+            consensus.hand_over(now, to);
+        }
+    }
+
+    /// A node whose state is loaded is preferred as leader.
+    pub fn set_loaded(&mut self, loaded: bool) {
+        self.context.loaded = loaded;
+    }
+
+    /// The newest whole checkpoint from which the held log leads on; `Identity::GENESIS` for the empty state.
+    pub fn rebuild_from(&self) -> Option<Identity> {
+        self.log()?.rebuild_from()
+    }
+
+    /// Writes the state after the committed entry `at`, in the background. While one is being written, only
+    /// the newest request waits. One that the node already has is ignored.
+    pub fn write_checkpoint(&mut self, at: Identity, chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>) {
+        if let Life::Open(open) = &mut self.life {
+            open.checkpointer.request(at, chunks);
+        }
+    }
+
+    /// No peer can mend this node's checkpoint: write a fresh one at whatever is applied.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.opened()
+            .is_some_and(|open| open.consensus.wants_checkpoint() && open.checkpointer.is_idle(self.now()))
+    }
+
+    /// On a leader: the log may be trimmed up to here, for a majority has an aged checkpoint that new.
+    pub fn trimmable(&self) -> Option<Identity> {
+        self.consensus()?.trimmable()
+    }
+
+    /// A `Content::Trim` was applied.
+    pub fn handle_trim(&mut self, to: Identity) {
+        let now = self.now();
+        if let Some(consensus) = self.consensus_mut() {
+            consensus.handle_trim(now, to);
+        }
+    }
+
+    fn consensus(&self) -> Option<&Consensus> {
+        self.opened().map(|open| &open.consensus)
+    }
+
+    fn consensus_mut(&mut self) -> Option<&mut Consensus> {
+        match &mut self.life {
+            Life::Open(open) => Some(&mut open.consensus),
+            _ => None,
+        }
+    }
+
+    /// Until a log is anchored, what it holds may be of a history that was never committed.
+    fn log(&self) -> Option<&Log> {
+        self.consensus().map(Consensus::log).filter(|log| log.is_anchored())
+    }
+}
+
+impl Open {
+    pub(super) fn reader(&self) -> Reader {
+        self.storage.reader(self.consensus.log().holdings())
+    }
+
+    pub(super) fn propose(&mut self, context: &mut Context, draft: Draft) -> Result<Option<Batch>, Failure> {
+        let batch = draft.finish();
+        if !self.make_room(context, batch.run.span())? {
+            return Ok(None);
+        }
+        self.consensus.propose(context.now(), batch.clone());
+        Ok(Some(batch))
+    }
+}

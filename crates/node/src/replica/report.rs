@@ -1,0 +1,241 @@
+//! The replica in words: its status, and a line in the operator's log for each decision.
+
+use super::{Context, Life, Open, Replica};
+use crate::api::{Level, Output};
+use crate::config::Config;
+use crate::status::{Damage, Loss, Role, State, Status};
+use caulk_consensus::{self as consensus, Condition, Event, Grounds, LossCause, Members, RoleName, Run};
+use caulk_storage::Boot;
+
+/// A status lists no more damage than this.
+const MAX_DAMAGE_LISTED: usize = 100;
+
+impl Replica {
+    pub fn status(&self) -> Status {
+        let Context { config, counters, term, .. } = &self.context;
+        let mut status = Status {
+            name: config.name(config.me).into(),
+            members: config.names.clone(),
+            address: config.address.clone(),
+            term: term.0,
+            counters: *counters,
+            ..Status::default()
+        };
+        match &self.life {
+            Life::Open(open) => open.describe(config, &mut status),
+            Life::Failed { error, .. } => {
+                status.state = State::Repairing;
+                status.detail = format!("the disk is failing ({error}); the node keeps trying it");
+                status.damage.push(Damage::Disk { error: error.clone() });
+            }
+            Life::Blank(blank) => {
+                match blank.waiting_for(Members::all(config.names.len()).without(config.me)) {
+                    Some(silent) => {
+                        (status.state, status.waiting_for) = (State::Waiting, names(config, silent));
+                        status.detail =
+                            "the disk is empty; a second member must confirm which cluster this is".into();
+                    }
+                    None => {
+                        status.state = State::Blank;
+                        status.detail =
+                            "no data, and no member knows of a cluster; `caulk init` founds one".into();
+                    }
+                }
+            }
+        }
+        status
+    }
+}
+
+impl Open {
+    fn describe(&self, config: &Config, status: &mut Status) {
+        let (consensus, log) = (&self.consensus, self.consensus.log());
+        status.role = match consensus.role() {
+            RoleName::Follower => Role::Follower,
+            RoleName::Candidate => Role::Candidate,
+            RoleName::Leader => Role::Leader,
+        };
+        status.cluster_id = self.storage.cluster().public();
+        status.leader = consensus.leader().map(|(leader, _)| config.name(leader).into());
+        status.takes_writes = consensus.takes_writes();
+        status.proven = consensus.is_proven();
+        status.permits = consensus.permits().map(|trio| names(config, trio)).collect();
+        status.disk_full = !self.room.is_left() || consensus.is_full();
+        (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
+        status.commit_index = log.commit().index.0;
+        status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);
+        (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
+        status.verified = self.scrubber.has_seen_everything();
+        status.counters.bytes_set_aside = self.storage.bytes_set_aside();
+        status.damage = self.damage();
+
+        (status.state, status.detail) = match consensus.condition() {
+            Condition::Serving if status.leader.is_some() => (State::Serving, "in service".into()),
+            Condition::Serving => {
+                let absent =
+                    Members::all(config.names.len()).without(config.me).except(consensus.reachable());
+                status.waiting_for = names(config, absent);
+                (State::Serving, "healthy, but there is no leader yet".into())
+            }
+            Condition::Repairing => (State::Repairing, "fetching what is damaged from its peers".into()),
+            Condition::Recovering => (State::Recovering, "not yet shown to hold all that it promised".into()),
+            Condition::Waiting(silent) => {
+                status.waiting_for = names(config, silent);
+                (State::Waiting, waiting(config, silent))
+            }
+            Condition::Lost(loss) => {
+                let (first, last, reason) = (loss.first.0, loss.last.map(|last| last.0), lost(config, &loss));
+                status.loss = Some(Loss { certain: loss.certain, first, last, reason: reason.clone() });
+                (State::Lost, reason)
+            }
+        };
+    }
+
+    fn damage(&self) -> Vec<Damage> {
+        let log = self.consensus.log();
+        let entries = |hole: &Run| Damage::Entries {
+            first: hole.after.index.0 + 1,
+            last: hole.last.index.0,
+            bytes: hole.bytes(),
+        };
+        let mut damage: Vec<Damage> = log.holes().iter().take(MAX_DAMAGE_LISTED).map(entries).collect();
+        for held in log.checkpoints() {
+            damage.extend(
+                held.lacking().map(|bad| Damage::Checkpoint { index: held.at.index.0, pieces: bad.count() }),
+            );
+        }
+        if !log.is_anchored() {
+            damage.extend(self.damaged_after.map(|after| Damage::Tail { after }));
+        } else if damage.is_empty() && !log.is_whole() {
+            damage.push(Damage::Checkpoint { index: 0, pieces: 0 });
+        }
+        damage
+    }
+}
+
+impl Context {
+    pub(super) fn report_boot(&mut self, boot: &Boot) {
+        self.counters.bytes_read_at_start += boot.bytes_read;
+        self.report_blemish(boot.blemishes > 0, "a copy of the metadata, or padding in the log,");
+        boot.damage.iter().for_each(|&hole| self.report(Event::Damaged(hole)));
+    }
+
+    /// Damage that needed no peer, and is already mended.
+    pub(super) fn report_blemish(&mut self, found: bool, what: &str) {
+        if found {
+            self.counters.damage_found += 1;
+            self.notice(Level::Warning, format!("{what} was damaged, and is rewritten"));
+        }
+    }
+
+    pub(super) fn report(&mut self, event: Event) {
+        let counters = &mut self.counters;
+        match &event {
+            Event::Stood(_) => counters.campaigns += 1,
+            Event::Voted { .. } => counters.votes_cast += 1,
+            Event::Elected { .. } | Event::Follows { .. } => counters.leader_changes += 1,
+            Event::Damaged(_) | Event::CheckpointDamaged { .. } => counters.damage_found += 1,
+            Event::Recovered(_) => counters.recoveries += 1,
+            Event::Moved { member, address } if *member != self.config.me => {
+                self.output.push_back(Output::Moved { member: *member, address: address.clone() });
+            }
+            _ => {}
+        }
+        let (level, text) = words(&self.config, event);
+        self.notice(level, text);
+    }
+}
+
+fn words(config: &Config, event: Event) -> (Level, String) {
+    use Level::{Error, Info, Warning};
+    let list = |members| names(config, members).join(", ");
+    match event {
+        Event::Booted { proven: true, why } => (Info, format!("starts proven: {why}")),
+        Event::Booted { proven: false, why } => {
+            (Warning, format!("starts unproven, and will recover: {why}"))
+        }
+        Event::Stood(term) => (Info, format!("stands for term {}", term.0)),
+        Event::Voted { term, candidate } => {
+            (Info, format!("votes for {} in term {}", config.name(candidate), term.0))
+        }
+        Event::Elected { term, voters } => {
+            (Info, format!("leads in term {}, elected by {}", term.0, list(voters)))
+        }
+        Event::Follows { term, leader } => {
+            (Info, format!("follows {} in term {}", config.name(leader), term.0))
+        }
+        Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
+        Event::TrioChanged(Some(trio)) => {
+            (Warning, format!("only {} keep up: asking for permits", list(trio)))
+        }
+        Event::TrioChanged(None) => (Info, "four nodes keep up again".into()),
+        Event::Damaged(run) => {
+            (Warning, format!("{} damaged or missing", entries(run.after.index.0 + 1, run.last.index.0)))
+        }
+        Event::CheckpointDamaged { at, pieces } => {
+            (Warning, format!("checkpoint {} has {pieces} bad pieces", at.index.0))
+        }
+        Event::Repaired => (Info, "repaired: no known damage is left".into()),
+        Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
+        Event::Waiting(silent) => (Warning, waiting(config, silent)),
+        Event::Lost(loss) => (Error, lost(config, &loss)),
+        Event::Decided { target, grounds } => {
+            let evidence = match grounds {
+                Grounds::Witnesses(witnesses) => {
+                    format!("{} are serving and hold every commit", list(witnesses))
+                }
+                Grounds::Everyone => "every member answered, and nothing points beyond it".into(),
+            };
+            (
+                Info,
+                format!("recovers to entry {} of term {}: {evidence}", target.index.0, target.reign.term.0),
+            )
+        }
+        Event::Recovered(end) => (Info, format!("recovered: proven up to entry {}", end.index.0)),
+        Event::Jumped { from, to } => (
+            Warning,
+            format!("the log after entry {} is trimmed: going on from entry {}", from.index.0, to.index.0),
+        ),
+        Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
+        Event::Moved { member, address } => {
+            (Warning, format!("{} has moved to {address}", config.name(member)))
+        }
+        Event::Halted(entry) => (Error, diverged(entry.index.0)),
+    }
+}
+
+fn names(config: &Config, members: Members) -> Vec<String> {
+    let known = members.filter(|member| member.position() < config.names.len());
+    known.iter().map(|member| config.name(member).into()).collect()
+}
+
+fn entries(first: u64, last: u64) -> String {
+    if first == last { format!("entry {first} is") } else { format!("entries {first} to {last} are") }
+}
+
+fn waiting(config: &Config, silent: Members) -> String {
+    format!(
+        "waiting for {}, who may hold writes that no one in reach can vouch for",
+        names(config, silent).join(", ")
+    )
+}
+
+fn lost(config: &Config, loss: &consensus::Loss) -> String {
+    let first = loss.first.0;
+    let which =
+        loss.last.map_or(format!("entry {first}, and any after it, is"), |last| entries(first, last.0));
+    let verdict = if loss.certain { "lost" } else { "perhaps lost" };
+    let evidence = match loss.cause {
+        LossCause::Floors(who) => format!("{} finished writing further", names(config, who).join(", ")),
+        LossCause::Heads(who) => format!("{} may have acknowledged more", names(config, who).join(", ")),
+        LossCause::Checkpoints => "they are trimmed, and no checkpoint can be pieced together".into(),
+        LossCause::Diverged => return diverged(first),
+    };
+    format!("{which} {verdict}: no intact copy is left, and {evidence}; see `caulk recover`")
+}
+
+fn diverged(index: u64) -> String {
+    format!(
+        "two histories: entry {index} was committed, yet a node was told to cut it; both are kept, see `caulk recover`"
+    )
+}

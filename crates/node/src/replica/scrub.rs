@@ -1,0 +1,202 @@
+//! The scrubber reads every byte that the node keeps, a slice at a time, so that rot is found while the
+//! other copies are still good.
+//!
+//! The first pass covers what a boot had no time for, and goes as fast as the machine's budget lets it.
+//! Later passes are a trickle.
+
+use super::work::Outcome;
+use super::{Context, Open};
+use crate::config::VerifyOnStart;
+use crate::job::{Pace, Priority};
+use caulk_consensus::{Identity, Offset, Time};
+use caulk_storage::{Failure, Suspect};
+use std::ops::Range;
+use std::time::Duration;
+
+const TIME_ON_START: Duration = Duration::from_millis(500);
+/// Between two slices, and between two passes, once the first pass is done.
+const TRICKLE: Duration = Duration::from_millis(500);
+const REST: Duration = Duration::from_secs(5);
+/// The fill holds nothing of value, and may be most of an idle node's bytes.
+const PASSES_PER_FILL_CHECK: u64 = 16;
+
+pub struct Scrubber {
+    place: Place,
+    /// `Time::MAX` while a slice is being read.
+    due_at: Time,
+    passes: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Place {
+    Start,
+    /// It stops where the log ended when the pass began, or it would chase the writes for ever.
+    Log(Range<Offset>),
+    /// The first checkpoint from this offset on, from this piece.
+    Checkpoint(Offset, u32),
+    Fill(Offset),
+}
+
+pub struct Scrubbed {
+    next: Place,
+    bytes: u64,
+    doubt: Option<Doubt>,
+}
+
+enum Doubt {
+    Log(Range<Offset>),
+    Pieces(Identity, Vec<u32>),
+    Fill(Range<Offset>),
+}
+
+type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
+
+impl Scrubber {
+    pub fn new(now: Time) -> Scrubber {
+        Scrubber { place: Place::Start, due_at: now, passes: 0 }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.due_at
+    }
+
+    pub fn has_seen_everything(&self) -> bool {
+        self.passes > 0
+    }
+}
+
+impl Open {
+    /// Does as much of the first pass as `--verify-on-start` asks for, before the node says a word.
+    pub(super) fn verify_on_start(
+        &mut self,
+        context: &mut Context,
+        pace: &mut dyn Pace,
+    ) -> Result<(), Failure> {
+        let until = match context.config.verify_on_start {
+            VerifyOnStart::Tail => return Ok(()),
+            VerifyOnStart::Budget => context.now() + TIME_ON_START,
+            VerifyOnStart::Full => {
+                // Storage has just read the whole log.
+                self.scrubber.place = Place::Checkpoint(0, 0);
+                Time::MAX
+            }
+        };
+        while context.now() < until
+            && let Some(slice) = self.next_slice(context)
+        {
+            let scrubbed = slice(pace);
+            context.counters.bytes_read_at_start += scrubbed.bytes;
+            self.on_scrubbed(context, scrubbed)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_scrub(&mut self, context: &mut Context) {
+        if self.scrubber.due_at <= context.now()
+            && let Some(slice) = self.next_slice(context)
+        {
+            self.scrubber.due_at = Time::MAX;
+            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(slice(pace)));
+        }
+    }
+
+    /// Returns `None`, having set when to look again, if there is nothing to read now.
+    fn next_slice(&mut self, context: &mut Context) -> Option<Slice> {
+        let (log, size) = (self.consensus.log(), context.config.slice_bytes);
+        loop {
+            self.scrubber.place = match self.scrubber.place.clone() {
+                Place::Start => Place::Log(0..log.holdings().runs().last().map_or(0, |run| run.last.end)),
+                Place::Log(rest) => {
+                    let run = log.holdings().runs().iter().find(|run| run.last.end > rest.start);
+                    match run.map(|run| run.after.end.max(rest.start)).filter(|&start| start < rest.end) {
+                        Some(start) => return Some(self.log_slice(start..rest.end, size)),
+                        None => Place::Checkpoint(0, 0),
+                    }
+                }
+                Place::Checkpoint(from, piece) => {
+                    match log.checkpoints().iter().find(|held| held.is_whole() && held.at.end >= from) {
+                        Some(held) if held.at.end == from => {
+                            return Some(self.checkpoint_slice(held.at, piece, size));
+                        }
+                        Some(held) => Place::Checkpoint(held.at.end, 0),
+                        None => Place::Fill(0),
+                    }
+                }
+                // Until the node knows where its log ends, what lies beyond the mark is evidence.
+                Place::Fill(_) if !log.is_anchored() => {
+                    self.scrubber.due_at = context.now() + TRICKLE;
+                    return None;
+                }
+                Place::Fill(from) => {
+                    let unwritten = self.storage.unwritten();
+                    let start = from.max(unwritten.start);
+                    if start < unwritten.end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
+                        return Some(self.fill_slice(start..unwritten.end.min(start + size)));
+                    }
+                    self.scrubber =
+                        Scrubber { passes: self.scrubber.passes + 1, ..Scrubber::new(context.now() + REST) };
+                    context.counters.scrub_passes += 1;
+                    return None;
+                }
+            };
+        }
+    }
+
+    fn log_slice(&self, rest: Range<Offset>, size: u64) -> Slice {
+        let (reader, span) = (self.reader(), rest.start..rest.end.min(rest.start + size));
+        Box::new(move |pace| {
+            let bytes = span.end - span.start;
+            pace.spend(bytes);
+            let doubt = (!reader.is_sound(span.clone())).then(|| Doubt::Log(span.clone()));
+            Scrubbed { next: Place::Log(span.end..rest.end), bytes, doubt }
+        })
+    }
+
+    fn checkpoint_slice(&self, at: Identity, first: u32, size: u64) -> Slice {
+        let checkpoints = self.storage.checkpoints().clone();
+        Box::new(move |pace| {
+            let mut bytes = 0;
+            let (bad, next) = checkpoints.verify(at, first, size, &mut |chunk| bytes += chunk);
+            pace.spend(bytes);
+            let pieces =
+                if bad.contains(0) { vec![0] } else { bad.ranges().iter().cloned().flatten().collect() };
+            let next =
+                next.map_or(Place::Checkpoint(at.end + 1, 0), |piece| Place::Checkpoint(at.end, piece));
+            Scrubbed { next, bytes, doubt: Some(Doubt::Pieces(at, pieces)) }
+        })
+    }
+
+    fn fill_slice(&self, span: Range<Offset>) -> Slice {
+        let reader = self.reader();
+        Box::new(move |pace| {
+            let bytes = span.end - span.start;
+            pace.spend(bytes);
+            let doubt = (!reader.is_fill(span.clone())).then(|| Doubt::Fill(span.clone()));
+            Scrubbed { next: Place::Fill(span.end), bytes, doubt }
+        })
+    }
+
+    pub(super) fn on_scrubbed(&mut self, context: &mut Context, scrubbed: Scrubbed) -> Result<(), Failure> {
+        let first_slice = matches!(&self.scrubber.place, Place::Log(rest) if rest.start == 0);
+        let pause = if self.scrubber.has_seen_everything() { TRICKLE } else { Duration::ZERO };
+        (self.scrubber.place, self.scrubber.due_at) = (scrubbed.next, context.now() + pause);
+        context.counters.bytes_scrubbed += scrubbed.bytes;
+        self.flush(context)?;
+        if first_slice {
+            context.report_blemish(self.storage.mend_metadata()?, "a copy of the metadata");
+        }
+        match scrubbed.doubt {
+            None => {}
+            Some(Doubt::Log(span)) => self.examine_log(context, span)?,
+            Some(Doubt::Pieces(at, pieces)) => {
+                pieces
+                    .into_iter()
+                    .try_for_each(|piece| self.examine(context, Suspect::Checkpoint { at, piece }))?;
+            }
+            Some(Doubt::Fill(span)) => {
+                context.report_blemish(self.storage.mend_fill(span)?, "unwritten space")
+            }
+        }
+        Ok(())
+    }
+}
