@@ -57,7 +57,8 @@ fn cut<T: Item>(
 ) -> impl Iterator<Item = Vec<u8>> {
     let mut done = 0;
     std::iter::from_fn(move || {
-        let mut chunk = vec![kind];
+        let mut chunk = Vec::with_capacity(chunk_bytes as usize);
+        chunk.push(kind);
         for item in tree.slice(done..tree.len()) {
             let before = chunk.len();
             let hash = encode(item, &mut chunk);

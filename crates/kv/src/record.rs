@@ -9,6 +9,7 @@ use crate::codec::{Malformed, Sink, Source};
 use crate::tree::Item;
 use bytes::Bytes;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Where in the log an entry was written.
 pub type Place = u64;
@@ -144,6 +145,10 @@ impl Item for Record {
 
     fn fence(&self) -> Arc<[u8]> {
         Record::key(self).into()
+    }
+
+    fn tag(key: &[u8]) -> Option<u32> {
+        Some(xxh3_64(key) as u32)
     }
 }
 

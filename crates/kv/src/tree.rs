@@ -18,7 +18,15 @@ pub(crate) trait Item: Clone {
 
     fn key(&self) -> &Self::Key;
     fn fence(&self) -> Self::Fence;
+
+    /// A hash of a key that lies outside its item, where each comparison is likely to miss the cache.
+    fn tag(_: &Self::Key) -> Option<u32> {
+        None
+    }
 }
+
+/// An item, and its key's tag.
+type Slot<T> = (Option<u32>, T);
 
 #[derive(Clone)]
 pub(crate) struct Tree<T: Item> {
@@ -28,7 +36,7 @@ pub(crate) struct Tree<T: Item> {
 
 #[derive(Clone)]
 enum Node<T: Item> {
-    Leaf(Vec<T>),
+    Leaf(Vec<Slot<T>>),
     Branch(Vec<Child<T>>),
 }
 
@@ -55,7 +63,7 @@ impl<T: Item> Tree<T> {
         let mut node = &*self.root;
         loop {
             match node {
-                Node::Leaf(items) => return search(items, key).ok().map(|at| &items[at]),
+                Node::Leaf(items) => return search(items, key).ok().map(|at| &items[at].1),
                 Node::Branch(children) => node = &children[route(children, key)].node,
             }
         }
@@ -66,7 +74,7 @@ impl<T: Item> Tree<T> {
         let mut node = &mut self.root;
         loop {
             match Arc::make_mut(node) {
-                Node::Leaf(items) => return search(items, key).ok().map(|at| &mut items[at]),
+                Node::Leaf(items) => return search(items, key).ok().map(|at| &mut items[at].1),
                 Node::Branch(children) => {
                     let at = route(children, key);
                     node = &mut children[at].node;
@@ -103,11 +111,11 @@ impl<T: Item> Tree<T> {
             next += items.len();
             Some(items)
         });
-        leaves.flatten()
+        leaves.flatten().map(|(_, item)| item)
     }
 
     /// The item of this rank, and those after it in its leaf.
-    fn leaf_from(&self, mut rank: usize) -> &[T] {
+    fn leaf_from(&self, mut rank: usize) -> &[Slot<T>] {
         assert!(rank < self.len);
         let mut node = &*self.root;
         loop {
@@ -159,7 +167,7 @@ impl<T: Item> Node<T> {
 
     fn into_child(self) -> Child<T> {
         let (fence, len) = match &self {
-            Node::Leaf(items) => (items[0].fence(), items.len()),
+            Node::Leaf(items) => (items[0].1.fence(), items.len()),
             Node::Branch(children) => (children[0].fence.clone(), count(children)),
         };
         Child { fence, len, node: Arc::new(self) }
@@ -169,9 +177,9 @@ impl<T: Item> Node<T> {
     fn insert(&mut self, item: T) -> (Option<T>, Option<Child<T>>) {
         let grew_at = match self {
             Node::Leaf(items) => match search(items, item.key()) {
-                Ok(at) => return (Some(std::mem::replace(&mut items[at], item)), None),
+                Ok(at) => return (Some(std::mem::replace(&mut items[at].1, item)), None),
                 Err(at) => {
-                    items.insert(at, item);
+                    items.insert(at, (T::tag(item.key()), item));
                     at
                 }
             },
@@ -204,7 +212,7 @@ impl<T: Item> Node<T> {
 
     fn remove(&mut self, key: &T::Key) -> Option<T> {
         match self {
-            Node::Leaf(items) => search(items, key).ok().map(|at| items.remove(at)),
+            Node::Leaf(items) => search(items, key).ok().map(|at| items.remove(at).1),
             Node::Branch(children) => {
                 let at = route(children, key);
                 let child = &mut children[at];
@@ -236,8 +244,11 @@ fn merge<T: Item>(children: &mut Vec<Child<T>>, at: usize) {
     }
 }
 
-fn search<T: Item>(items: &[T], key: &T::Key) -> Result<usize, usize> {
-    items.binary_search_by(|item| item.key().cmp(key))
+/// A key that is present is found by its tag, with one comparison.
+fn search<T: Item>(items: &[Slot<T>], key: &T::Key) -> Result<usize, usize> {
+    let tagged =
+        T::tag(key).and_then(|tag| items.iter().position(|slot| slot.0 == Some(tag) && slot.1.key() == key));
+    tagged.map_or_else(|| items.binary_search_by(|(_, item)| item.key().cmp(key)), Ok)
 }
 
 fn route<T: Item>(children: &[Child<T>], key: &T::Key) -> usize {
