@@ -101,7 +101,9 @@ impl Page {
     pub fn dots(&mut self, title: &str, rows: &[String], series: &[Series]) -> Result<()> {
         let (left, right) = extent(series, |point| point.0);
         self.plot(title, 110 + 24 * rows.len() as u32, |area| {
-            let scale = (left.max(1e-3) / 2.0..right.max(1.0) * 4.0).log_scale();
+            // Whole decades, with room on the right for the legend.
+            let (low, high) = (left.clamp(1e-3, 1e9).log10().floor(), (2.0 * right.max(1.0)).log10().ceil());
+            let scale = (10f64.powf(low.min(high - 2.0))..10f64.powf(high)).log_scale();
             let mut chart = ChartBuilder::on(area)
                 .margin(12)
                 .x_label_area_size(30)

@@ -117,8 +117,11 @@ impl Keys {
     }
 
     pub(super) fn name(key: u32) -> Bytes {
-        let digits = (0..DIGITS as u32).rev().map(|place| b'0' + (key / 10u32.pow(place) % 10) as u8);
-        PREFIX.iter().copied().chain(digits).collect()
+        let (mut digits, mut rest) = ([0; DIGITS], key);
+        for digit in digits.iter_mut().rev() {
+            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
+        }
+        [PREFIX, &digits].concat().into()
     }
 
     pub(super) fn number(&self, name: &[u8]) -> Option<u32> {
