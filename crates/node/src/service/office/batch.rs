@@ -85,9 +85,13 @@ impl Office {
         } else {
             // The tip now holds what the log never will. A new one is made once all before is committed.
             self.next_batch_at = cx.now + cx.config.heartbeat_interval;
-            results
-                .iter()
-                .for_each(|(work, ..)| cx.post.answer(work.ticket, Answer::Done(Err(Error::NoSpace))));
+            let deposed = cx.replica.leader().is_none();
+            for (work, ..) in results {
+                cx.post.answer(
+                    work.ticket,
+                    if deposed { Answer::NotExecuted } else { Answer::Done(Err(Error::NoSpace)) },
+                );
+            }
             return cx.out.discard(tip);
         }
         self.tip = Some(tip);
