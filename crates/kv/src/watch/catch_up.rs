@@ -65,13 +65,17 @@ impl Watchers {
     pub(super) fn catch_up_from_memory(&mut self, store: &Store, recent: &Recent) {
         let oldest = store.oldest_event();
         for number in std::mem::take(&mut self.ready) {
-            let watcher = &self.watchers[&number];
+            let watcher = self.watchers.get_mut(&number).expect("it was ready");
             let (stream_id, watch) = (watcher.stream, watcher.watch.id);
             let stream = self.streams.get_mut(&stream_id).expect("a watcher ends with its stream");
             if watcher.next < oldest {
                 self.remove(number);
                 self.send(stream_id, WatchNews::Compacted { watch, oldest });
-            } else if stream.unsent >= self.window {
+                continue;
+            }
+            // Revision 1 is the empty store, and no entry is to be found for it.
+            watcher.next = watcher.next.max(Revision(2));
+            if stream.unsent >= self.window {
                 stream.blocked.insert(number);
             } else {
                 self.ready.insert(number);

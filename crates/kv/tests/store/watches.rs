@@ -174,6 +174,15 @@ fn ids_are_assigned_around_those_that_the_client_chose() {
 }
 
 #[test]
+fn a_watch_from_revision_one_asks_the_log_for_the_first_write() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+    cluster.op(put("a", "")).unwrap();
+    cluster.recent.shrink_to(0);
+    exchange(&cluster, &mut watchers, vec![watch(1, 1)]);
+    assert_eq!(watchers.start_catch_up().unwrap().first, Revision(2));
+}
+
+#[test]
 fn a_watch_from_the_compaction_point_lacks_its_previous_value_and_an_older_one_is_ended() {
     let mut cluster = Cluster::new();
     ["2", "3"].into_iter().for_each(|value| _ = cluster.op(put("a", value)));
