@@ -13,6 +13,7 @@ pub mod load;
 pub mod node;
 pub mod page;
 pub mod rack;
+pub mod sim;
 pub mod usage;
 
 /// What a command found: in words for a person, and as JSON for a script.

@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, full_log, node, rack};
+use caulk_lab::{Findings, bench, chaos, compare, full_log, node, rack, sim};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -25,6 +25,7 @@ enum Command {
     RackOutage(rack::OutageArgs),
     RackShare(rack::ShareArgs),
     RackMerge(rack::MergeArgs),
+    Sim(sim::Args),
 }
 
 fn main() -> Result<ExitCode> {
@@ -38,6 +39,7 @@ fn main() -> Result<ExitCode> {
         Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),
         Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),
         Command::RackMerge(args) => conclude(&rack::run_merge(args)?, json),
+        Command::Sim(args) => conclude(&sim::run(&args), json),
     }
 }
 

@@ -11,7 +11,7 @@ pub struct MemoryDisk {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct State {
     files: BTreeMap<String, MemoryFile>,
     held: BTreeMap<u64, MemoryFile>,
@@ -25,6 +25,18 @@ struct MemoryFile {
     bytes: Arc<Mutex<Vec<u8>>>,
 }
 
+/// All that a disk held at one moment, its inodes and its journal included.
+pub struct Image {
+    state: State,
+    bytes: Vec<Vec<u8>>,
+}
+
+impl State {
+    fn all_files(&self) -> impl Iterator<Item = &MemoryFile> {
+        self.files.values().chain(self.held.values())
+    }
+}
+
 impl MemoryDisk {
     pub fn new(block_bytes: u64) -> MemoryDisk {
         MemoryDisk { block_bytes, state: Mutex::default() }
@@ -35,6 +47,16 @@ impl MemoryDisk {
         for (name, file) in &self.state().files {
             visitor(name, file.inode, &file.bytes());
         }
+    }
+
+    pub fn image(&self) -> Image {
+        let state = self.state().clone();
+        Image { bytes: state.all_files().map(|file| file.bytes().clone()).collect(), state }
+    }
+
+    pub fn revert(&self, image: Image) {
+        image.state.all_files().zip(image.bytes).for_each(|(file, bytes)| *file.bytes() = bytes);
+        *self.state() = image.state;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

@@ -23,7 +23,7 @@ pub use fastrand::Rng;
 pub use folder::Folder;
 pub use journal::{Change, Gauge, Medium, Record};
 pub use layer::{Call, Fate, FaultyDisk, Gremlin};
-pub use memory::MemoryDisk;
+pub use memory::{Image, MemoryDisk};
 pub use power::{Aftermath, PowerLoss, Remains, lose_power};
 pub use steering::{Faults, Steered, wall_clock};
 

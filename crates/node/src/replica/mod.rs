@@ -22,6 +22,7 @@ use caulk_consensus::{
 use caulk_storage::{self as storage, Boot, ClusterId, Failure, Storage};
 use founding::Blank;
 use packet::Packet;
+pub use packet::describe_message;
 use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::time::Duration;

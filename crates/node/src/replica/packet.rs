@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Seeds the checksum, so that a node which speaks another version is not misunderstood.
 const VERSION: u64 = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Packet {
     /// From a blank node: which cluster is this?
     Hello {
@@ -24,6 +24,16 @@ pub enum Packet {
         cluster: u64,
         parcel: Bytes,
     },
+}
+
+/// What a message between two nodes says, for a trace.
+pub fn describe_message(message: &[u8]) -> String {
+    match Packet::decode(message) {
+        Some(Packet::Consensus { message, .. }) => format!("{message:?}"),
+        Some(Packet::Parcel { parcel, .. }) => format!("Parcel of {} bytes", parcel.len()),
+        Some(packet) => format!("{packet:?}"),
+        None => "garbage".into(),
+    }
 }
 
 impl Packet {

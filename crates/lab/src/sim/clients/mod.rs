@@ -1,0 +1,290 @@
+//! Simulated clients, and the judge of all that they are told.
+//!
+//! The committed log gives the order of the writes. The judge finds the request behind each entry, runs it on a
+//! naive [`Model`], and keeps the answer. Every reply must then be the model's at the revision that it names,
+//! and that revision must not be older than any that a client had seen when the request was sent. Since a
+//! write is committed between its request and its reply, that is linearizability, checked in linear time.
+
+mod leases;
+mod model;
+mod replies;
+mod watches;
+mod workload;
+
+use super::dice::Dice;
+use super::oracle::Written;
+use super::outcome::{Check, Stop, Tally, require};
+use super::setup::{Load, Setup};
+use super::world::Input;
+use crate::disk::Rng;
+use bytes::Bytes;
+use caulk_consensus::{Member, Members};
+use caulk_node::kv::{Command, Deed, Effects, LeaseId, Op, Prior, Put, Response, Revision};
+use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId};
+use caulk_storage::Content;
+use leases::Leases;
+use model::{Model, Version};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use watches::Watcher;
+pub use workload::{linearizable, signed};
+
+/// The most requests that the background load leaves unanswered on one node.
+const MAX_PENDING: usize = 6;
+
+pub struct Clients {
+    load: Load,
+    rng: Rng,
+    /// Every request ever sent, by its id.
+    calls: Vec<Call>,
+    pending: BTreeSet<(Member, RequestId)>,
+    /// The newest revision that any client has been told of.
+    seen: Revision,
+    /// The newest compaction that a client has been told of.
+    seen_compacted: Revision,
+    receipts: Vec<Receipt>,
+    newest_acknowledged_write: Option<Duration>,
+    watchers: Vec<Watcher>,
+    streams: u64,
+    winding_down: bool,
+    awaits_expiry: bool,
+    pub tally: Tally,
+
+    // The truth, from the committed log.
+    model: Model,
+    leases: Leases,
+    records: Vec<(Receipt, Bytes)>,
+    committed: Index,
+    /// Where each began, and at which revision.
+    epochs: Vec<(Index, Revision)>,
+    /// By a client's request, or by trimming.
+    compacted: Revision,
+    trimmed: Index,
+}
+
+pub struct Call {
+    member: Member,
+    request: Request,
+    sent: Duration,
+    /// `seen` and `seen_compacted` when it was sent.
+    floor: Revision,
+    compacted_floor: Revision,
+    /// What became of it in the log.
+    effect: Option<Effect>,
+    /// The client was told that it had no effect.
+    denied: bool,
+
+    pub answer: Option<Result<Reply, Error>>,
+}
+
+enum Effect {
+    Executed(Response),
+    Appended(Receipt),
+}
+
+impl Clients {
+    pub fn new(setup: &Setup, rng: Rng) -> Clients {
+        Clients {
+            load: setup.load,
+            rng,
+            calls: Vec::new(),
+            pending: BTreeSet::new(),
+            seen: Revision(1),
+            seen_compacted: Revision(0),
+            receipts: Vec::new(),
+            newest_acknowledged_write: None,
+            watchers: Vec::new(),
+            streams: 0,
+            winding_down: false,
+            awaits_expiry: false,
+            tally: Tally::default(),
+            model: Model::new(),
+            leases: Leases::new(setup.timing.drift_percent),
+            records: Vec::new(),
+            committed: Index(0),
+            epochs: Vec::new(),
+            compacted: Revision(0),
+            trimmed: Index(0),
+        }
+    }
+
+    /// A burst of the background load. Clients reach every node that is awake, whatever the peers' network does.
+    pub fn act(&mut self, now: Duration, awake: Members, leaders: Members) -> Vec<(Member, Input)> {
+        let mut inputs = Vec::new();
+        if self.load.watches {
+            self.tend_watchers(awake, &mut inputs);
+        }
+        for _ in 0..if self.winding_down { 0 } else { self.rng.pick(&[1, 1, 2, 4]) } {
+            let pool = if leaders.is_empty() || self.rng.percent(40) { awake } else { leaders };
+            if let Some(member) =
+                self.rng.one_of(pool).filter(|&member| self.pending_on(member).count() < MAX_PENDING)
+            {
+                let request = self.draw_request();
+                inputs.push((member, self.send(member, request, now)));
+            }
+        }
+        inputs
+    }
+
+    /// A write that shows whether the cluster takes any.
+    pub fn probe(&mut self, member: Member, now: Duration) -> Input {
+        let put = Put { key: "probe".into(), value: signed(self.next_id(), b""), ..Put::default() };
+        self.send(member, linearizable(Op::Put(put)), now)
+    }
+
+    pub fn next_id(&self) -> RequestId {
+        RequestId(self.calls.len() as u64)
+    }
+
+    pub fn call(&self, id: RequestId) -> &Call {
+        &self.calls[id.0 as usize]
+    }
+
+    pub fn send(&mut self, member: Member, request: Request, sent: Duration) -> Input {
+        let id = self.next_id();
+        if let Request::Kv { command: Command::Revoke(lease), .. } = request {
+            self.leases.handle_revoke_sent(lease);
+        }
+        let (floor, compacted_floor) = (self.seen, self.seen_compacted);
+        let (effect, denied, answer) = (None, false, None);
+        self.calls.push(Call {
+            member,
+            request: request.clone(),
+            sent,
+            floor,
+            compacted_floor,
+            effect,
+            denied,
+            answer,
+        });
+        self.pending.insert((member, id));
+        Input::Request(id, request)
+    }
+
+    /// When the newest write that has been acknowledged was sent.
+    pub fn newest_acknowledged_write(&self) -> Option<Duration> {
+        self.newest_acknowledged_write
+    }
+
+    /// Requests that it had not answered may still take effect.
+    pub fn handle_death(&mut self, member: Member) {
+        self.pending.retain(|&(on, _)| on != member);
+        self.disconnect_watchers(|(on, _)| on == member);
+    }
+
+    /// Ends the background load. With `awaits_expiry`, the leases that are now abandoned count as debt.
+    pub fn wind_down(&mut self, awaits_expiry: bool) {
+        (self.winding_down, self.awaits_expiry) = (true, awaits_expiry);
+    }
+
+    /// Something that the cluster still owes its clients.
+    pub fn debt(&self) -> Option<String> {
+        let unanswered =
+            self.pending.first().map(|&(member, id)| format!("{member:?} has not answered {id:?}"));
+        let lease = self.leases.any_existing().filter(|_| self.awaits_expiry);
+        unanswered.or_else(|| self.watch_debt()).or(lease.map(|lease| format!("{lease:?} has not expired")))
+    }
+
+    fn pending_on(&self, member: Member) -> impl Iterator {
+        self.pending.range((member, RequestId(0))..=(member, RequestId(u64::MAX)))
+    }
+
+    /// Whether the history from `revision` on may be incomplete, by compaction or by trimming.
+    fn may_be_compacted(&self, revision: Revision) -> bool {
+        revision <= self.compacted
+    }
+
+    /// Takes the committed entries in order.
+    pub fn handle_commit(&mut self, entry: &Written, now: Duration) -> Check {
+        let identity = entry.identity;
+        match &entry.content {
+            Content::Data(payload) => {
+                self.handle_payload(Receipt { index: identity.index, hash: identity.hash }, payload, now)?
+            }
+            Content::Trim(to) => self.handle_trim(to.index),
+            _ => {}
+        }
+        self.committed = identity.index;
+        Ok(())
+    }
+
+    /// An entry's effects must be those that the model finds for the request behind it.
+    fn handle_payload(&mut self, receipt: Receipt, payload: &[u8], now: Duration) -> Check {
+        let effects =
+            Effects::decode(payload).map_err(|_| Stop::Violation(format!("{receipt:?} is malformed")))?;
+        let changes: Vec<_> = effects.changes().iter().map(|(record, _)| record.to_key_value()).collect();
+        let mut next = None;
+        match effects.deed() {
+            Deed::None => {
+                next =
+                    changes.iter().find(|kv| kv.version > 0).map(|kv| self.execute(&kv.value)).transpose()?
+            }
+            Deed::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
+            Deed::Renew(_) => {}
+            Deed::Revoke(lease) => {
+                self.tally.add("leases ended", 1);
+                self.leases.handle_ended(*lease, now)?;
+                next = Some(self.model.latest().without_lease(*lease));
+            }
+            Deed::Compact(revision) => self.compacted = self.compacted.max(*revision),
+            Deed::Epoch { .. } => self.epochs.push((receipt.index, effects.revision())),
+            Deed::Opaque(record) => {
+                self.claim(record)?.effect = Some(Effect::Appended(receipt));
+                self.records.push((receipt, record.clone()));
+            }
+        }
+        let expected = next.iter().flat_map(|next| &next.events).map(|event| &event.kv);
+        require!(
+            expected.clone().eq(&changes),
+            "{receipt:?} has {changes:?}, and not {:?}",
+            Vec::from_iter(expected)
+        );
+        next.into_iter().for_each(|next| self.model.push(next));
+        let revision = self.model.latest().revision;
+        require!(
+            effects.revision() == revision,
+            "{receipt:?} is of {:?}, and not {revision:?}",
+            effects.revision()
+        );
+        if effects.changes().iter().any(|(_, prior)| *prior == Prior::Forgotten) {
+            self.compacted = revision;
+        }
+        Ok(())
+    }
+
+    /// History begins two epochs into what is left.
+    fn handle_trim(&mut self, to: Index) {
+        self.tally.add("trims", 1);
+        self.trimmed = self.trimmed.max(to);
+        self.epochs.retain(|&(index, _)| index > to);
+        let floor = self.epochs.get(2).map_or(self.model.latest().revision, |&(_, revision)| revision);
+        self.compacted = self.compacted.max(floor);
+    }
+
+    /// The request that a committed value came from. It takes effect once, and not after it was denied.
+    fn claim(&mut self, value: &[u8]) -> Check<&mut Call> {
+        let id = workload::author(value);
+        let call = id.and_then(|id| self.calls.get_mut(id.0 as usize));
+        let call = call
+            .ok_or_else(|| Stop::Violation(format!("nobody wrote {:?}", String::from_utf8_lossy(value))))?;
+        require!(call.effect.is_none(), "{id:?} took effect twice");
+        require!(!call.denied, "{id:?} took effect after its client was told that it had not");
+        Ok(call)
+    }
+
+    /// Runs the request behind a committed value on the model.
+    fn execute(&mut self, value: &[u8]) -> Check<Version> {
+        let request = self.claim(value)?.request.clone();
+        let Request::Kv { command: Command::Op(op), .. } = &request else {
+            return Err(Stop::Violation(format!("{request:?} changed a key")));
+        };
+        let (outcome, next) = self.model.latest().execute(op);
+        let orphan = next
+            .events
+            .iter()
+            .find(|event| event.kv.lease != LeaseId(0) && !self.leases.exists(event.kv.lease));
+        require!(orphan.is_none(), "a key was put on a lease that does not exist: {orphan:?}");
+        self.claim(value)?.effect = Some(Effect::Executed(Response { revision: next.revision, outcome }));
+        Ok(next)
+    }
+}

@@ -1,0 +1,173 @@
+//! Whether a reply is the right one.
+
+use super::model::without_inner_revisions;
+use super::{Call, Clients, Effect};
+use crate::sim::outcome::{Check, Stop, require};
+use bytes::Bytes;
+use caulk_node::kv::{self, Command, LeaseId, Op, Outcome, Range, Response, Revision};
+use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId, Verdict};
+use std::time::Duration;
+
+impl Clients {
+    pub fn handle_reply(&mut self, id: RequestId, result: Result<Reply, Error>, now: Duration) -> Check {
+        let call = &self.calls[id.0 as usize];
+        require!(self.pending.remove(&(call.member, id)), "{id:?} was answered twice");
+        let judged = match &result {
+            Ok(reply) => self.judge_reply(call, reply),
+            Err(error) => self.judge_error(call, error),
+        };
+        judged.map_err(|why| Stop::Violation(format!("{why}: {id:?} {:?} got {result:?}", call.request)))?;
+        self.tally.add(if result.is_ok() { "answers checked" } else { "errors checked" }, 1);
+        self.learn(id, &result, now)?;
+        let call = &mut self.calls[id.0 as usize];
+        call.denied = !matches!(result, Err(Error::TimedOut | Error::LeaderChanged));
+        call.answer = Some(result);
+        Ok(())
+    }
+
+    /// What the clients know from now on.
+    fn learn(&mut self, id: RequestId, result: &Result<Reply, Error>, now: Duration) -> Check {
+        let call = &self.calls[id.0 as usize];
+        if result.is_ok() && call.effect.is_some() {
+            self.newest_acknowledged_write = self.newest_acknowledged_write.max(Some(call.sent));
+        }
+        let command = if let Request::Kv { command, .. } = &call.request { Some(command) } else { None };
+        match (result, command) {
+            (Ok(Reply::Appended(receipt)), _) => self.receipts.push(*receipt),
+            (Err(Error::Kv(kv::Error::LeaseNotFound)), Some(command)) => {
+                self.leases.handle_told_gone(lease_of(command), now)?
+            }
+            (Ok(Reply::Kv(response)), Some(command)) => {
+                self.seen = self.seen.max(response.revision);
+                match (command, &response.outcome) {
+                    (Command::Compact(revision), _) => {
+                        self.seen_compacted = self.seen_compacted.max(*revision)
+                    }
+                    (_, Outcome::Renewed { ttl_seconds: ..=0 }) => {
+                        self.leases.handle_told_gone(lease_of(command), now)?
+                    }
+                    (_, Outcome::Granted { ttl_seconds, .. } | Outcome::Renewed { ttl_seconds }) => {
+                        self.tally.add("promises of leases checked", 1);
+                        self.leases.handle_promise(lease_of(command), call.sent, *ttl_seconds)?
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn judge_reply(&self, call: &Call, reply: &Reply) -> Result<(), String> {
+        match (&call.request, reply) {
+            (Request::Kv { command, serializable }, Reply::Kv(response)) => {
+                expect(self.model.at(response.revision).is_some(), "its revision is not committed")?;
+                match command {
+                    Command::Op(op) => {
+                        expect(*serializable || response.revision >= call.floor, "it is stale")?;
+                        self.judge_op(call, op, response, *serializable)
+                    }
+                    Command::Compact(revision) => expect(self.compacted >= *revision, "it is not committed"),
+                    Command::Revoke(lease) => expect(!self.leases.exists(*lease), "it is not committed"),
+                    _ => Ok(()),
+                }
+            }
+            (Request::Append { after, .. }, Reply::Appended(receipt)) => {
+                let is_contradicted =
+                    after.is_some_and(|after| !self.is_genuine(after) && after.index > self.trimmed);
+                expect(!is_contradicted, "its receipt is contradicted")?;
+                expect(
+                    matches!(call.effect, Some(Effect::Appended(true_one)) if true_one == *receipt),
+                    "it is not committed there",
+                )
+            }
+            (Request::ReadLog { from, limit, .. }, Reply::Records { records, next, .. }) => {
+                expect(records.len() <= *limit, "there are too many")?;
+                self.judge_records(*from, records, *next)
+            }
+            (Request::Check(receipt), Reply::Checked(verdict)) => {
+                let is_right = match verdict {
+                    Verdict::InHistory => self.is_genuine(*receipt),
+                    Verdict::Trimmed => receipt.index <= self.trimmed,
+                    Verdict::Contradicted => !self.is_genuine(*receipt),
+                };
+                expect(is_right, "the verdict is wrong")
+            }
+            _ => Err("it is of the wrong kind".into()),
+        }
+    }
+
+    fn judge_op(&self, call: &Call, op: &Op, response: &Response, serializable: bool) -> Result<(), String> {
+        let at = |revision| self.model.at(revision).ok_or("it reads the future");
+        let expected = match (&call.effect, op) {
+            (Some(Effect::Executed(expected)), _) => expected.clone(),
+            (_, Op::Range(range @ Range { revision: Revision(1..), .. })) => {
+                expect(range.revision <= response.revision, "it reads the future")?;
+                expect(serializable || range.revision >= call.compacted_floor, "that was compacted")?;
+                Response { revision: response.revision, outcome: at(range.revision)?.range(range) }
+            }
+            (_, Op::Range(range)) => {
+                Response { revision: response.revision, outcome: at(response.revision)?.range(range) }
+            }
+            _ => {
+                let (outcome, next) = at(response.revision)?.execute(op);
+                expect(next.events.is_empty(), "it is acknowledged and not committed")?;
+                Response { revision: response.revision, outcome }
+            }
+        };
+        let got = Response { outcome: without_inner_revisions(response.outcome.clone()), ..*response };
+        if got == expected { Ok(()) } else { Err(format!("the model says {expected:?}")) }
+    }
+
+    fn judge_records(&self, from: Index, records: &[(Receipt, Bytes)], next: Index) -> Result<(), String> {
+        // A read from the oldest that is retained may begin anywhere up to the trim point.
+        let first = records.first().map_or(next, |(receipt, _)| receipt.index);
+        let from = if from.0 == 0 { first.min(Index(self.trimmed.0 + 1)) } else { from };
+        expect(next.0 <= self.committed.0 + 1 || next == from, "it goes past the commit")?;
+        let expected =
+            self.records.iter().filter(|(receipt, _)| from <= receipt.index && receipt.index < next);
+        expect(expected.eq(records), "those are not the records that were committed")
+    }
+
+    fn judge_error(&self, call: &Call, error: &Error) -> Result<(), String> {
+        let is_unsure = matches!(error, Error::TimedOut | Error::LeaderChanged);
+        expect(is_unsure || call.effect.is_none(), "it took effect")?;
+        let (revision, serializable) = match &call.request {
+            Request::Kv { command: Command::Op(Op::Range(range)), serializable } => {
+                (range.revision, *serializable)
+            }
+            Request::Kv { command: Command::Compact(revision), .. } => (*revision, false),
+            _ => (Revision(0), false),
+        };
+        let is_possible = match (error, &call.request) {
+            (Error::Kv(kv::Error::Compacted), _) => revision.0 > 0 && self.may_be_compacted(revision),
+            (Error::Kv(kv::Error::FutureRevision), _) => serializable || revision > call.floor,
+            (Error::Kv(kv::Error::LeaseNotFound), Request::Kv { command, .. }) => lease_of(command).0 != 0,
+            (Error::Trimmed { .. }, Request::ReadLog { from, .. }) => *from <= self.trimmed,
+            (Error::Contradicted, Request::Append { after: Some(after), .. }) => !self.is_genuine(*after),
+            (Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted, _) => false,
+            _ => true,
+        };
+        expect(is_possible, "that is not true")
+    }
+
+    fn is_genuine(&self, receipt: Receipt) -> bool {
+        self.records.iter().any(|(genuine, _)| *genuine == receipt)
+    }
+}
+
+fn expect(condition: bool, otherwise: &str) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(otherwise.into()) }
+}
+
+/// The lease that a command names, if any.
+fn lease_of(command: &Command) -> LeaseId {
+    match command {
+        Command::Grant { lease, .. } | Command::Revoke(lease) | Command::Renew(lease) => *lease,
+        Command::Op(Op::Put(put)) => put.lease,
+        Command::Op(Op::Txn(txn)) => {
+            txn.success.first().map_or(LeaseId(0), |op| lease_of(&Command::Op(op.clone())))
+        }
+        _ => LeaseId(0),
+    }
+}

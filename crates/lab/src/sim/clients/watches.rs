@@ -1,0 +1,142 @@
+//! Watchers see every change to their keys, once and in order, and resume on another node when theirs fails.
+
+use super::Clients;
+use crate::sim::dice::Dice;
+use crate::sim::outcome::{Check, require};
+use crate::sim::world::Input;
+use caulk_consensus::{Member, Members};
+use caulk_node::StreamId;
+use caulk_node::kv::{Event, Keys, Revision, Watch, WatchNews, WatchRequest, WatchResponse};
+use std::sync::Arc;
+use std::time::Duration;
+
+const MAX_WATCHERS: usize = 3;
+
+pub struct Watcher {
+    /// Each stream carries one watch.
+    stream: Option<(Member, StreamId)>,
+    keys: Keys,
+    /// The first revision that it has not seen. Zero until a watch "from now on" is created.
+    next: Revision,
+    prev_kv: bool,
+    /// How long a message takes to leave the node.
+    slowness: Duration,
+}
+
+impl Clients {
+    /// Starts, ends, reconnects or prods a watcher.
+    pub(super) fn tend_watchers(&mut self, awake: Members, inputs: &mut Vec<(Member, Input)>) {
+        if !self.winding_down && self.rng.percent(10) {
+            if self.watchers.len() == MAX_WATCHERS {
+                let stream = self.watchers.remove(0).stream;
+                inputs.extend(stream.map(|(member, stream)| (member, Input::WatchClosed(stream))));
+            }
+            let next = if self.rng.bool() { self.draw_old_revision() } else { Revision(0) };
+            let (keys, slowness) = (self.draw_keys(), self.load.pause * self.rng.pick(&[0, 0, 1]));
+            self.watchers.push(Watcher { stream: None, keys, next, prev_kv: self.rng.bool(), slowness });
+        }
+        for watcher in &mut self.watchers {
+            match (watcher.stream, self.rng.one_of(awake)) {
+                (Some((member, stream)), _) if self.rng.percent(5) => {
+                    inputs.push((member, Input::Watch(stream, WatchRequest::Progress)));
+                }
+                (None, Some(member)) => {
+                    self.streams += 1;
+                    let (stream, keys, prev_kv) =
+                        (StreamId(self.streams), watcher.keys.clone(), watcher.prev_kv);
+                    let watch = Watch {
+                        keys,
+                        start: watcher.next,
+                        prev_kv,
+                        progress_notify: true,
+                        ..Watch::default()
+                    };
+                    watcher.stream = Some((member, stream));
+                    inputs.push((member, Input::Watch(stream, WatchRequest::Create(watch))));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns how long the message takes to leave.
+    pub fn handle_watch(&mut self, stream: StreamId, response: WatchResponse) -> Check<Duration> {
+        let WatchResponse { revision, news } = response;
+        require!(
+            self.model.at(revision).is_some() || revision.0 == 0,
+            "{stream:?} was told of uncommitted {revision:?}"
+        );
+        let Some(position) = self.watchers.iter().position(|w| w.stream.is_some_and(|(_, id)| id == stream))
+        else {
+            return Ok(Duration::ZERO);
+        };
+        let watcher = &self.watchers[position];
+        let next = match news {
+            WatchNews::Created(_) if watcher.next.0 == 0 => Revision(revision.0 + 1),
+            WatchNews::Created(_) => watcher.next,
+            WatchNews::Events { events, .. } => {
+                let last = self.check_events(watcher, &events)?;
+                self.seen = self.seen.max(last);
+                self.tally.add("watch events checked", events.len() as u64);
+                Revision(last.0 + 1)
+            }
+            WatchNews::Progress(_) => {
+                let missed = self.model.events(&watcher.keys, watcher.next, revision).next();
+                require!(
+                    missed.is_none(),
+                    "{stream:?} was told of progress to {revision:?}, and missed {missed:?}"
+                );
+                watcher.next.max(Revision(revision.0 + 1))
+            }
+            WatchNews::Compacted { .. } => {
+                require!(
+                    self.may_be_compacted(watcher.next),
+                    "{stream:?}: {:?} is not compacted",
+                    watcher.next
+                );
+                self.watchers.remove(position);
+                return Ok(Duration::ZERO);
+            }
+            WatchNews::Refused { .. } | WatchNews::Canceled(_) => {
+                require!(false, "{stream:?} ended for no reason: {news:?}");
+                watcher.next
+            }
+        };
+        self.watchers[position].next = next;
+        Ok(self.watchers[position].slowness)
+    }
+
+    /// Returns the revision of the last.
+    fn check_events(&self, watcher: &Watcher, events: &[Arc<Event>]) -> Check<Revision> {
+        let last = events.last().map_or(Revision(0), |event| event.kv.mod_revision);
+        let expected: Vec<_> = self.model.events(&watcher.keys, watcher.next, last).collect();
+        let same = |(got, expected): (&Arc<Event>, &&Event)| {
+            let may_lack_previous =
+                got.previous.is_none() && self.may_be_compacted(Revision(got.kv.mod_revision.0 - 1));
+            (got.deleted, &got.kv) == (expected.deleted, &expected.kv)
+                && (!watcher.prev_kv || got.previous == expected.previous || may_lack_previous)
+        };
+        require!(
+            !events.is_empty() && events.len() == expected.len() && events.iter().zip(&expected).all(same),
+            "a watcher at {:?} got {events:?}, and not {expected:?}",
+            watcher.next
+        );
+        Ok(last)
+    }
+
+    pub fn handle_watch_closed(&mut self, stream: StreamId) {
+        self.disconnect_watchers(|(_, id)| id == stream);
+    }
+
+    pub(super) fn disconnect_watchers(&mut self, which: impl Fn((Member, StreamId)) -> bool) {
+        self.watchers.iter_mut().for_each(|watcher| _ = watcher.stream.take_if(|stream| which(*stream)));
+    }
+
+    pub(super) fn watch_debt(&self) -> Option<String> {
+        self.watchers.iter().filter(|watcher| watcher.next.0 > 0).find_map(|watcher| {
+            let missed =
+                self.model.events(&watcher.keys, watcher.next, self.model.latest().revision).next()?;
+            Some(format!("the watcher on {:?} has not seen {missed:?}", watcher.stream))
+        })
+    }
+}

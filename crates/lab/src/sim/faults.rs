@@ -1,0 +1,165 @@
+//! The faults themselves. Which to apply, and when, is up to a schedule or a script.
+
+use super::dice::Dice;
+use super::oracle::Cause;
+use super::outcome::Check;
+use super::setup::BLOCK_BYTES;
+use super::trace::note;
+use super::world::World;
+use crate::disk::damage::{self, Harm, Spot};
+use crate::disk::{PowerLoss, Remains, lose_power};
+use caulk_consensus::Member;
+use caulk_storage::Disk;
+use std::time::Duration;
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug)]
+pub enum Blow {
+    Crash,
+    PowerLoss { forget: Duration, remains: Remains },
+}
+
+/// What can happen to a disk, whether its node runs or not.
+#[derive(Clone, Debug)]
+pub enum Injury {
+    At(Harm, Spot),
+    /// Reading that block fails until it is written.
+    Unreadable(Spot),
+    AllMetadata,
+    Wipe,
+    /// The site's backup is put back.
+    OlderCopy,
+}
+
+impl World {
+    /// The power can also fail on a machine whose node is already down.
+    pub fn strike(&mut self, member: Member, blow: Blow) -> Check {
+        let was_running = self.end_process(member);
+        match blow {
+            Blow::Crash if was_running => {
+                note!(self, Story, "{member:?} CRASHES");
+                self.hint_links(member, false);
+            }
+            Blow::Crash => {}
+            Blow::PowerLoss { forget, remains } => {
+                self.tally.add("power losses", 1);
+                self.oracle.handle_memo_lost(member);
+                if !self.cut_power(member, forget, remains) {
+                    self.cut_power(member, Duration::ZERO, Remains::All);
+                }
+                self[member].host.state().reboot();
+            }
+        }
+        self.tally.add("crashes", was_running.into());
+        Ok(())
+    }
+
+    /// Strikes after `calls` more changes to the disk or the memo, in the middle of whatever the node is doing.
+    pub fn light_fuse(&mut self, member: Member, calls: u32, blow: Blow) {
+        self[member].host.state().fuse = Some(calls);
+        self[member].doom = Some(blow);
+    }
+
+    pub fn put_out_fuse(&mut self, member: Member) -> Option<Blow> {
+        self[member].host.state().fuse = None;
+        self[member].doom.take()
+    }
+
+    pub(super) fn handle_blown(&mut self, member: Member) -> Check {
+        note!(self, Story, "{member:?} is struck in the middle of its work");
+        self.tally.add("crashes between two calls to the disk", 1);
+        // One that was still starting is not yet a process.
+        self.tally.add("crashes", self[member].process.is_none().into());
+        let blow = self[member].doom.expect("a lit fuse leads somewhere");
+        self.strike(member, blow)
+    }
+
+    /// Returns whether there was one.
+    pub(super) fn end_process(&mut self, member: Member) -> bool {
+        let process = self[member].process.take();
+        if let Some(process) = &process {
+            self.count_work(&process.status);
+        }
+        let was_running = process.is_some();
+        // Whatever it might do on being dropped, a killed process does not.
+        self[member].host.state().blown = true;
+        drop(process);
+        self.clients.handle_death(member);
+        self.put_out_fuse(member);
+        let mut host = self[member].host.state();
+        host.blown = false;
+        host.advance(self.now);
+        was_running
+    }
+
+    fn cut_power(&mut self, member: Member, forget: Duration, remains: Remains) -> bool {
+        self.try_fault(member, |world| {
+            let host = world[member].host.clone();
+            let loss = PowerLoss { at: host.state().ticks(), forget, remains };
+            let aftermath = lose_power(&*host.disk, loss, &mut world.rng).expect("memory does not fail");
+            note!(world, Story, "{member:?} LOSES POWER: {remains:?} of the last {forget:?}, {aftermath:?}");
+            world.tally.add("power losses that tore a write", (aftermath.torn > 0).into());
+            world.tally.add("power losses that undid a sync", (aftermath.broken_promises > 0).into());
+            Cause::PowerLoss { lied: aftermath.broken_promises > 0, garbled: aftermath.garbled > 0 }
+        })
+    }
+
+    pub fn injure(&mut self, member: Member, injury: Injury) {
+        let applied = self.try_fault(member, |world| {
+            note!(world, Story, "{member:?} IS DAMAGED: {injury:?}");
+            let (host, backup) = (world[member].host.clone(), world[member].backup.clone());
+            let disk = &*host.disk;
+            let done = match &injury {
+                Injury::At(harm, spot) => harm.apply(disk, spot),
+                Injury::Unreadable(spot) => {
+                    disk.open(&spot.file).and_then(|file| file.origin()).map(|origin| {
+                        host.state().unreadable.push((origin.inode, spot.offset / BLOCK_BYTES * BLOCK_BYTES));
+                    })
+                }
+                Injury::AllMetadata => damage::ruin_metadata(disk, &mut world.rng),
+                Injury::Wipe => damage::wipe(disk),
+                Injury::OlderCopy => backup.expect("a backup comes first").put_back(disk),
+            };
+            done.expect("the file is there");
+            Cause::Injury(injury.clone())
+        });
+        let name = match injury {
+            Injury::Wipe => "disks wiped",
+            Injury::OlderCopy => "older copies put back",
+            _ if self[member].process.is_some() => "injuries to a running node",
+            _ => "injuries to a stopped node",
+        };
+        self.tally.add(name, applied.into());
+    }
+
+    /// Unplugs the disk of a stopped node, and plugs it into the other machine. Neither machine reboots.
+    pub fn move_disk(&mut self, member: Member) {
+        note!(self, Story, "{member:?}'s DISK MOVES to the other machine");
+        self.tally.add("disks moved", 1);
+        self.oracle.handle_memo_lost(member);
+        self[member].host.state().move_disk();
+    }
+
+    /// Applies a fault to a disk and tells the oracle. Returns false if it was taken back.
+    fn try_fault(&mut self, member: Member, fault: impl FnOnce(&mut World) -> Cause) -> bool {
+        let host = self[member].host.clone();
+        let may_spare = self.setup.hazards.spare_last_copy && !self.rng.percent(1);
+        let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));
+        let before = self.oracle.survey(member);
+        let cause = fault(self);
+        let is_harmless = matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
+        let effect = self.oracle.weigh(member, &before, cause);
+        match saved {
+            Some((image, unreadable)) if effect.is_fatal && !is_harmless => {
+                note!(self, Story, "{member:?}: that is taken back, to spare the last copy");
+                host.disk.revert(image);
+                host.state().unreadable = unreadable;
+                false
+            }
+            _ => {
+                self.oracle.handle_fault(member, effect);
+                true
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! A simulated machine: a clock, a memo, and the gremlin in its disk.
+//!
+//! A node calls its disk synchronously, so this is where it can be killed in the middle of a step. A lit
+//! *fuse* counts the calls that change something. Once it blows every call fails and changes nothing, and the
+//! world throws away the node with all that it had to say.
+
+use super::dice::Dice;
+use super::setup::{BLOCK_BYTES, Setup};
+use crate::disk::{Call, Fate, Faults, FaultyDisk, Gremlin, MemoryDisk, Rng};
+use caulk_node::{Clock, Machine};
+use caulk_storage::Memory;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+pub struct Host {
+    pub disk: Arc<MemoryDisk>,
+    state: Mutex<HostState>,
+}
+
+pub struct HostState {
+    /// The world's time, and then whatever this machine's syncs have taken.
+    pub time: Duration,
+    /// The clock's ticks in a thousand true ones.
+    rate: u32,
+    /// The clock starts anew at each boot.
+    booted: Duration,
+    pub faults: Faults,
+    pub sync_time: Duration,
+    /// Blocks, as inode and offset, that cannot be read until they are written.
+    pub unreadable: Vec<(u64, u64)>,
+    pub fuse: Option<u32>,
+    pub blown: bool,
+    /// There are two machines that the disk can be plugged into, and each has its own memory.
+    memos: [Option<Vec<u8>>; 2],
+    machine: usize,
+    pub activity: Activity,
+    rng: Rng,
+}
+
+/// What the node did to its machine since the world last looked.
+#[derive(Default)]
+pub struct Activity {
+    pub changed: bool,
+    pub writes: Vec<(u64, Range<u64>)>,
+    pub synced: bool,
+    pub memo_deleted: bool,
+    pub calls: Option<Vec<String>>,
+}
+
+impl Host {
+    pub fn new(setup: &Setup, mut rng: Rng) -> Arc<Host> {
+        let drift = setup.timing.drift_percent * 10;
+        let dropped_syncs = if setup.hazards.lies { rng.pick(&[1.0, 1.0, 1.0, 0.7]) } else { 0.0 };
+        let state = HostState {
+            time: Duration::ZERO,
+            rate: rng.u32(1000 - drift..=1000 + drift),
+            booted: Duration::ZERO,
+            faults: Faults { dropped_syncs, ..Faults::default() },
+            sync_time: setup.timing.sync,
+            unreadable: Vec::new(),
+            fuse: None,
+            blown: false,
+            memos: [None, None],
+            machine: 0,
+            activity: Activity::default(),
+            rng,
+        };
+        Arc::new(Host { disk: Arc::new(MemoryDisk::new(BLOCK_BYTES)), state: Mutex::new(state) })
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, HostState> {
+        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    /// What a new process sees.
+    pub fn machine(self: &Arc<Host>, seed: u64) -> Machine {
+        let disk = Arc::new(FaultyDisk::new(self.disk.clone(), self.disk.clone(), self.clone()));
+        Machine { disk, memory: Box::new(Memo(self.clone())), clock: self.clone(), seed }
+    }
+}
+
+impl HostState {
+    pub fn advance(&mut self, now: Duration) {
+        self.time = self.time.max(now);
+    }
+
+    /// The time by this machine's crystal, which goes on across boots.
+    pub fn ticks(&self) -> Duration {
+        self.time * self.rate / 1000
+    }
+
+    /// The world's time when the node's clock will show `reading`.
+    pub fn when(&self, reading: Duration) -> Duration {
+        let ticks = reading.min(Duration::from_secs(1 << 30)) + self.booted;
+        ticks * 1000 / self.rate + Duration::from_micros(1)
+    }
+
+    pub fn reboot(&mut self) {
+        self.memos[self.machine] = None;
+        self.booted = self.ticks();
+    }
+
+    pub fn move_disk(&mut self) {
+        self.machine = 1 - self.machine;
+    }
+
+    /// The disk works again, but goes on lying if it did.
+    pub fn mend(&mut self) {
+        self.faults = Faults { dropped_syncs: self.faults.dropped_syncs, ..Faults::default() };
+    }
+
+    /// Burns the fuse down by one, and says whether the process still lives.
+    fn survives(&mut self) -> bool {
+        self.blown |= self.fuse == Some(0);
+        self.fuse = self.fuse.and_then(|left| left.checked_sub(1));
+        !self.blown
+    }
+
+    fn decide(&mut self, call: Call, disk: &MemoryDisk) -> Fate {
+        if self.blown {
+            return Fate::Refused(io::ErrorKind::Other);
+        }
+        if !call.is_read() && !self.survives() {
+            let is_write = matches!(call, Call::Write { .. });
+            return if is_write {
+                Fate::Botched(self.rng.u64(..))
+            } else {
+                Fate::Refused(io::ErrorKind::Other)
+            };
+        }
+        if let Call::Read { inode, offset, bytes } = call
+            && self.unreadable.iter().any(|&block| overlaps(block, inode, offset..offset + bytes))
+        {
+            return Fate::Refused(io::ErrorKind::Other);
+        }
+        if call.is_sync() {
+            self.time += self.rng.up_to(self.sync_time) + self.faults.latency;
+            self.activity.synced = true;
+        }
+        self.faults.fate(call, disk, &mut self.rng)
+    }
+}
+
+fn overlaps((file, block): (u64, u64), inode: u64, span: Range<u64>) -> bool {
+    file == inode && span.start < block + BLOCK_BYTES && block < span.end
+}
+
+impl Gremlin for Host {
+    fn fate(&self, call: Call) -> Fate {
+        let mut state = self.state();
+        let was_alive = !state.blown;
+        let fate = state.decide(call, &self.disk);
+        state.activity.changed |= !call.is_read();
+        if let Call::Write { inode, offset, bytes, .. } = call
+            && !matches!(fate, Fate::Refused(_))
+        {
+            state.activity.writes.push((inode, offset..offset + bytes));
+            if fate == Fate::Done {
+                state.unreadable.retain(|&block| !overlaps(block, inode, offset..offset + bytes));
+            }
+        }
+        if let Some(calls) = &mut state.activity.calls
+            && was_alive
+            && (fate != Fate::Done || !call.is_read())
+        {
+            calls.push(format!("{call:?}: {fate:?}"));
+        }
+        fate
+    }
+
+    fn now(&self) -> Duration {
+        self.state().ticks()
+    }
+}
+
+impl Clock for Host {
+    fn now(&self) -> Duration {
+        let state = self.state();
+        state.ticks() - state.booted
+    }
+}
+
+struct Memo(Arc<Host>);
+
+impl Memory for Memo {
+    fn machine(&self) -> u64 {
+        self.0.state().machine as u64 + 1
+    }
+
+    fn load(&mut self) -> Option<Vec<u8>> {
+        let state = self.0.state();
+        state.memos[state.machine].clone()
+    }
+
+    fn store(&mut self, memo: &[u8]) -> io::Result<()> {
+        let state = &mut *self.0.state();
+        if !state.survives() {
+            return Ok(());
+        }
+        let kept = state.memos[state.machine].get_or_insert_default();
+        kept.resize(kept.len().max(memo.len()), 0);
+        kept[..memo.len()].copy_from_slice(memo);
+        Ok(())
+    }
+
+    fn delete(&mut self) -> io::Result<()> {
+        let state = &mut *self.0.state();
+        if !state.survives() {
+            return Ok(());
+        }
+        state.memos[state.machine] = None;
+        state.activity.memo_deleted = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,257 @@
+//! The fair part of a run: once the faults have stopped, the cluster must resume, or refuse for a true reason.
+
+use super::dice::{Dice, millis};
+use super::faults::{Blow, Injury};
+use super::outcome::{Check, Stop, require};
+use super::trace::{note, standing};
+use super::world::{Deed, World};
+use crate::disk::Remains;
+use caulk_consensus::{Member, Members};
+use caulk_node::State;
+use std::time::Duration;
+
+/// Promise 5.
+const RESUME_WITHIN: Duration = Duration::from_secs(30);
+
+impl World {
+    /// Ends all faults, and takes the cluster through each situation in which it has promised to serve.
+    pub fn demand_service(&mut self) -> Check {
+        self.calm();
+        self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
+        self.setup.hazards.spare_last_copy = false;
+        if self.rng.percent(50) {
+            self.healthy_majority_resumes()?;
+        }
+        self.everyone_resumes()?;
+        self.release(self.setup.everyone(), 100);
+        self.everything_is_mended()?;
+        match self.rng.u32(..6) {
+            0 | 1 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
+                self.rack_outage_ends()?
+            }
+            2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
+            3 => self.healthy_majority_resumes()?,
+            _ => return self.audit(),
+        }
+        self.everyone_resumes()?;
+        self.everything_is_mended()?;
+        self.audit()
+    }
+
+    /// Any three healthy nodes are enough, also if they have all just crashed.
+    fn healthy_majority_resumes(&mut self) -> Check {
+        let healthy = self.serving().filter(|member| self.oracle.is_unharmed(member));
+        let group = self.rng.subset(healthy, self.setup.majority());
+        if group.len() < self.setup.majority() {
+            return Ok(());
+        }
+        note!(self, Story, "== only {group:?}, who are healthy");
+        self.tally.add("checks that a bare healthy majority resumes", 1);
+        self.network.isolate(group, self.setup.everyone());
+        if self.rng.percent(40) {
+            group.iter().try_for_each(|member| self.strike(member, Blow::Crash))?;
+            self.start_all(group)?;
+        }
+        self.must_resume(group, "a healthy majority")
+    }
+
+    fn everyone_resumes(&mut self) -> Check {
+        note!(self, Story, "== everyone, on a fair network");
+        let everyone = self.setup.everyone();
+        self.network.heal();
+        self.start_all(everyone)?;
+        self.await_or_judge(everyone, "serve", |world| world.serving() == everyone)
+    }
+
+    /// Damage that a node has not found is found by its next pass over the disk, at the latest after a restart.
+    fn everything_is_mended(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        for member in everyone.filter(|member| self.oracle.was_injured_while_running(member)).iter() {
+            self.strike(member, Blow::Crash)?;
+        }
+        self.start_all(everyone)?;
+        self.await_or_judge(everyone, "verify and mend its disk", |world| {
+            world.those(|status| status.state == State::Serving && status.verified && status.loaded)
+                == everyone
+        })
+    }
+
+    /// Three lose power in normal operation and are damaged, and one of them returns.
+    fn rack_outage_ends(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        self.await_normal_operation()?;
+        let mut promises = self.rng.u32(1..10);
+        self.run_until(self.patience(), |_, deed| {
+            promises -= u32::from(matches!(deed, Deed::Promised(_) | Deed::Committed));
+            promises == 0
+        })?;
+        let rack = self.rng.subset(everyone, 3);
+        note!(self, Story, "== rack outage of {rack:?}");
+        self.tally.add("checks that two survivors and one more resume", 1);
+        for member in rack.iter() {
+            // This leaves at least one copy of the metadata: a node without any must wait for all five.
+            let blow = match self.draw_blow() {
+                Blow::PowerLoss { forget, remains: Remains::Nothing }
+                    if forget <= self.setup.config.fsync_window =>
+                {
+                    Blow::PowerLoss { forget, remains: Remains::Nothing }
+                }
+                Blow::PowerLoss { forget, remains: Remains::Prefix } => {
+                    Blow::PowerLoss { forget, remains: Remains::Prefix }
+                }
+                _ => Blow::PowerLoss { forget: Duration::ZERO, remains: Remains::random(&mut self.rng) },
+            };
+            self.strike(member, blow)?;
+            self.injure_sparing_metadata(member);
+        }
+        let returning = self.rng.subset(rack, 1);
+        self.start_all(returning)?;
+        self.must_resume(self.running(), "two survivors and one that returned")
+    }
+
+    fn injure_sparing_metadata(&mut self, member: Member) {
+        let mut copies_hit = 0;
+        for _ in 0..self.rng.pick(&[0, 1, 1, 4]) {
+            let Some(injury) = self.draw_injury(member) else { continue };
+            let (Injury::At(_, spot) | Injury::Unreadable(spot)) = &injury else { continue };
+            let is_metadata = spot.file.starts_with("meta-");
+            copies_hit += u32::from(is_metadata);
+            if !is_metadata || copies_hit == 1 {
+                self.injure(member, injury);
+            }
+        }
+    }
+
+    /// One follower's power loss and recovery force no election.
+    fn follower_recovers_quietly(&mut self) -> Check {
+        self.await_normal_operation()?;
+        let Some(leader) = self.leader() else { return Ok(()) };
+        let term = self.status(leader).map(|status| status.term);
+        let follower = self.rng.subset(self.setup.everyone().without(leader), 1);
+        self.tally.add("checks that a follower recovers without an election", 1);
+        for member in follower.iter() {
+            let blow = self.draw_blow();
+            self.strike(member, blow)?;
+        }
+        self.everyone_resumes()?;
+        let now = self.leader().and_then(|leader| self.status(leader)).map(|status| status.term);
+        require!(now == term, "the recovery of {follower:?} forced an election");
+        Ok(())
+    }
+
+    /// Until all follow one leader and hold no permit, not even one that a power loss could bring back.
+    fn await_normal_operation(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        let is_normal = |world: &World| {
+            let leader = world.leader().map(|leader| format!("{leader:?}"));
+            leader.is_some()
+                && world.those(|status| status.permits.is_empty() && status.leader == leader) == everyone
+        };
+        self.await_or_judge(everyone, "drop its permits", is_normal)?;
+        self.run_for(self.setup.config.fsync_window * 10 / 9 + self.setup.config.heartbeat_interval)
+    }
+
+    fn must_resume(&mut self, group: Members, who: &str) -> Check {
+        if self.resumes(group, |_| true)? {
+            return Ok(());
+        }
+        Err(Stop::NeedlessRefusal(format!(
+            "{who} took no write in {RESUME_WITHIN:?}: {}",
+            self.describe(group)
+        )))
+    }
+
+    /// With everyone there, a cluster that does not reach `goal` must report a loss, and be right.
+    fn await_or_judge(&mut self, group: Members, goal: &str, reached: impl Fn(&World) -> bool) -> Check {
+        if self.resumes(group, reached)? {
+            return Ok(());
+        }
+        let (reports, nodes) = (self.reports_refusal(), self.describe(group));
+        match self.oracle.why_refuse() {
+            Some(reason) if reports => Err(reason),
+            Some(reason) => {
+                Err(Stop::Violation(format!("no loss is reported, though due ({reason}): {nodes}")))
+            }
+            None if reports => {
+                Err(Stop::NeedlessRefusal(format!("a loss is reported, and there is none: {nodes}")))
+            }
+            None => Err(Stop::NeedlessRefusal(format!(
+                "no write, or some node did not {goal}, in {RESUME_WITHIN:?}: {nodes}"
+            ))),
+        }
+    }
+
+    fn reports_refusal(&self) -> bool {
+        !self.those(|status| status.state == State::Lost).is_empty()
+            || self.those(|status| status.state == State::Blank) == self.setup.everyone()
+    }
+
+    /// Whether `goal` is reached in time, and a write that is sent from now on is acknowledged.
+    fn resumes(&mut self, group: Members, goal: impl Fn(&World) -> bool) -> Check<bool> {
+        let (start, beat) = (self.now, self.setup.config.heartbeat_interval);
+        let mut refusing_since = None;
+        while self.now < start + RESUME_WITHIN {
+            let has_written = self.clients.newest_acknowledged_write() >= Some(start);
+            if has_written && goal(self) {
+                self.slowest_recovery = self.slowest_recovery.max(self.now - start);
+                return Ok(true);
+            }
+            if !has_written || refusing_since.is_some() {
+                self.probe(group);
+            }
+            self.run_for(beat)?;
+            // A refusal that is due is not watched for the whole time. But no write may pass meanwhile.
+            let refuses = self.reports_refusal() && self.oracle.why_refuse().is_some();
+            refusing_since = refusing_since.or(Some(self.now)).filter(|_| refuses);
+            if let Some(since) = refusing_since.filter(|&since| self.now > since + self.patience() * 2) {
+                if self.clients.newest_acknowledged_write() < Some(since + self.patience()) {
+                    return Ok(false);
+                }
+            }
+        }
+        let wrote_despite_loss = refusing_since.is_some_and(|since| self.now > since + self.patience() * 2);
+        require!(!wrote_despite_loss, "writes go on although a loss is reported: {}", self.describe(group));
+        Ok(false)
+    }
+
+    fn probe(&mut self, group: Members) {
+        if let Some(member) = self.rng.one_of(group) {
+            let input = self.clients.probe(member, self.now);
+            self.submit(member, input);
+        }
+    }
+
+    fn describe(&self, group: Members) -> String {
+        let describe =
+            |member: Member| format!("{member:?} {}", self.status(member).map_or("is down".into(), standing));
+        group.iter().map(describe).collect::<Vec<_>>().join("; ")
+    }
+
+    /// The last word: clients are owed nothing, and every disk holds exactly what was committed.
+    fn audit(&mut self) -> Check {
+        note!(self, Story, "== audit");
+        let (everyone, start) = (self.setup.everyone(), self.now);
+        self.clients.wind_down(self.rng.percent(25));
+        while let Some(debt) = self.clients.debt().or_else(|| self.laggard()) {
+            require!(self.now < start + RESUME_WITHIN, "in the end, {debt}: {}", self.describe(everyone));
+            self.run_for(self.setup.config.heartbeat_interval + millis(1))?;
+        }
+        for member in everyone.iter() {
+            let status = self.status(member).cloned().expect("everyone serves");
+            self.end_process(member);
+            self.oracle.audit(member, &status)?;
+        }
+        Ok(())
+    }
+
+    fn laggard(&self) -> Option<String> {
+        let top = self.oracle.newest_commit().index.0;
+        let current = self.those(|status| status.state == State::Serving && status.applied_index == top);
+        self.setup
+            .everyone()
+            .except(current)
+            .iter()
+            .next()
+            .map(|member| format!("{member:?} has not applied entry {top}"))
+    }
+}

@@ -1,0 +1,84 @@
+//! The deterministic simulator: real nodes, on simulated machines, under a schedule that a seed decides.
+//!
+//! | Module | Knows |
+//! |---|---|
+//! | `setup` | what a seed switches on |
+//! | `world`, `host`, `network` | how time passes, and how a node is fed |
+//! | `faults` | what can go wrong |
+//! | `schedule`, `liveness` | when it does, and what the cluster owes once it has stopped |
+//! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
+//! | `clients` | what the answers must be |
+//! | `script` | stories that are written by hand instead |
+
+mod campaign;
+mod clients;
+mod dice;
+mod faults;
+mod host;
+mod liveness;
+mod network;
+mod oracle;
+mod outcome;
+mod panics;
+mod schedule;
+mod setup;
+mod trace;
+mod world;
+
+pub use campaign::{Args, Report, run};
+pub use outcome::{Stop, Tally};
+pub use trace::Detail;
+
+use crate::disk::Rng;
+use dice::Dice;
+use setup::Setup;
+use std::time::Duration;
+use trace::note;
+use world::World;
+
+/// What became of one seed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    /// `None` if every node served in the end, and every check held.
+    pub stop: Option<Stop>,
+    pub tally: Tally,
+    pub slowest_recovery: Duration,
+    pub trace: String,
+}
+
+pub fn run_seed(seed: u64, detail: Detail) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let mut world = World::new(Setup::draw(&mut rng), rng, detail);
+    note!(world, Story, "seed {seed}: {:?}", world.setup);
+    let result = panics::capture(|| {
+        world.found()?;
+        let episodes = world.rng.pick(&[3, 10, 30, 60, 100]);
+        world.be_hostile(episodes)?;
+        world.demand_service()
+    });
+    let stop = result.unwrap_or_else(|panic| Err(Stop::Violation(format!("the simulator {panic}")))).err();
+    world.conclude(stop)
+}
+
+impl World {
+    fn conclude(mut self, stop: Option<Stop>) -> Run {
+        note!(self, Story, "== {}", stop.as_ref().map_or("all is well".into(), Stop::to_string));
+        self.setup.everyone().iter().for_each(|member| _ = self.end_process(member));
+        let mut tally = self.tally;
+        tally.merge(&self.clients.tally);
+        tally.merge(&self.oracle.tally);
+        tally.add("steps", self.steps);
+        tally.add("simulated seconds", self.now.as_secs());
+        tally.add(
+            match (self.setup.size(), self.setup.trusts_disks(), self.setup.config.strict_recovery) {
+                (1, ..) => "seeds with one member",
+                (3, ..) => "seeds with three members",
+                (_, true, _) => "seeds with five members and no fsync window",
+                (_, _, true) => "seeds with five members and strict recovery",
+                _ => "seeds with five members",
+            },
+            1,
+        );
+        Run { stop, tally, slowest_recovery: self.slowest_recovery, trace: self.trace.text }
+    }
+}

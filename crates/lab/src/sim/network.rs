@@ -1,0 +1,107 @@
+//! The links between members. A message may be lost, repeated, or held back for any length of time.
+
+use super::dice::Dice;
+use crate::disk::Rng;
+use bytes::Bytes;
+use caulk_consensus::{Member, Members, PerMember};
+use std::time::Duration;
+
+/// The most messages that are kept for later. A new one then takes the place of a random old one.
+const MAX_HELD: usize = 48;
+const MAX_ECHOES: usize = 16;
+
+#[derive(Clone)]
+pub struct Packet {
+    pub from: Member,
+    pub to: Member,
+    pub message: Bytes,
+}
+
+/// The numbers are chances in percent, for each message.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: u32,
+    pub duplication: u32,
+    pub delay: u32,
+    pub longest_delay: Duration,
+}
+
+pub struct Network {
+    latency: Duration,
+    pub weather: Weather,
+    /// For each member, those that its messages do not reach.
+    cut: PerMember<Members>,
+    /// When the last punctual message on each link arrives. They keep their order, as on a connection.
+    arrivals: PerMember<PerMember<Duration>>,
+    /// Messages that met a cut link. They may still arrive.
+    held: Vec<Packet>,
+    /// Messages that drew a promise. They may arrive again.
+    echoes: Vec<Packet>,
+}
+
+impl Network {
+    pub fn new(latency: Duration) -> Network {
+        let (weather, cut, arrivals, held, echoes) = Default::default();
+        Network { latency, weather, cut, arrivals, held, echoes }
+    }
+
+    pub fn is_open(&self, from: Member, to: Member) -> bool {
+        !self.cut[from].contains(to)
+    }
+
+    pub fn cut(&mut self, from: Member, to: Member) {
+        self.cut[from] = self.cut[from].with(to);
+    }
+
+    /// Cuts every link between `group` and the rest, both ways.
+    pub fn isolate(&mut self, group: Members, everyone: Members) {
+        for (inside, outside) in group.iter().flat_map(|a| everyone.except(group).iter().map(move |b| (a, b)))
+        {
+            self.cut(inside, outside);
+            self.cut(outside, inside);
+        }
+    }
+
+    pub fn heal(&mut self) {
+        (self.cut, self.weather) = Default::default();
+    }
+
+    /// When a message that leaves at `now` arrives: never, once or twice.
+    pub fn send(&mut self, packet: &Packet, now: Duration, rng: &mut Rng) -> [Option<Duration>; 2] {
+        let weather = self.weather;
+        if rng.percent(weather.loss) {
+            return [None, None];
+        }
+        let again = rng.percent(weather.duplication).then(|| now + rng.up_to(weather.longest_delay));
+        if rng.percent(weather.delay) {
+            return [Some(now + rng.up_to(weather.longest_delay)), again];
+        }
+        let arrival = &mut self.arrivals[packet.from][packet.to];
+        *arrival = (*arrival).max(now + self.latency / 10 + rng.up_to(self.latency));
+        [Some(*arrival), again]
+    }
+
+    pub fn hold(&mut self, packet: Packet, rng: &mut Rng) {
+        keep(&mut self.held, MAX_HELD, packet, rng);
+    }
+
+    pub fn remember(&mut self, packet: Packet, rng: &mut Rng) {
+        keep(&mut self.echoes, MAX_ECHOES, packet, rng);
+    }
+
+    /// Takes a share of the held messages to `receivers`, and copies a share of the echoes.
+    pub fn release(&mut self, receivers: Members, percent: u32, rng: &mut Rng) -> Vec<Packet> {
+        let mut chosen = |packet: &Packet| receivers.contains(packet.to) && rng.percent(percent);
+        let mut packets: Vec<_> = self.held.extract_if(.., |packet| chosen(packet)).collect();
+        packets.extend(self.echoes.iter().filter(|packet| chosen(packet)).cloned());
+        packets
+    }
+}
+
+fn keep(packets: &mut Vec<Packet>, most: usize, packet: Packet, rng: &mut Rng) {
+    if packets.len() < most {
+        packets.push(packet);
+    } else {
+        packets[rng.usize(..most)] = packet;
+    }
+}

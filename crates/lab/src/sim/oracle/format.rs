@@ -1,0 +1,55 @@
+//! What the oracle reads of `docs/format.md`: enough to name what was written, and to find it again.
+
+use bytes::Bytes;
+use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Run, Term};
+use caulk_storage::{ClusterId, Entry, HEADER_BYTES};
+use std::ops::Range;
+
+/// An envelope's hash, magic and length.
+const ENVELOPE_HEAD_BYTES: usize = 32;
+
+/// The part of the log that a file holds, if it is a segment.
+pub fn segment(name: &str) -> Option<Range<Offset>> {
+    let mut numbers = name.strip_prefix("log-")?.split('-').map(|hex| u64::from_str_radix(hex, 16).ok());
+    let (start, length) = (numbers.next()??, numbers.next()??);
+    Some(start..start + length)
+}
+
+/// The entry that a file is the state after, if it is a checkpoint.
+pub fn checkpoint(name: &str) -> Option<Index> {
+    name.strip_prefix("checkpoint-")?.parse().ok().map(Index)
+}
+
+/// The identity that a header claims, and the length of header and payload, if it names `parent` as its parent.
+pub fn header(parent: Identity, header: &[u8]) -> Option<(Identity, u64)> {
+    let number =
+        |span: Range<usize>| header[span].iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
+    let identity = Identity {
+        reign: Reign { term: Term(number(28..32) as u32), nonce: number(32..40) },
+        index: Index(number(40..48)),
+        end: parent.end + number(24..28),
+        hash: Hash(header[4..20].try_into().ok()?),
+    };
+    let bytes = HEADER_BYTES as u64 + number(20..24) % (1 << 30);
+    let is_child = header[48..64] == parent.hash.0 && identity.index.0 == parent.index.0 + 1;
+    (is_child && parent.end + bytes <= identity.end && identity.end - parent.end < 1 << 20)
+        .then_some((identity, bytes))
+}
+
+/// `None` if the write that made these bytes was cut short.
+pub fn entry(cluster: ClusterId, run: Run, header_and_payload: &[u8]) -> Option<Entry> {
+    let mut bytes = header_and_payload.to_vec();
+    bytes.resize(run.bytes() as usize, 0);
+    let batch = Batch { run, bytes: Bytes::from(bytes) };
+    caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
+}
+
+/// The parts of a whole checkpoint that can each come from another node: its chunks, and its manifest.
+pub fn pieces(file: &[u8], block_bytes: usize) -> Vec<Range<usize>> {
+    let inside = |envelope: usize| &file[envelope + ENVELOPE_HEAD_BYTES..];
+    let manifest: usize = postcard::from_bytes(inside(file.len() - block_bytes)).expect("a pointer");
+    let (_, chunks): (Identity, Vec<(usize, u32, Hash)>) =
+        postcard::from_bytes(inside(manifest)).expect("a manifest");
+    let edges: Vec<_> = chunks.iter().map(|&(offset, ..)| offset).chain([manifest, file.len()]).collect();
+    edges.windows(2).map(|edges| edges[0]..edges[1]).collect()
+}

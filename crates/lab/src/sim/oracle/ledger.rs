@@ -1,0 +1,181 @@
+//! Every entry and checkpoint that any node ever wrote, as it was written, and which entries were committed.
+
+use super::{format, platter};
+use crate::sim::host::Host;
+use crate::sim::outcome::{Check, Stop};
+use bytes::Bytes;
+use caulk_consensus::{Hash, Identity, Index, Offset, Run};
+use caulk_node::ClusterId;
+use caulk_storage::{Content, HEADER_BYTES};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+pub struct Written {
+    pub parent: Identity,
+    pub identity: Identity,
+    pub content: Content,
+    /// Its header and payload. Padding holds nothing that could be lost.
+    pub bytes: Bytes,
+    pub(super) fate: Cell<Fate>,
+}
+
+/// What faults have done to an entry's copies.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Fate {
+    /// A disk has lost one without a sign.
+    pub dropped: bool,
+    /// A disk has lost one to damage.
+    pub destroyed: bool,
+    /// It was a fault that took the last one, and not the cluster itself.
+    pub extinct: bool,
+}
+
+impl Written {
+    pub fn start(&self) -> Offset {
+        self.parent.end
+    }
+}
+
+pub struct Ledger {
+    pub cluster: ClusterId,
+    /// By where they end.
+    entries: BTreeMap<(Offset, Hash), Rc<Written>>,
+    /// Entry 1 first.
+    committed: Vec<Rc<Written>>,
+    /// For each of those, the first entry that could not have been committed without it, of the reign that did.
+    committers: Vec<Identity>,
+    pub trim: Identity,
+    /// By file name.
+    pub checkpoints: BTreeMap<String, Bytes>,
+}
+
+impl Ledger {
+    pub fn new(cluster: ClusterId) -> Ledger {
+        let (entries, committed, committers, checkpoints) = Default::default();
+        Ledger { cluster, entries, committed, committers, trim: Identity::GENESIS, checkpoints }
+    }
+
+    pub fn get(&self, identity: Identity) -> Option<&Rc<Written>> {
+        self.entries.get(&(identity.end, identity.hash)).filter(|entry| entry.identity == identity)
+    }
+
+    /// Of every branch.
+    pub fn ending_in(&self, span: Range<Offset>) -> impl Iterator<Item = &Rc<Written>> {
+        let entries = self.entries.range((span.start.saturating_add(1), Hash::default())..);
+        entries.map(|(_, entry)| entry).take_while(move |entry| entry.identity.end <= span.end)
+    }
+
+    pub fn top(&self) -> Identity {
+        self.committed.last().map_or(Identity::GENESIS, |entry| entry.identity)
+    }
+
+    pub fn committed(&self, index: Index) -> Option<&Written> {
+        self.committed.get(index.0.checked_sub(1)? as usize).map(Rc::as_ref)
+    }
+
+    pub fn committed_after(&self, index: Index) -> &[Rc<Written>] {
+        self.committed.get(index.0 as usize..).unwrap_or_default()
+    }
+
+    pub fn is_committed(&self, identity: Identity) -> bool {
+        identity == Identity::GENESIS
+            || self.committed(identity.index).is_some_and(|entry| entry.identity == identity)
+    }
+
+    pub fn committer(&self, index: Index) -> Option<Identity> {
+        self.committers.get(index.0.checked_sub(1)? as usize).copied()
+    }
+
+    /// The first entry that was committed by `index` or a later one.
+    pub fn first_resting_on(&self, index: Index) -> Index {
+        Index(self.committers.partition_point(|committer| committer.index < index) as u64 + 1)
+    }
+
+    /// The entries that lead to `end` and are not committed, newest first.
+    pub fn branch(&self, end: Identity) -> impl Iterator<Item = &Rc<Written>> {
+        let chain = std::iter::successors(self.get(end), |entry| self.get(entry.parent));
+        chain.take_while(|entry| !self.is_committed(entry.identity))
+    }
+
+    /// The first index at which the chain to `end` has another entry than the committed one.
+    pub fn fork(&self, end: Identity) -> Check<Option<Index>> {
+        let root = if self.is_committed(end) {
+            end
+        } else {
+            self.branch(end).last().map_or(end, |entry| entry.parent)
+        };
+        if !self.is_committed(root) {
+            return Err(Stop::Violation(format!("{root:?} is in a log, and nobody ever wrote it")));
+        }
+        Ok((root != end && root != self.top()).then_some(Index(root.index.0 + 1)))
+    }
+
+    /// Returns what is new. `end` must not fork.
+    pub fn commit(&mut self, end: Identity) -> Vec<Rc<Written>> {
+        if end.index <= self.top().index {
+            return Vec::new();
+        }
+        let mut new: Vec<_> = self.branch(end).cloned().collect();
+        new.reverse();
+        let opening =
+            new.iter().map(|entry| entry.identity).find(|entry| entry.reign == end.reign).unwrap_or(end);
+        for entry in &new {
+            self.committers.push(if entry.identity.reign == end.reign { entry.identity } else { opening });
+            self.committed.push(entry.clone());
+            if let Content::Trim(to) = entry.content
+                && to.index > self.trim.index
+            {
+                self.trim = to;
+            }
+        }
+        new
+    }
+
+    /// Notes the new entries in what was just written, and any checkpoint under a new name.
+    pub fn read_writes(&mut self, host: &Host, writes: &[(u64, Range<u64>)]) {
+        let mut spans = Vec::new();
+        host.disk.visit(|name, inode, bytes| {
+            if format::checkpoint(name).is_some() && !self.checkpoints.contains_key(name) {
+                self.checkpoints.insert(name.into(), Bytes::copy_from_slice(bytes));
+            }
+            for (_, written) in writes.iter().filter(|(file, _)| *file == inode) {
+                spans.extend(
+                    format::segment(name)
+                        .map(|segment| segment.start + written.start..segment.start + written.end),
+                );
+            }
+        });
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|next, span| {
+            (next.start <= span.end).then(|| span.end = span.end.max(next.end)).is_some()
+        });
+        for span in spans {
+            self.read_entries(span.start, &platter::read_log(host, span));
+        }
+    }
+
+    /// A new entry can begin only where a known one ends.
+    fn read_entries(&mut self, start: Offset, bytes: &[u8]) {
+        let known =
+            self.ending_in(start.saturating_sub(1)..start + bytes.len() as u64).map(|entry| entry.identity);
+        let mut parents: Vec<_> = known.chain((start == 0).then_some(Identity::GENESIS)).collect();
+        while let Some(parent) = parents.pop() {
+            let rest = &bytes[(parent.end - start) as usize..];
+            if let Some((identity, length)) =
+                rest.get(..HEADER_BYTES).and_then(|header| format::header(parent, header))
+                && self.get(identity).is_none()
+                && let Some(bytes) = rest.get(..length as usize)
+                && let Some(entry) = format::entry(self.cluster, Run { after: parent, last: identity }, bytes)
+            {
+                let (content, bytes, fate) = (entry.content, Bytes::copy_from_slice(bytes), Cell::default());
+                self.entries.insert(
+                    (identity.end, identity.hash),
+                    Rc::new(Written { parent, identity, content, bytes, fate }),
+                );
+                parents.extend(Some(identity).filter(|_| identity.end - parent.end <= rest.len() as u64));
+            }
+        }
+    }
+}

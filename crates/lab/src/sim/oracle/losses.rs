@@ -1,0 +1,233 @@
+//! What a fault destroyed, and whether that is a reason to refuse, or an excuse for going on without it.
+
+use super::ledger::Fate;
+use super::{Oracle, Written, format, platter};
+use crate::disk::damage::{Harm, Spot};
+use crate::sim::faults::Injury;
+use crate::sim::outcome::{Excuse, Stop};
+use crate::sim::setup::BLOCK_BYTES;
+use caulk_consensus::{Index, Member, Members, Offset};
+use std::ops::Range;
+use std::rc::Rc;
+
+pub enum Cause {
+    PowerLoss { lied: bool, garbled: bool },
+    Injury(Injury),
+}
+
+/// What a fault did to one disk.
+pub struct Effect {
+    cause: Cause,
+    lost: Vec<Rc<Written>>,
+    /// It took the last copy of something that matters.
+    pub is_fatal: bool,
+}
+
+/// Damage that may keep a node from telling where its log ended.
+#[derive(Clone, Default)]
+pub struct Scars {
+    /// Where the furthest damage to its log ends.
+    reach: Offset,
+    /// That was at or past its last intact entry, at some time since it last served.
+    hides_end: bool,
+    wiped: bool,
+}
+
+impl Scars {
+    /// The node serves, and has mended or overwritten everything up to `offset` that could hide its end.
+    pub fn heal(&mut self, offset: Offset) {
+        *self = Scars { reach: if offset == Offset::MAX { 0 } else { self.reach }, ..Scars::default() };
+    }
+}
+
+impl Oracle {
+    /// The entries that end within `span` and lie on a disk just as they were written, in order.
+    fn intact(&self, member: Member, span: Range<Offset>) -> Vec<Rc<Written>> {
+        let extent = platter::extent(self.host(member));
+        let entries = self.ledger.ending_in(span.start.max(extent.start)..span.end);
+        let entries: Vec<_> = entries.filter(|entry| extent.contains(&entry.start())).collect();
+        let start = entries.iter().map(|entry| entry.start()).min().unwrap_or(0);
+        let log =
+            platter::read_log(self.host(member), start..entries.last().map_or(0, |entry| entry.identity.end));
+        let is_intact =
+            |entry: &&Rc<Written>| log[(entry.start() - start) as usize..].starts_with(&entry.bytes);
+        entries.into_iter().filter(is_intact).cloned().collect()
+    }
+
+    pub(super) fn holds(&self, member: Member, entry: &Written) -> bool {
+        platter::read_log(self.host(member), entry.start()..entry.start() + entry.bytes.len() as u64)
+            == entry.bytes
+    }
+
+    pub(super) fn copies(&self, entry: &Written) -> Members {
+        self.setup.everyone().filter(|member| self.holds(member, entry))
+    }
+
+    /// What a disk holds, for [`Oracle::weigh`] to compare with after a fault.
+    pub fn survey(&self, member: Member) -> Vec<Rc<Written>> {
+        self.intact(member, 0..Offset::MAX)
+    }
+
+    pub fn weigh(&self, member: Member, before: &[Rc<Written>], cause: Cause) -> Effect {
+        let after = self.survey(member);
+        let key = |entry: &Rc<Written>| (entry.identity.end, entry.identity.hash);
+        let lost: Vec<_> = before
+            .iter()
+            .filter(|entry| after.binary_search_by_key(&key(entry), key).is_err())
+            .cloned()
+            .collect();
+        let is_injury = matches!(cause, Cause::Injury(_));
+        let matters = |entry: &Written| match self.ledger.is_committed(entry.identity) {
+            true => entry.identity.index > self.owed_after(),
+            false => is_injury && entry.identity.rank() > self.ledger.top().rank(),
+        };
+        let wiped = self.setup.everyone().filter(|other| self.nodes[other].scars.wiped).with(member);
+        let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
+            || matches!(cause, Cause::Injury(Injury::Wipe)) && wiped.len() >= self.setup.majority()
+            || !self.can_rebuild();
+        Effect { cause, lost, is_fatal }
+    }
+
+    pub fn handle_fault(&mut self, member: Member, Effect { cause, lost, .. }: Effect) {
+        let is_silent =
+            matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::Injury(Injury::OlderCopy));
+        let is_damage = matches!(cause, Cause::Injury(_)) && !is_silent;
+        for entry in lost {
+            let fate = entry.fate.get();
+            let (dropped, destroyed) = (fate.dropped || is_silent, fate.destroyed || is_damage);
+            let extinct = fate.extinct || (dropped || destroyed) && self.copies(&entry).is_empty();
+            entry.fate.set(Fate { dropped, destroyed, extinct });
+        }
+        self.checkpoints_injured |= match &cause {
+            Cause::Injury(Injury::At(_, spot) | Injury::Unreadable(spot)) => {
+                format::checkpoint(&spot.file).is_some()
+            }
+            Cause::Injury(injury) => matches!(injury, Injury::Wipe | Injury::OlderCopy),
+            Cause::PowerLoss { lied, .. } => *lied && self.setup.config.strict_recovery,
+        };
+        let (trusts_disks, known) = (self.setup.trusts_disks(), &mut self.nodes[member]);
+        let reach = match &cause {
+            Cause::PowerLoss { garbled, .. } => {
+                if *garbled {
+                    Offset::MAX
+                } else {
+                    0
+                }
+            }
+            Cause::Injury(Injury::Wipe) => Offset::MAX,
+            Cause::Injury(Injury::AllMetadata) => {
+                if trusts_disks {
+                    Offset::MAX
+                } else {
+                    0
+                }
+            }
+            Cause::Injury(Injury::OlderCopy) => 0,
+            Cause::Injury(Injury::At(Harm::Remove | Harm::Truncate, spot)) => {
+                format::segment(&spot.file).map_or(0, |span| span.end)
+            }
+            Cause::Injury(Injury::At(_, spot) | Injury::Unreadable(spot)) => end_of_block(spot),
+        };
+        known.scars.reach = known.scars.reach.max(reach);
+        known.scars.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
+        known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
+        known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
+        known.injured_while_running |= matches!(cause, Cause::Injury(_));
+        self.reconsider(member);
+    }
+
+    pub fn handle_memo_lost(&mut self, member: Member) {
+        (self.nodes[member].memo_lost, self.nodes[member].unproven) = (true, true);
+        self.reconsider(member);
+    }
+
+    /// Looks at what the evidence now is, after some of it was lost.
+    fn reconsider(&mut self, member: Member) {
+        let reach = self.nodes[member].scars.reach;
+        self.nodes[member].scars.hides_end |= reach > 0 && self.intact(member, reach..Offset::MAX).is_empty();
+        let owed = self.ledger.committed_after(self.ledger.trim.index);
+        let gone =
+            owed.iter().rev().filter(|entry| entry.fate.get().dropped && self.copies(entry).is_empty());
+        let traceless = gone.take_while(|entry| !self.has_witness(entry)).last();
+        if let Some(entry) = traceless {
+            let excuse =
+                if entry.fate.get().destroyed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
+            let from = self.ledger.first_resting_on(entry.identity.index);
+            self.forgiven = self.forgiven.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
+        }
+    }
+
+    /// Whether some node can still tell that it finished writing `entry`, or something higher.
+    fn has_witness(&self, entry: &Written) -> bool {
+        self.setup.everyone().iter().any(|member| {
+            let known = &self.nodes[member];
+            let remembered = Some(known.end.rank()).filter(|_| !known.unproven);
+            remembered.max(platter::inspect(self.host(member)).mark) >= Some(entry.identity.rank())
+        })
+    }
+
+    /// The entries up to this one are owed to nobody.
+    fn owed_after(&self) -> Index {
+        self.ledger.trim.index
+    }
+
+    /// Whether the state up to the trim point can be had, from the log or from pieces of one checkpoint.
+    fn can_rebuild(&self) -> bool {
+        let trim = self.owed_after();
+        let is_whole = |(name, bytes): (&String, &bytes::Bytes)| {
+            let mut lacking = format::pieces(bytes, BLOCK_BYTES as usize);
+            for member in self.setup.everyone().iter() {
+                platter::visit(self.host(member), |file, copy| {
+                    lacking
+                        .retain(|piece| file != name || copy.get(piece.clone()) != bytes.get(piece.clone()));
+                });
+            }
+            lacking.is_empty()
+        };
+        let usable =
+            self.ledger.checkpoints.iter().rev().filter(|(name, _)| format::checkpoint(name) >= Some(trim));
+        trim.0 == 0 || usable.into_iter().any(is_whole)
+    }
+
+    /// Why the cluster may refuse even with every member there. `None` if it must recover.
+    pub fn why_refuse(&self) -> Option<Stop> {
+        let mut held: Vec<_> = self
+            .setup
+            .everyone()
+            .iter()
+            .flat_map(|member| self.survey(member))
+            .map(|entry| entry.identity.hash)
+            .collect();
+        held.sort();
+        let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.identity.hash).is_err();
+        if let Some(gone) = self.ledger.committed_after(self.owed_after()).iter().find(|entry| is_gone(entry))
+        {
+            return Some(match gone.fate.get().extinct {
+                true => Stop::CorrectRefusal("an acknowledged entry has no intact copy"),
+                false => Stop::Violation(format!("{:?} is gone, and no fault is to blame", gone.identity)),
+            });
+        }
+        if !self.can_rebuild() {
+            return Some(match self.checkpoints_injured {
+                true => Stop::CorrectRefusal("the log is trimmed, and no checkpoint can be pieced together"),
+                false => Stop::Violation(
+                    "the log is trimmed with no checkpoint left, and no fault is to blame".into(),
+                ),
+            });
+        }
+        let top = self.ledger.top();
+        let mut beyond =
+            self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.identity.rank() > top.rank());
+        let was_finished_and_is_gone = |entry: &Rc<Written>| entry.fate.get().extinct && is_gone(entry);
+        if beyond.any(|entry| self.ledger.branch(entry.identity).any(was_finished_and_is_gone)) {
+            return Some(Stop::Excused(Excuse::FinishedEntryGone));
+        }
+        let unsure =
+            self.setup.everyone().filter(|m| self.nodes[m].memo_lost && self.nodes[m].scars.hides_end);
+        (unsure.len() >= self.setup.majority()).then_some(Stop::Excused(Excuse::TailsUnknown))
+    }
+}
+
+fn end_of_block(spot: &Spot) -> Offset {
+    format::segment(&spot.file).map_or(0, |span| span.start + (spot.offset / BLOCK_BYTES + 1) * BLOCK_BYTES)
+}

@@ -1,0 +1,240 @@
+//! The ground truth, against which the cluster is judged.
+//!
+//! The oracle sees every byte that is written and every fault. It asks no node what it holds: it compares the
+//! disks with what was written. From that it knows whether an acknowledged entry still has a copy, and so
+//! whether the cluster must recover or must refuse. It knows nothing of surveys, permits or stamps.
+//!
+//! - `ledger`: every entry ever written, and the chain of those that were committed.
+//! - `losses`: what each fault destroyed, and what follows from that.
+//! - `platter`, `format`: how it reads a disk, and the little that it must know about the bytes.
+
+mod format;
+mod ledger;
+mod losses;
+mod platter;
+
+use super::host::{Activity, Host};
+use super::outcome::{Check, Excuse, Stop, Tally, require};
+use super::setup::Setup;
+use super::trace::standing;
+use crate::disk::Rng;
+use crate::disk::damage::Spot;
+use caulk_consensus::{Identity, Index, Member, Members, PerMember, Term};
+use caulk_node::{ClusterId, Role, State, Status};
+use ledger::Ledger;
+pub use ledger::Written;
+pub use losses::Cause;
+use losses::Scars;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub struct Oracle {
+    setup: Setup,
+    hosts: Vec<Arc<Host>>,
+    ledger: Ledger,
+    nodes: PerMember<Known>,
+    /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
+    forgiven: Option<(Index, Excuse)>,
+    checkpoints_injured: bool,
+    pub tally: Tally,
+}
+
+/// What has happened to a node.
+#[derive(Clone, Default)]
+struct Known {
+    /// Where its log ended when it was last seen.
+    end: Identity,
+    trim: Identity,
+    /// Since it last served, it has lost its memo, or come back with another disk.
+    unproven: bool,
+    memo_lost: bool,
+    /// It has been damaged, and has not since read its whole disk and mended it.
+    injured: bool,
+    injured_while_running: bool,
+    scars: Scars,
+}
+
+/// What the world saw of one step.
+pub struct Sighting {
+    pub before: Status,
+    pub commit: Identity,
+    pub end: Identity,
+    pub trim: Identity,
+    /// When the step ended.
+    pub time: Duration,
+}
+
+impl Oracle {
+    pub fn new(setup: &Setup, cluster: ClusterId, hosts: Vec<Arc<Host>>) -> Oracle {
+        let (nodes, forgiven, checkpoints_injured, tally) = Default::default();
+        Oracle {
+            setup: setup.clone(),
+            hosts,
+            ledger: Ledger::new(cluster),
+            nodes,
+            forgiven,
+            checkpoints_injured,
+            tally,
+        }
+    }
+
+    fn host(&self, member: Member) -> &Host {
+        &self.hosts[member.position()]
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.ledger.cluster
+    }
+
+    pub fn newest_commit(&self) -> Identity {
+        self.ledger.top()
+    }
+
+    pub fn holders_of_newest_commit(&self) -> Members {
+        self.ledger.get(self.ledger.top()).map_or(self.setup.everyone(), |entry| self.copies(entry))
+    }
+
+    /// Those who have no need of anyone's word, though they may be down.
+    pub fn proven(&self) -> Members {
+        self.setup.everyone().filter(|member| !self.nodes[member].unproven)
+    }
+
+    pub fn is_unharmed(&self, member: Member) -> bool {
+        !self.nodes[member].injured
+    }
+
+    pub fn was_injured_while_running(&self, member: Member) -> bool {
+        self.nodes[member].injured_while_running
+    }
+
+    pub fn handle_start(&mut self, member: Member) {
+        self.nodes[member].injured_while_running = false;
+    }
+
+    pub fn handle_activity(&mut self, member: Member, activity: &Activity) {
+        if activity.changed {
+            self.ledger.read_writes(&self.hosts[member.position()], &activity.writes);
+        }
+        if activity.memo_deleted {
+            self.handle_memo_lost(member);
+        }
+    }
+
+    /// Returns the entries that are newly committed.
+    pub fn handle_step(
+        &mut self,
+        member: Member,
+        seen: &Sighting,
+        status: &Status,
+    ) -> Check<Vec<Rc<Written>>> {
+        let known = &mut self.nodes[member];
+        (known.end, known.trim) = (seen.end, seen.trim);
+        if status.state == State::Serving {
+            (known.unproven, known.memo_lost) = (false, false);
+            known.injured &= !status.verified || known.injured_while_running;
+            known.scars.heal(if known.injured { seen.end.end } else { u64::MAX });
+        }
+        check_standing(member, &seen.before, status)?;
+        if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
+        {
+            self.tally.add("elections won", 1);
+            self.check_winner(member, Term(status.term), seen.end)?;
+        }
+        if let Some(index) = self.ledger.fork(seen.commit)? {
+            return Err(self.judge_rewrite(index, format!("{member:?} committed {:?}", seen.commit)));
+        }
+        let entries = self.ledger.commit(seen.commit);
+        self.tally.add("entries committed", entries.len() as u64);
+        let decided = self.ledger.trim;
+        require!(seen.trim.index <= decided.index, "{member:?} trims to {:?}, beyond {decided:?}", seen.trim);
+        Ok(entries)
+    }
+
+    /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
+    fn check_winner(&self, member: Member, term: Term, end: Identity) -> Check {
+        let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
+        match self.ledger.committer(first_lacked) {
+            Some(committer) if committer.reign.term <= term => {
+                Err(self.judge_rewrite(first_lacked, format!("{member:?} won {term:?} with {end:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn judge_rewrite(&self, index: Index, deed: String) -> Stop {
+        let entry = self.ledger.committed(index).expect("a rewrite is of something");
+        match self.forgiven {
+            Some((from, excuse)) if from <= index => Stop::Excused(excuse),
+            _ => Stop::Violation(format!(
+                "history is rewritten: {deed}, without the committed {:?}, of which {:?} hold a copy",
+                entry.identity,
+                self.copies(entry)
+            )),
+        }
+    }
+
+    /// A stopped node's disk must be whole, and hold each committed entry, byte for byte, at its offset.
+    pub fn audit(&self, member: Member, status: &Status) -> Check {
+        let owed = self.ledger.committed_after(self.nodes[member].trim.index.max(self.ledger.trim.index));
+        let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.identity);
+        require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
+        let damage = platter::inspect(self.host(member)).damage;
+        require!(damage.is_empty(), "in the end {member:?} serves, and inspection finds {damage:?}");
+        let mut odd = None;
+        platter::visit(self.host(member), |name, bytes| {
+            if self.ledger.checkpoints.get(name).is_some_and(|first| first != bytes) {
+                odd = Some(name.to_owned());
+            }
+        });
+        require!(odd.is_none(), "{member:?}'s {odd:?} is not the same as the first one of that name");
+        Ok(())
+    }
+
+    /// A byte of one of the newest entries, or just past them.
+    pub fn spot_near_end(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
+        let end = if rng.bool() { self.nodes[member].end.end } else { self.ledger.top().end };
+        let back = [100, 512, 512, 1500][rng.usize(..4)];
+        self.spot(member, (end + 40).saturating_sub(rng.u64(..back + 40)))
+    }
+
+    /// A byte of an entry's header or payload. Most of a log with small batches is padding.
+    pub fn spot_in_log(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
+        let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim.index))?;
+        self.spot(member, entry.start() + rng.u64(..(entry.bytes.len() as u64).min(160)))
+    }
+
+    /// Where a byte of the log lies.
+    pub fn spot(&self, member: Member, offset: u64) -> Option<Spot> {
+        let mut spot = None;
+        self.hosts[member.position()].disk.visit(|name, _, bytes| {
+            if let Some(span) = format::segment(name).filter(|span| span.contains(&offset))
+                && offset - span.start < bytes.len() as u64
+            {
+                spot = Some(Spot { file: name.into(), offset: offset - span.start });
+            }
+        });
+        spot
+    }
+
+    pub fn committed(&self, index: Index) -> Option<&Written> {
+        self.ledger.committed(index)
+    }
+}
+
+/// Promise 4. A node may find damage later in the step in which it voted, or mend it earlier in that step.
+fn check_standing(member: Member, before: &Status, after: &Status) -> Check {
+    let is_damaged = |status: &Status| !status.damage.is_empty();
+    let (old, new) = (&before.counters, &after.counters);
+    let took_part = new.votes_cast > old.votes_cast || new.campaigns > old.campaigns;
+    let stayed_damaged = before.damage.iter().any(|damage| after.damage.contains(damage));
+    require!(!(took_part && stayed_damaged), "{member:?} voted or stood, and is {}", standing(after));
+    let is_fit = !is_damaged(after) && after.state == State::Serving;
+    require!(
+        after.role == Role::Follower || is_fit,
+        "{member:?} has not stepped down, and is {}",
+        standing(after)
+    );
+    require!(after.state != State::Serving || is_fit, "{member:?} serves, and is {}", standing(after));
+    Ok(())
+}

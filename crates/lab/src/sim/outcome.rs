@@ -1,0 +1,92 @@
+//! How a run ends, and what is counted on the way.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// Why a run goes no further.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Violation(String),
+    /// The cluster could have served, and did not.
+    NeedlessRefusal(String),
+    /// Something acknowledged is gone, and the cluster says so.
+    CorrectRefusal(&'static str),
+    /// It met one of the limits that come with the promises.
+    Excused(Excuse),
+}
+
+pub type Check<T = ()> = Result<T, Stop>;
+
+/// The cases that no protocol can tell apart from others in which it must act as it did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Excuse {
+    QuorumDropped,
+    DroppedAndDestroyed,
+    FinishedEntryGone,
+    TailsUnknown,
+}
+
+impl Excuse {
+    pub fn text(self) -> &'static str {
+        match self {
+            Excuse::QuorumDropped => "went on without a write that its whole quorum silently dropped",
+            Excuse::DroppedAndDestroyed => {
+                "went on without a write that some dropped, and the rest lost along with all record of it"
+            }
+            Excuse::FinishedEntryGone => {
+                "refused for an entry that was finished, never acknowledged, and is gone"
+            }
+            Excuse::TailsUnknown => {
+                "refused because a majority lost both their power and the end of their logs"
+            }
+        }
+    }
+}
+
+impl Stop {
+    pub fn is_failure(&self) -> bool {
+        matches!(self, Stop::Violation(_) | Stop::NeedlessRefusal(_))
+    }
+}
+
+impl fmt::Display for Stop {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Stop::Violation(what) => write!(f, "violation: {what}"),
+            Stop::NeedlessRefusal(what) => write!(f, "needless refusal: {what}"),
+            Stop::CorrectRefusal(why) => write!(f, "correct refusal: {why}"),
+            Stop::Excused(excuse) => write!(f, "excused: {}", excuse.text()),
+        }
+    }
+}
+
+/// Returns a violation unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $($text:tt)+) => {
+        match $condition {
+            true => {}
+            false => return Err($crate::sim::outcome::Stop::Violation(format!($($text)+))),
+        }
+    };
+}
+pub(super) use require;
+
+/// Shows that the runs got where they were meant to go.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally(pub BTreeMap<&'static str, u64>);
+
+impl Tally {
+    pub fn add(&mut self, what: &'static str, count: u64) {
+        if count > 0 {
+            *self.0.entry(what).or_default() += count;
+        }
+    }
+
+    pub fn get(&self, what: &str) -> u64 {
+        self.0.get(what).copied().unwrap_or(0)
+    }
+
+    pub fn merge(&mut self, other: &Tally) {
+        other.0.iter().for_each(|(what, &count)| self.add(what, count));
+    }
+}

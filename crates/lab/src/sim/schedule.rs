@@ -1,0 +1,332 @@
+//! The hostile part of a run: episodes, each of which connects a few nodes, lets them work, and ends in faults.
+//!
+//! Faults at random moments mostly hit idle nodes. So an episode usually ends at a *deed* (a vote, a promise,
+//! a commit), and the next often belongs to those who know least about it.
+
+use super::dice::{Dice, millis, union};
+use super::faults::{Blow, Injury};
+use super::network::Weather;
+use super::outcome::Check;
+use super::trace::note;
+use super::world::{Deed, Input, World};
+use crate::disk::damage::{Backup, Files, Harm, Spot};
+use crate::disk::{Faults, Remains};
+use caulk_consensus::{Member, Members};
+use std::mem::discriminant;
+use std::time::Duration;
+
+impl World {
+    pub fn be_hostile(&mut self, episodes: u32) -> Check {
+        let mut group = self.setup.everyone();
+        for _ in 0..episodes {
+            group = self.next_group(group);
+            self.connect(group)?;
+            self.unsettle(group);
+            let last_deed = self.work()?;
+            let hazards = self.setup.hazards;
+            match last_deed {
+                Some((victim, Deed::Promised(asker) | Deed::Voted(asker) | Deed::Served(asker)))
+                    if self.rng.percent(hazards.ambush) =>
+                {
+                    self.ambush(victim, asker)?
+                }
+                _ if self.rng.percent(hazards.strike) => {
+                    self.attack(group, last_deed.map(|(doer, _)| doer))?
+                }
+                _ => {}
+            }
+            if !self.those(|status| status.loss.is_some()).is_empty() && self.oracle.why_refuse().is_some() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Long enough for an election on three nodes.
+    pub fn patience(&self) -> Duration {
+        self.setup.config.election_timeout * 4 + self.setup.config.fsync_window * 2
+    }
+
+    fn next_group(&mut self, last: Members) -> Members {
+        let (everyone, majority) = (self.setup.everyone(), self.setup.majority());
+        // Unproven nodes may need everyone's answer, and a run in which nobody serves tests little.
+        let stuck = self.oracle.proven().len() < majority && self.rng.percent(80);
+        if stuck || !self.rng.percent(self.setup.hazards.partition) {
+            return everyone;
+        }
+        let size = (majority + self.rng.pick(&[0, 1, 1, 1, 1, 2, 2]) - 1).max(1);
+        let core = match self.rng.u32(..6) {
+            0 => return last,
+            1 | 2 => everyone.except(last),
+            3 => everyone.except(self.oracle.holders_of_newest_commit()),
+            4 => self.rng.subset(self.oracle.proven(), size),
+            _ => Members::default(),
+        };
+        union(core, self.rng.subset(everyone.except(core), size.saturating_sub(core.len())))
+    }
+
+    /// Starts the group and cuts it off from the rest, who go on among themselves if they run.
+    fn connect(&mut self, group: Members) -> Check {
+        note!(self, Story, "== group {group:?}");
+        self.calm();
+        let (everyone, hazards) = (self.setup.everyone(), self.setup.hazards);
+        self.network.isolate(group, everyone);
+        while self.rng.percent(hazards.partition / 3) {
+            let [from, to] = [(); 2].map(|()| self.rng.one_of(everyone).expect("there are members"));
+            note!(self, Story, "== nothing goes from {from:?} to {to:?}");
+            self.network.cut(from, to);
+        }
+        if self.rng.percent(hazards.bad_network) {
+            let [loss, duplication, delay] = [(); 3].map(|()| self.rng.pick(&[0, 3, 25]));
+            let longest_delay = self.patience() / self.rng.pick(&[1, 10, 100]);
+            self.network.weather = Weather { loss, duplication, delay, longest_delay };
+            note!(self, Story, "== {:?}", self.network.weather);
+        }
+        for member in group.except(self.running()).iter() {
+            if self.rng.percent(hazards.strike / 8) {
+                let (calls, blow) = (self.rng.u32(..30), self.draw_blow());
+                self.light_fuse(member, calls, blow);
+            }
+        }
+        self.start_all(group)?;
+        let share = self.rng.pick(&[0, 10, 50, 100]);
+        self.release(group, share);
+        Ok(())
+    }
+
+    /// Lets old messages arrive: at once, or while the episode is under way.
+    pub fn release(&mut self, receivers: Members, percent: u32) {
+        let spread = self.patience() / self.rng.pick(&[2, 20, 10_000]);
+        for packet in self.network.release(receivers, percent, &mut self.rng) {
+            let delay = self.rng.up_to(spread);
+            self.hand_in(packet.to, delay, Input::Message(packet));
+        }
+    }
+
+    /// Ends every fault that lasts. Damage stays, and stopped nodes stay stopped.
+    pub fn calm(&mut self) {
+        self.network.heal();
+        for member in self.setup.everyone().iter() {
+            self[member].host.state().mend();
+            self[member].process.iter_mut().for_each(|process| process.paused = false);
+        }
+    }
+
+    /// Troubles that last for one episode.
+    fn unsettle(&mut self, group: Members) {
+        let hazards = self.setup.hazards;
+        for member in self.victims(hazards.pause, group).iter() {
+            note!(self, Story, "{member:?} IS PAUSED");
+            self[member].process.iter_mut().for_each(|process| process.paused = true);
+        }
+        for member in self.victims(hazards.bad_disk, group).iter() {
+            let [read_errors, write_errors, sync_errors] =
+                [(); 3].map(|()| self.rng.pick(&[0.0, 0.0, 0.05, 1.0]));
+            let latency = self.setup.config.election_timeout * self.rng.pick(&[0, 0, 0, 1, 20]) / 10;
+            self.steer(member, |faults| Faults { read_errors, write_errors, sync_errors, latency, ..faults });
+        }
+        for member in self.victims(hazards.full_disk, group).iter() {
+            let capacity = Some(self.rng.pick(&[0, 0, 16, 32, 64]) << 10);
+            self.steer(member, |faults| Faults { capacity, ..faults });
+        }
+        for member in self.victims(hazards.wipe * 3, group).iter() {
+            self[member].backup = Backup::take(&*self[member].host.disk).ok();
+        }
+        if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.hand_over)) {
+            note!(self, Story, "{leader:?} is asked to hand over");
+            let delay = self.rng.up_to(self.setup.config.heartbeat_interval);
+            self.hand_in(leader, delay, Input::HandOver);
+        }
+    }
+
+    pub fn steer(&mut self, member: Member, change: impl FnOnce(Faults) -> Faults) {
+        let faults = change(self[member].host.state().faults);
+        note!(self, Story, "{member:?}'s DISK has {faults:?}");
+        self[member].host.state().faults = faults;
+    }
+
+    /// Usually nobody or one, and sometimes any number.
+    fn victims(&mut self, chance: u32, pool: Members) -> Members {
+        let size = if self.rng.percent(chance) { self.rng.pick(&[1, 1, 1, 1, 2, 2, 3, 3, 4, 5]) } else { 0 };
+        self.rng.subset(pool, size)
+    }
+
+    /// Runs until some deed has been done a few times, or for a while.
+    fn work(&mut self) -> Check<Option<(Member, Deed)>> {
+        use Deed::*;
+        let anyone = Member::new(0);
+        let (promised, voted, served) = (Promised(anyone), Voted(anyone), Served(anyone));
+        let kinds =
+            [promised, promised, promised, Committed, Committed, Committed, Committed, voted, voted, served];
+        let kind = match self.rng.u32(..10) {
+            0 => {
+                let time = self.patience() / self.rng.pick(&[2, 8, 100]);
+                return self.run_for(time).map(|()| None);
+            }
+            1..=3 => self.rng.pick(&[Won, Won, Recovered, Recovered, Fetched, Checkpointed, Trimmed]),
+            _ => self.rng.pick(&kinds),
+        };
+        let mut left: u32 = match kind {
+            Promised(_) | Committed => self.rng.pick(&[1, 1, 2, 3, 5, 10]),
+            Voted(_) | Recovered | Fetched => self.rng.u32(1..=3),
+            _ => 1,
+        };
+        // A deed that does not come is not waited for beyond a few commits.
+        let mut commits_left: u32 = self.rng.pick(&[2, 4, 12]);
+        self.run_until(self.patience(), |_, deed| {
+            left -= u32::from(discriminant(&deed) == discriminant(&kind));
+            commits_left -= u32::from(deed == Committed && kind != Committed);
+            left == 0 || commits_left == 0
+        })
+    }
+
+    /// Hits `victim` just after it answered `asker`, and lets it recover behind the asker's back while the
+    /// answer is still on its way. The answer then arrives, and vouches for something that was forgotten.
+    fn ambush(&mut self, victim: Member, asker: Member) -> Check {
+        let everyone = self.setup.everyone();
+        let size = self.rng.pick(&[2, 3, 3]);
+        let group = self.rng.subset(everyone.without(asker).without(victim), size).with(victim);
+        note!(self, Story, "== ambush of {victim:?} behind the back of {asker:?}, in group {group:?}");
+        self.tally.add("ambushes", 1);
+        self.calm();
+        self.network.isolate(group, everyone);
+        let answers = self.intercept(victim);
+        let frozen = self.rng.percent(70);
+        self[asker].process.iter_mut().for_each(|process| process.paused = frozen);
+        if self.rng.percent(self.setup.hazards.rot) {
+            let injury = self.draw_injury(victim);
+            injury.into_iter().for_each(|injury| self.injure(victim, injury));
+            self.strike(victim, Blow::Crash)?;
+        } else {
+            let forget =
+                if self.setup.hazards.lies { self.setup.config.fsync_window } else { Duration::ZERO };
+            self.strike(victim, Blow::PowerLoss { forget, remains: Remains::Nothing })?;
+        }
+        self.start_all(group)?;
+        let awaited = self.rng.pick(&[Deed::Recovered, Deed::Recovered, Deed::Recovered, Deed::Committed]);
+        self.run_until(self.patience(), |doer, deed| {
+            deed == awaited && (doer == victim || deed == Deed::Committed)
+        })?;
+        self.calm();
+        answers.into_iter().for_each(|packet| self.deliver(packet.to, Input::Message(packet)));
+        let share = self.rng.pick(&[0, 100]);
+        self.release(everyone, share);
+        self.run_until(self.setup.config.heartbeat_interval * 2, |doer, deed| {
+            doer == asker && matches!(deed, Deed::Committed | Deed::Won)
+        })
+        .map(drop)
+    }
+
+    /// Ends an episode: some of the group crash or lose power, and disks are damaged.
+    fn attack(&mut self, group: Members, doer: Option<Member>) -> Check {
+        let (everyone, hazards) = (self.setup.everyone(), self.setup.hazards);
+        let victims = match (self.rng.u32(..10), doer) {
+            (0, _) => self.oracle.holders_of_newest_commit(),
+            (1, _) => self.victims(100, self.oracle.holders_of_newest_commit()),
+            (2, _) => self.rng.subset(everyone, self.setup.majority()),
+            (3, _) => self.victims(100, everyone),
+            (4 | 5, Some(doer)) => self.victims(50, group).with(doer),
+            _ => self.victims(100, group),
+        };
+        let shared = self.rng.percent(60).then(|| self.draw_blow());
+        let with_fuses = self.rng.percent(40);
+        for member in victims.iter() {
+            let blow = shared.unwrap_or_else(|| self.draw_blow());
+            if with_fuses {
+                let calls = self.rng.pick(&[0, 1, 1, 2, 2, 3, 4, 6, 9, 14]);
+                self.light_fuse(member, calls, blow);
+            } else {
+                self.strike(member, blow)?;
+            }
+        }
+        if with_fuses {
+            self.burn_fuses(victims)?;
+        }
+        self.damage_disks(victims, hazards.rot, hazards.wipe);
+        for member in self.victims(hazards.move_disk, victims.except(self.running())).iter() {
+            self.move_disk(member);
+        }
+        let bystanders = self.victims(hazards.rot / 2, self.running());
+        self.damage_disks(bystanders, 100, 0);
+        Ok(())
+    }
+
+    /// Gives the fuses a little time, and then strikes those that are left.
+    fn burn_fuses(&mut self, victims: Members) -> Check {
+        let slice = self.setup.config.heartbeat_interval / 2 + millis(1);
+        for _ in 0..6 {
+            if victims.iter().any(|member| self[member].doom.is_some() && self[member].process.is_some()) {
+                self.run_for(slice)?;
+            }
+        }
+        victims
+            .iter()
+            .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |blow| self.strike(member, blow)))
+    }
+
+    fn damage_disks(&mut self, members: Members, rot: u32, wipe: u32) {
+        // Damage that strikes the same place on several disks is the kind that is hard to mend.
+        let shared = self.rng.percent(30).then(|| self.rng.u64(..));
+        for member in members.iter() {
+            if self.rng.percent(rot) {
+                for _ in 0..self.rng.pick(&[1, 1, 1, 2, 5]) {
+                    let own = shared
+                        .map(|seed| std::mem::replace(&mut self.rng, crate::disk::Rng::with_seed(seed)));
+                    let injury = self.draw_injury(member);
+                    own.into_iter().for_each(|own| self.rng = own);
+                    injury.into_iter().for_each(|injury| self.injure(member, injury));
+                }
+            }
+            if self.rng.percent(wipe) && self[member].process.is_none() {
+                let can_restore = self[member].backup.is_some() && !self.setup.trusts_disks();
+                let injury = match self.rng.u32(..3) {
+                    0 => Injury::AllMetadata,
+                    1 if can_restore => Injury::OlderCopy,
+                    _ => Injury::Wipe,
+                };
+                self.injure(member, injury);
+            }
+        }
+    }
+
+    pub fn draw_blow(&mut self) -> Blow {
+        if self.rng.percent(30) {
+            return Blow::Crash;
+        }
+        let (hazards, window) = (self.setup.hazards, self.setup.config.fsync_window);
+        let remains = match Remains::random(&mut self.rng) {
+            Remains::Garbled if !hazards.garbles => Remains::Patchwork,
+            remains => remains,
+        };
+        let forget = match self.rng.u32(..10) {
+            _ if !hazards.lies => Duration::ZERO,
+            0 => Duration::ZERO,
+            1..=3 => self.rng.up_to(window),
+            // A block-level restore of an older image, which only strict recovery is meant to withstand.
+            4 if self.setup.config.strict_recovery && self.setup.size() == 5 => {
+                return Blow::PowerLoss { forget: self.rng.up_to(window * 10), remains: Remains::Nothing };
+            }
+            _ => window,
+        };
+        Blow::PowerLoss { forget, remains }
+    }
+
+    /// Any byte of any file, but more often one that matters.
+    pub fn draw_injury(&mut self, member: Member) -> Option<Injury> {
+        let disk = self[member].host.disk.clone();
+        let spot = match self.rng.u32(..10) {
+            0..=2 => self.oracle.spot_near_end(member, &mut self.rng),
+            3..=5 => self.oracle.spot_in_log(member, &mut self.rng),
+            _ => self.spot_in(member),
+        }?;
+        if self.rng.percent(8) {
+            return Some(Injury::Unreadable(spot));
+        }
+        Some(Injury::At(Harm::random(&*disk, &mut self.rng).ok()?, spot))
+    }
+
+    fn spot_in(&mut self, member: Member) -> Option<Spot> {
+        let files = self.rng.pick(&[Files::Any, Files::Any, Files::Metadata, Files::Checkpoints]);
+        files.spot(&*self[member].host.disk.clone(), &mut self.rng).ok()?
+    }
+}

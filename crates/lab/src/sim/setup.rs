@@ -1,0 +1,199 @@
+//! What a seed decides before anything runs.
+//!
+//! Each seed switches most kinds of fault off and a few of them far up (swarm testing). With all of them on at
+//! once, every run would soon end in the same way, and none would dwell where a rare bug lives.
+
+use super::dice::{Dice, millis};
+use crate::disk::Rng;
+use caulk_consensus::{Member, Members};
+use caulk_node::{Config, VerifyOnStart};
+use std::time::Duration;
+
+pub const BLOCK_BYTES: u64 = 512;
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The first member's. Sizes are tiny, so that sealing, checkpoints and trimming never stop.
+    pub config: Config,
+    pub timing: Timing,
+    pub hazards: Hazards,
+    pub load: Load,
+}
+
+/// The longest that things take when all is well.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub message: Duration,
+    pub sync: Duration,
+    pub job: Duration,
+    /// How far each clock's rate may be off.
+    pub drift_percent: u32,
+    /// Whether nodes hear of connections that are made and broken.
+    pub link_hints: bool,
+}
+
+/// The numbers are chances in percent, for each occasion on which the schedule could do it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hazards {
+    /// Disks drop syncs.
+    pub lies: bool,
+    /// A torn write may leave noise.
+    pub garbles: bool,
+    /// Take back a fault that destroys the last copy of something, so that the run goes on.
+    pub spare_last_copy: bool,
+    pub strike: u32,
+    pub ambush: u32,
+    pub partition: u32,
+    pub bad_network: u32,
+    pub pause: u32,
+    pub rot: u32,
+    pub wipe: u32,
+    pub bad_disk: u32,
+    pub full_disk: u32,
+    pub move_disk: u32,
+    pub hand_over: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// The longest time between two bursts of requests.
+    pub pause: Duration,
+    pub keys: u32,
+    pub value_bytes: usize,
+    pub leases: bool,
+    pub watches: bool,
+    pub records: bool,
+    pub compaction: bool,
+}
+
+impl Setup {
+    pub fn draw(rng: &mut Rng) -> Setup {
+        let config = draw_config(rng);
+        let beat = config.heartbeat_interval;
+        let timing = Timing {
+            message: rng.pick(&[millis(1), millis(1), millis(4), beat / 4]),
+            sync: rng.pick(&[Duration::ZERO, millis(1), millis(1), beat / 8]),
+            job: rng.pick(&[millis(1), millis(5), beat]),
+            drift_percent: rng.pick(&[0, 0, 1, 10]),
+            link_hints: rng.percent(70),
+        };
+        let load = Load {
+            pause: rng.pick(&[beat / 2, beat, beat * 2, beat * 8]),
+            keys: rng.pick(&[2, 6, 24]),
+            value_bytes: rng.pick(&[0, 40, 300, 1500]),
+            leases: rng.percent(40),
+            watches: rng.percent(40),
+            records: rng.percent(50),
+            compaction: rng.percent(30),
+        };
+        Setup { hazards: draw_hazards(&config, rng), config, timing, load }
+    }
+
+    /// The product's own timeouts, and no fault that is not asked for.
+    pub fn plain(size: usize) -> Setup {
+        let timing = Timing {
+            message: millis(1),
+            sync: millis(1),
+            job: millis(1),
+            drift_percent: 0,
+            link_hints: true,
+        };
+        let load = Load {
+            pause: millis(100),
+            keys: 6,
+            value_bytes: 0,
+            leases: false,
+            watches: false,
+            records: false,
+            compaction: false,
+        };
+        Setup {
+            config: small_config(size),
+            timing,
+            hazards: Hazards { lies: true, ..Hazards::default() },
+            load,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.config.names.len()
+    }
+
+    pub fn everyone(&self) -> Members {
+        Members::all(self.size())
+    }
+
+    pub fn majority(&self) -> usize {
+        self.size() / 2 + 1
+    }
+
+    /// The cluster has been told that a disk which looks whole is whole.
+    pub fn trusts_disks(&self) -> bool {
+        trusts_disks(&self.config)
+    }
+
+    pub fn config_of(&self, member: Member) -> Config {
+        Config { me: member, address: address(member), ..self.config.clone() }
+    }
+}
+
+pub fn address(member: Member) -> String {
+    format!("http://{member:?}:2380")
+}
+
+fn trusts_disks(config: &Config) -> bool {
+    config.fsync_window.is_zero() || config.names.len() == 1
+}
+
+fn small_config(size: usize) -> Config {
+    let first = Member::new(0);
+    let names = Members::all(size).iter().map(|member| format!("{member:?}")).collect();
+    Config {
+        segment_bytes: 8 << 10,
+        retain_bytes: 1 << 30,
+        pin_bytes: 32 << 10,
+        slice_bytes: 4 << 10,
+        chunk_bytes: 512,
+        ..Config::new(names, first, address(first))
+    }
+}
+
+fn draw_config(rng: &mut Rng) -> Config {
+    let size = rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]);
+    let election_timeout = millis(rng.pick(&[150, 300, 300, 1000]));
+    Config {
+        fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]) / 2,
+        strict_recovery: rng.percent(10),
+        heartbeat_interval: election_timeout / rng.pick(&[4, 5, 10]),
+        election_timeout,
+        request_timeout: election_timeout * rng.pick(&[2, 7]),
+        batch_interval: millis(rng.pick(&[0, 1, 5])),
+        segment_bytes: rng.pick(&[2, 4, 4, 8, 16]) << 10,
+        retain_bytes: rng.pick(&[4, 8, 16, 32, 1 << 20]) << 10,
+        pin_bytes: rng.pick(&[8, 32, 128]) << 10,
+        slice_bytes: rng.pick(&[1, 2, 4, 16]) << 10,
+        chunk_bytes: rng.pick(&[128, 512, 4096]),
+        verify_on_start: rng.pick(&[VerifyOnStart::Tail, VerifyOnStart::Budget, VerifyOnStart::Full]),
+        watch_progress_interval: election_timeout * 3,
+        ..small_config(size)
+    }
+}
+
+fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
+    Hazards {
+        lies: !trusts_disks(config) && rng.percent(75),
+        garbles: rng.percent(40),
+        spare_last_copy: rng.percent(85),
+        strike: rng.pick(&[40, 70, 95]),
+        ambush: rng.pick(&[0, 10, 30, 60]),
+        partition: rng.pick(&[0, 30, 60, 90]),
+        bad_network: rng.pick(&[0, 0, 20, 60]),
+        pause: rng.pick(&[0, 0, 0, 20]),
+        rot: rng.pick(&[0, 0, 15, 50]),
+        wipe: rng.pick(&[0, 0, 0, 3, 15]),
+        bad_disk: rng.pick(&[0, 0, 0, 20]),
+        full_disk: rng.pick(&[0, 0, 0, 0, 20]),
+        move_disk: rng.pick(&[0, 0, 0, 0, 10]),
+        hand_over: rng.pick(&[0, 0, 10, 40]),
+    }
+}

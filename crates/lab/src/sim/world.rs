@@ -1,0 +1,540 @@
+//! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
+
+use super::clients::Clients;
+use super::dice::Dice;
+use super::host::{Activity, Host};
+use super::network::{Network, Packet};
+use super::oracle::{Oracle, Sighting};
+use super::outcome::{Check, Stop, Tally, require};
+use super::setup::{Setup, address};
+use super::trace::{Detail, Trace, note, standing};
+use crate::disk::Rng;
+use crate::disk::damage::Backup;
+use caulk_consensus::{Member, Members};
+use caulk_node::kv::WatchRequest;
+use caulk_node::{
+    ClusterId, Done, Founding, Job, Node, Output, Pace, Priority, Request, RequestId, Role, State, Status,
+    StreamId,
+};
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Even a step that does nothing takes this long, so that time passes for a node that spins.
+const STEP_TIME: Duration = Duration::from_micros(20);
+/// A node that takes this many steps in a row, with no pause and no input, is spinning.
+const MAX_BUSY_STEPS: u32 = 5_000;
+
+pub struct World {
+    pub setup: Setup,
+    pub rng: Rng,
+    pub now: Duration,
+    pub network: Network,
+    pub oracle: Oracle,
+    pub clients: Clients,
+    pub tally: Tally,
+    pub trace: Trace,
+    pub steps: u64,
+    /// The longest that any demand for service has waited.
+    pub slowest_recovery: Duration,
+    sites: Vec<Site>,
+    /// By time, and then in the order of scheduling.
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+}
+
+/// A member's machine, and its process if one runs.
+pub struct Site {
+    pub host: Arc<Host>,
+    pub process: Option<Process>,
+    pub backup: Option<Backup>,
+    /// What happens when the host's fuse blows.
+    pub doom: Option<super::faults::Blow>,
+    /// Counts the processes that have run here.
+    life: u64,
+}
+
+pub struct Process {
+    node: Node,
+    pub status: Status,
+    pub paused: bool,
+    inbox: Vec<Input>,
+    due: Duration,
+    /// It is waiting for its disk until then.
+    busy_until: Duration,
+    busy_steps: u32,
+}
+
+pub enum Input {
+    Message(Packet),
+    Link(Member, bool),
+    Request(RequestId, Request),
+    Watch(StreamId, WatchRequest),
+    WatchSent(StreamId, u64),
+    WatchClosed(StreamId),
+    Done(Done),
+    HandOver,
+}
+
+enum Event {
+    /// A message reaches the far end of its link.
+    Packet(Packet),
+    /// This, like a job, dies with the process that it is meant for.
+    Input {
+        member: Member,
+        life: u64,
+        input: Input,
+    },
+    Job {
+        member: Member,
+        life: u64,
+        job: Job,
+    },
+    Clients,
+}
+
+/// Something that a node has just done, at which a schedule may want to strike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    /// It synced, and then answered this peer.
+    Promised(Member),
+    Voted(Member),
+    /// It sent a peer what that peer lacked.
+    Served(Member),
+    Won,
+    Committed,
+    Recovered,
+    Fetched,
+    Checkpointed,
+    Trimmed,
+}
+
+/// The simulator has no budget: it makes jobs late instead.
+struct Unpaced;
+
+impl Pace for Unpaced {
+    fn spend(&mut self, _bytes: u64) {}
+}
+
+impl World {
+    pub fn new(setup: Setup, mut rng: Rng, detail: Detail) -> World {
+        let site = |_| Site {
+            host: Host::new(&setup, rng.fork()),
+            process: None,
+            backup: None,
+            doom: None,
+            life: 0,
+        };
+        let sites: Vec<_> = setup.everyone().iter().map(site).collect();
+        let mut world = World {
+            network: Network::new(setup.timing.message),
+            oracle: Oracle::new(
+                &setup,
+                ClusterId(rng.u128(1..)),
+                sites.iter().map(|site| site.host.clone()).collect(),
+            ),
+            clients: Clients::new(&setup, rng.fork()),
+            trace: Trace { detail, text: String::new() },
+            tally: Tally::default(),
+            now: Duration::ZERO,
+            events: BTreeMap::new(),
+            scheduled: 0,
+            steps: 0,
+            slowest_recovery: Duration::ZERO,
+            sites,
+            setup,
+            rng,
+        };
+        world.schedule(Duration::ZERO, Event::Clients);
+        world
+    }
+
+    /// Starts everyone, and does what `caulk init` does.
+    pub fn found(&mut self) -> Check {
+        let (everyone, cluster) = (self.setup.everyone(), self.oracle.cluster());
+        self.start_all(everyone)?;
+        let addresses = everyone.iter().map(address).collect();
+        for founding in [Founding::Reserve(cluster), Founding::Found { cluster, addresses }] {
+            for member in everyone.iter() {
+                let mut result = Ok(());
+                self.turn(member, |node| result = node.handle_founding(founding.clone()))?;
+                require!(result.is_ok(), "{member:?} could not be founded: {result:?}");
+            }
+        }
+        Ok(())
+    }
+
+    pub fn running(&self) -> Members {
+        self.those(|_| true)
+    }
+
+    pub fn serving(&self) -> Members {
+        self.those(|status| status.state == State::Serving)
+    }
+
+    /// The running nodes whose status passes a test.
+    pub fn those(&self, test: impl Fn(&Status) -> bool) -> Members {
+        self.setup.everyone().filter(|member| self.status(member).is_some_and(&test))
+    }
+
+    /// The one of the newest term, if several think that they lead.
+    pub fn leader(&self) -> Option<Member> {
+        let leaders = self.those(|status| status.role == Role::Leader);
+        leaders.iter().max_by_key(|&member| self.status(member).map(|status| status.term))
+    }
+
+    pub fn status(&self, member: Member) -> Option<&Status> {
+        self[member].process.as_ref().map(|process| &process.status)
+    }
+
+    pub fn start_all(&mut self, members: Members) -> Check {
+        members.except(self.running()).iter().try_for_each(|member| self.start(member))
+    }
+
+    fn start(&mut self, member: Member) -> Check {
+        note!(self, Story, "{member:?} starts");
+        let seed = self.rng.u64(..);
+        let (config, machine) = (self.setup.config_of(member), self[member].host.machine(seed));
+        self[member].life += 1;
+        self.oracle.handle_start(member);
+        let Some((opened, _)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))? else {
+            return Ok(());
+        };
+        let node = opened.map_err(|error| Stop::Violation(format!("{member:?} did not start: {error}")))?;
+        let busy_until = self[member].host.state().time;
+        let (status, inbox) = (node.status(), Vec::new());
+        self[member].process =
+            Some(Process { node, status, inbox, paused: false, due: busy_until, busy_until, busy_steps: 0 });
+        self.hint_links(member, true);
+        Ok(())
+    }
+
+    /// Tells `member` and its peers that their connections were made, or broke.
+    pub(super) fn hint_links(&mut self, member: Member, up: bool) {
+        let reached = self.running().without(member).filter(|peer| self.network.is_open(member, peer));
+        for peer in reached.iter().filter(|_| self.setup.timing.link_hints).collect::<Members>().iter() {
+            let delay = self.rng.up_to(self.setup.timing.message);
+            self.hand_in(peer, delay, Input::Link(member, up));
+            self.hand_in(member, delay, Input::Link(peer, up));
+        }
+    }
+
+    pub fn hand_in(&mut self, member: Member, delay: Duration, input: Input) {
+        self.schedule(self.now + delay, Event::Input { member, life: self[member].life, input });
+    }
+
+    /// Takes the messages that `member` has on their way out of the network.
+    pub fn intercept(&mut self, member: Member) -> Vec<Packet> {
+        let sent = self
+            .events
+            .extract_if(.., |_, event| matches!(event, Event::Packet(packet) if packet.from == member));
+        sent.filter_map(|(_, event)| if let Event::Packet(packet) = event { Some(packet) } else { None })
+            .collect()
+    }
+
+    fn schedule(&mut self, at: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((at, self.scheduled), event);
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Check {
+        self.run_until(time, |_, _| false).map(drop)
+    }
+
+    /// Returns at once when `stop` accepts a deed. That node's messages are then on their way.
+    pub fn run_until(
+        &mut self,
+        longest: Duration,
+        mut stop: impl FnMut(Member, Deed) -> bool,
+    ) -> Check<Option<(Member, Deed)>> {
+        let end = self.now + longest;
+        loop {
+            let awake = self.setup.everyone().iter().filter_map(|member| {
+                let process = self[member].process.as_ref().filter(|process| !process.paused)?;
+                Some((process.due.max(process.busy_until), member))
+            });
+            let turn = awake.min().filter(|&(due, _)| due <= end);
+            let before = turn.map_or(end, |(due, _)| due);
+            if let Some(event) = self.events.first_entry().filter(|event| event.key().0 <= before) {
+                self.now = self.now.max(event.key().0);
+                let event = event.remove();
+                self.handle(event)?;
+            } else if let Some((due, member)) = turn {
+                self.now = self.now.max(due);
+                if let Some(deed) = self.turn(member, |_| {})?.into_iter().find(|&deed| stop(member, deed)) {
+                    return Ok(Some((member, deed)));
+                }
+            } else {
+                self.now = end;
+                return Ok(None);
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Check {
+        match event {
+            Event::Packet(packet) if self.network.is_open(packet.from, packet.to) => {
+                self.deliver(packet.to, Input::Message(packet))
+            }
+            Event::Packet(packet) => self.network.hold(packet, &mut self.rng),
+            Event::Input { member, life, input } if life == self[member].life => self.deliver(member, input),
+            Event::Job { member, life, job } if life == self[member].life => self.run_job(member, job)?,
+            Event::Input { .. } | Event::Job { .. } => {}
+            Event::Clients => {
+                let awake = self.running().filter(|m| self[m].process.as_ref().is_some_and(|p| !p.paused));
+                let leaders = self.those(|status| status.role == Role::Leader).filter(|m| awake.contains(m));
+                for (member, input) in self.clients.act(self.now, awake, leaders) {
+                    self.submit(member, input);
+                }
+                let next = self.now + self.rng.up_to(self.setup.load.pause);
+                self.schedule(next, Event::Clients);
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands in what a client sent.
+    pub fn submit(&mut self, member: Member, input: Input) {
+        match &input {
+            Input::Request(id, request) => note!(self, Clients, "{member:?} <- {id:?} {request:?}"),
+            Input::Watch(id, request) => note!(self, Clients, "{member:?} <- {id:?} {request:?}"),
+            _ => {}
+        }
+        self.deliver(member, input);
+    }
+
+    /// Straight into the inbox, whatever the network is like.
+    pub fn deliver(&mut self, member: Member, input: Input) {
+        let now = self.now;
+        match (&mut self[member].process, input) {
+            (Some(process), input) => {
+                process.inbox.push(input);
+                process.due = process.due.min(now);
+                process.busy_steps = 0;
+            }
+            (None, Input::Message(packet)) => self.network.hold(packet, &mut self.rng),
+            (None, _) => {}
+        }
+    }
+
+    fn run_job(&mut self, member: Member, job: Job) -> Check {
+        match &self[member].process {
+            None => {}
+            Some(process) if process.paused => {
+                let later = self.now + self.setup.config.heartbeat_interval;
+                self.schedule(later, Event::Job { member, life: self[member].life, job });
+            }
+            Some(_) => {
+                note!(self, All, "{member:?} runs job {}", job.name);
+                if let Some((done, _)) = self.enter(member, |_| job.run(&mut Unpaced))? {
+                    let took = self[member].host.state().time - self.now;
+                    let delay = took + self.rng.up_to(self.setup.timing.job);
+                    self.hand_in(member, delay, Input::Done(done));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs product code on `member`'s machine. `None` if the process died on the way.
+    fn enter<T>(
+        &mut self,
+        member: Member,
+        code: impl FnOnce(Option<&mut Process>) -> T,
+    ) -> Check<Option<(T, Activity)>> {
+        let site = &mut self.sites[member.position()];
+        let mut host = site.host.state();
+        host.advance(self.now);
+        host.activity.calls = (self.trace.detail == Detail::All).then(Vec::new);
+        drop(host);
+        let result = catch_unwind(AssertUnwindSafe(|| code(site.process.as_mut())));
+        let mut host = site.host.state();
+        let (activity, blown) = (std::mem::take(&mut host.activity), host.blown);
+        drop(host);
+        for call in activity.calls.iter().flatten() {
+            note!(self, All, "{member:?}   disk {call}");
+        }
+        let result = result.map_err(|_| Stop::Violation(format!("{member:?} {}", super::panics::take())))?;
+        self.oracle.handle_activity(member, &activity);
+        if blown {
+            return self.handle_blown(member).map(|()| None);
+        }
+        Ok(Some((result, activity)))
+    }
+
+    /// One step of a node, with all that has arrived for it.
+    fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Deed>> {
+        self.steps += 1;
+        if self.trace.detail == Detail::All {
+            self.note_inbox(member);
+        }
+        let entered = self.enter(member, |process| process.expect("only a process has turns").step(first))?;
+        let Some(((outputs, mut sighting, heard), activity)) = entered else { return Ok(Vec::new()) };
+        let site = &mut self.sites[member.position()];
+        let (process, host) = (site.process.as_mut().expect("it survived"), site.host.state());
+        process.busy_until = host.time + STEP_TIME;
+        process.due = host.when(process.due);
+        process.busy_steps = if process.due <= process.busy_until { process.busy_steps + 1 } else { 0 };
+        require!(process.busy_steps < MAX_BUSY_STEPS, "{member:?} spins: {}", standing(&process.status));
+        sighting.time = host.time;
+        drop(host);
+        if self.trace.detail > Detail::Off {
+            self.note_changes(member, &sighting, &outputs);
+        }
+        let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
+        let mut deeds =
+            deeds(&sighting.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
+        let committed = self.oracle.handle_step(member, &sighting, after)?;
+        if !committed.is_empty() {
+            note!(self, Clients, "{member:?} commits up to {:?}", sighting.commit);
+            deeds.push(Deed::Committed);
+        }
+        committed.iter().try_for_each(|entry| self.clients.handle_commit(entry, sighting.time))?;
+        if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
+            self.network.remember(packet, &mut self.rng);
+        }
+        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
+        Ok(deeds)
+    }
+
+    fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
+        match output {
+            Output::Send { to, message, .. } => {
+                let packet = Packet { from: member, to, message };
+                for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
+                    self.schedule(arrival, Event::Packet(packet.clone()));
+                }
+            }
+            Output::Reply { id, result } => {
+                note!(self, Clients, "{member:?} -> {id:?} {result:?}");
+                self.clients.handle_reply(id, result, self.now)?;
+            }
+            Output::Watch { stream, response, weight } => {
+                note!(self, Clients, "{member:?} -> {stream:?} {response:?}");
+                let delay = self.clients.handle_watch(stream, response)?;
+                self.hand_in(member, delay, Input::WatchSent(stream, weight));
+            }
+            Output::WatchClosed { stream, error } => {
+                note!(self, Clients, "{member:?} -> {stream:?} closed: {error}");
+                self.clients.handle_watch_closed(stream);
+            }
+            Output::Job(job) => {
+                let slowest = match job.priority {
+                    Priority::Scrub => self.setup.config.election_timeout / 2,
+                    _ if self.rng.percent(3) => self.setup.timing.job * 10,
+                    _ => self.setup.timing.job,
+                };
+                let start = at + self.rng.up_to(slowest);
+                self.schedule(start, Event::Job { member, life: self[member].life, job });
+            }
+            Output::Moved { .. } | Output::Notice { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn note_inbox(&mut self, member: Member) {
+        let inbox = self[member].process.iter().flat_map(|process| &process.inbox);
+        let lines: Vec<_> = inbox
+            .filter_map(|input| match input {
+                Input::Message(packet) => Some(format!(
+                    "{:?} > {member:?} {}",
+                    packet.from,
+                    caulk_node::describe_message(&packet.message)
+                )),
+                Input::Link(peer, up) => {
+                    Some(format!("{member:?} hears that its link to {peer:?} is up: {up}"))
+                }
+                _ => None,
+            })
+            .collect();
+        for line in lines {
+            note!(self, All, "{line}");
+        }
+    }
+
+    fn note_changes(&mut self, member: Member, sighting: &Sighting, outputs: &[Output]) {
+        for output in outputs {
+            if let Output::Notice { text, .. } = output {
+                note!(self, Story, "{member:?} says: {text}");
+            }
+        }
+        let now = self.status(member).map(standing).unwrap_or_default();
+        if now != standing(&sighting.before) {
+            note!(self, Story, "{member:?} is {now}; log {:?}..{:?}", sighting.trim, sighting.end);
+        }
+    }
+
+    /// Adds a process's counters to the tally. Call it once, at its end.
+    pub(super) fn count_work(&mut self, status: &Status) {
+        self.tally.add("recoveries", status.counters.recoveries);
+        self.tally.add("votes", status.counters.votes_cast);
+        self.tally.add("damage found", status.counters.damage_found);
+        self.tally.add("checkpoints", status.counters.checkpoints_written);
+    }
+}
+
+impl Process {
+    /// Also returns the last message that it heard. `due` is left as a reading of the node's clock.
+    fn step(&mut self, first: impl FnOnce(&mut Node)) -> (Vec<Output>, Sighting, Option<Packet>) {
+        let (node, mut heard) = (&mut self.node, None);
+        first(node);
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Message(packet) => {
+                    node.handle_message(packet.from, packet.message.clone());
+                    heard = Some(packet);
+                }
+                Input::Link(peer, up) => node.handle_link(peer, up),
+                Input::Request(id, request) => node.handle_request(id, request),
+                Input::Watch(stream, request) => node.handle_watch(stream, request),
+                Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
+                Input::WatchClosed(stream) => node.handle_watch_closed(stream),
+                Input::Done(done) => node.handle_done(done),
+                Input::HandOver => node.hand_over(),
+            }
+        }
+        node.step();
+        let outputs = std::iter::from_fn(|| node.poll_output()).collect();
+        self.due = node.deadline();
+        let before = std::mem::replace(&mut self.status, node.status());
+        let sighting = Sighting {
+            before,
+            commit: node.commit(),
+            end: node.end(),
+            trim: node.trim(),
+            time: Duration::ZERO,
+        };
+        (outputs, sighting, heard)
+    }
+}
+
+fn deeds(before: &Status, after: &Status, asker: Option<Member>, synced: bool) -> Vec<Deed> {
+    let (old, new) = (&before.counters, &after.counters);
+    let deeds = [
+        asker.filter(|_| new.votes_cast > old.votes_cast).map(Deed::Voted),
+        asker.filter(|_| synced && after.role == Role::Follower).map(Deed::Promised),
+        asker.filter(|_| new.bytes_served > old.bytes_served).map(Deed::Served),
+        (after.role == Role::Leader && before.role != Role::Leader).then_some(Deed::Won),
+        (after.state == State::Serving && before.state != State::Serving).then_some(Deed::Recovered),
+        (new.bytes_fetched > old.bytes_fetched).then_some(Deed::Fetched),
+        (after.checkpoint_index > before.checkpoint_index).then_some(Deed::Checkpointed),
+        (after.first_index > before.first_index).then_some(Deed::Trimmed),
+    ];
+    deeds.into_iter().flatten().collect()
+}
+
+impl Index<Member> for World {
+    type Output = Site;
+
+    fn index(&self, member: Member) -> &Site {
+        &self.sites[member.position()]
+    }
+}
+
+impl IndexMut<Member> for World {
+    fn index_mut(&mut self, member: Member) -> &mut Site {
+        &mut self.sites[member.position()]
+    }
+}
