@@ -7,7 +7,7 @@ use serde_json::Value;
 /// A path and a body on each line. In base64, `YQ==` is "a", `Yg==` "b", `YS83` "a/7" and `Yi83` "b/7".
 const SCRIPT: &str = r#"
     kv/put               {"key": "YQ==", "value": "Yg==", "unknown": [1, {}]}
-    kv/put               {"key": "YQ", "value": "_-8=", "prevKv": true, "lease": null}
+    kv/put               {"key": "YQ==", "value": "/+8=", "prevKv": true, "lease": null}
     kv/put               {"value": "Yg=="}
     kv/put               {"key": "YQ==", "lease": "7"}
     kv/range             {"key": "AA==", "range_end": "AA==", "sort_order": "DESCEND", "sort_target": 3}

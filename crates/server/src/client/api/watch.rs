@@ -9,7 +9,6 @@ use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
 use crate::proto::mvccpb::{self, event::EventType};
 use crate::{WatchReceiver, WatchSender};
-use bytes::Bytes;
 use caulk_node::kv::{self, Keys, Revision, WatchId, WatchNews, WatchRequest};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use prost::Message;
@@ -140,11 +139,7 @@ fn watch_of(create: pb::WatchCreateRequest) -> kv::Watch {
         no_puts: filters(FilterType::Noput),
         no_deletes: filters(FilterType::Nodelete),
         progress_notify: create.progress_notify,
-        // Here alone, etcd takes an empty key for the least of all keys.
-        keys: Keys {
-            key: if create.key.is_empty() { Bytes::from_static(&[0]) } else { create.key },
-            end: create.range_end,
-        },
+        keys: Keys { key: create.key, end: create.range_end },
     }
 }
 
