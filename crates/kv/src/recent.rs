@@ -42,7 +42,7 @@ impl Recent {
     }
 
     /// The changes of revision `first` and later, if they are all here.
-    pub(crate) fn from(&self, first: Revision) -> Option<impl Iterator<Item = &Change>> {
+    pub(crate) fn from(&self, first: Revision) -> Option<impl Iterator<Item = &Change> + Clone> {
         let start = self.changes.partition_point(|change| change.record.revision() < first);
         self.holds_from(first).then(|| self.changes.range(start..))
     }

@@ -165,8 +165,18 @@ impl Change {
     }
 
     /// As in etcd, what a change at or below `compacted` replaced is no longer to be seen.
-    pub(crate) fn to_event(&self, compacted: Revision) -> Event {
-        let previous = self.previous.as_ref().filter(|_| self.record.revision() > compacted);
+    /// And where one transaction changed a key twice, both events show what was there before it: `all` has
+    /// this change's revision, whole.
+    pub(crate) fn to_event<'a>(
+        &'a self,
+        compacted: Revision,
+        mut all: impl Iterator<Item = &'a Change>,
+    ) -> Event {
+        let (key, revision) = (self.record.key(), self.record.revision());
+        let is_twin = |record: &Record| record.revision() == revision && record.key() == key;
+        let first = self.previous.as_ref().filter(|previous| is_twin(previous));
+        let first = first.and_then(|_| all.find(|change| is_twin(&change.record))).unwrap_or(self);
+        let previous = first.previous.as_ref().filter(|_| revision > compacted);
         Event {
             deleted: self.record.is_deletion(),
             kv: self.record.to_key_value(),

@@ -42,7 +42,7 @@ impl Watchers {
     pub fn finish_catch_up<'a>(
         &mut self,
         catch_up: CatchUp,
-        changes: impl Iterator<Item = &'a Change>,
+        changes: impl Iterator<Item = &'a Change> + Clone,
         next: Revision,
     ) {
         // A compaction that came in between has hidden previous values that the members may rely on.

@@ -257,9 +257,9 @@ impl Watchers {
     }
 
     /// Shows whole revisions to those of `index` that are in `state`. One whose stream fills falls behind.
-    fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change>, index: &Index, state: State) {
+    fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change> + Clone, index: &Index, state: State) {
         let mut told = Vec::new();
-        for change in changes {
+        for change in changes.clone() {
             let (revision, mut event) = (change.record.revision(), None);
             for number in index.watchers_of(change.record.key()) {
                 let Some(watcher) = self.watchers.get_mut(&number) else { continue };
@@ -288,10 +288,9 @@ impl Watchers {
                 let weight = if watcher.watch.prev_kv { change.bytes() } else { change.record.bytes() };
                 stream.unsent += weight;
                 watcher.gathered.1 += weight;
-                watcher
-                    .gathered
-                    .0
-                    .push(event.get_or_insert_with(|| Arc::new(change.to_event(self.compacted))).clone());
+                let event =
+                    event.get_or_insert_with(|| change.to_event(self.compacted, changes.clone()).into());
+                watcher.gathered.0.push(Arc::clone(event));
             }
         }
         for number in told {

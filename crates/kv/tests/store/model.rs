@@ -178,7 +178,10 @@ impl Run<'_> {
     fn delete(&mut self, old: KeyValue) {
         self.map.remove(&old.key);
         let kv = KeyValue { key: old.key.clone(), mod_revision: self.next_revision(), ..KeyValue::default() };
-        self.events.push(Event { deleted: true, kv, previous: Some(old) });
+        // An event shows what was there before its revision, even if that revision has just put the key.
+        let put = self.events.iter().rfind(|put| put.kv == old && old.mod_revision == kv.mod_revision);
+        let previous = put.map_or(Some(old), |put| put.previous.clone());
+        self.events.push(Event { deleted: true, kv, previous });
     }
 
     fn range(&self, range: &Range) -> Outcome {

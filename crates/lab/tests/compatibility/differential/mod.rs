@@ -47,7 +47,7 @@ async fn random_requests_get_the_same_answers_errors_revisions_and_events() {
         while our_news.so_far() != their_news.so_far() && began.elapsed() < PATIENCE {
             tokio::time::sleep(SETTLE).await;
         }
-        news += our_news.assert_equal(&their_news, &format!("round {round}, {watches:#?}"));
+        news += our_news.assert_equal(&their_news, &format!("round {round}, {watches:?}"));
         // What etcd sends to a watch that a compaction overtakes depends on timing.
         drop((our_news, their_news));
         let compaction = requests.compaction();

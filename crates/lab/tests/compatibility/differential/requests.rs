@@ -63,6 +63,8 @@ impl Requests {
 
     pub fn watch(&mut self) -> pb::WatchCreateRequest {
         let start = if self.percent(25) { 0 } else { self.some_revision().max(0) };
+        // A watch that ends for a compaction frees its id at once here, and never in etcd.
+        let doomed = 0 < start && start < self.compacted;
         pb::WatchCreateRequest {
             key: self.key(),
             range_end: self.end(),
@@ -70,7 +72,7 @@ impl Requests {
             start_revision: start + i64::from(start == self.compacted),
             filters: (0..2).filter(|_| self.percent(15)).collect(),
             prev_kv: self.rng.bool(),
-            watch_id: self.pick(&[0, 0, 0, 1, 2, 70]),
+            watch_id: if doomed { self.rng.i64(100..) } else { self.pick(&[0, 0, 0, 1, 2, 70]) },
             fragment: self.rng.bool(),
             progress_notify: false,
         }

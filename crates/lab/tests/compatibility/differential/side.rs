@@ -122,7 +122,7 @@ impl News {
     /// Returns how many items were compared.
     pub fn assert_equal(&self, other: &News, context: &str) -> usize {
         let (ours, theirs) = (self.so_far(), other.so_far());
-        assert!(ours.keys().eq(theirs.keys()), "{ours:#?}\n{theirs:#?}\n{context}");
+        assert!(ours.keys().eq(theirs.keys()), "{:?} and {:?} in {context}", ours.keys(), theirs.keys());
         for ((watch, ours), theirs) in ours.iter().zip(theirs.values()) {
             for i in 0..ours.len().max(theirs.len()) {
                 assert_eq!(ours.get(i), theirs.get(i), "item {i} of watch {watch} in {context}");
