@@ -16,7 +16,9 @@ impl Consensus {
             && !found.copied
             && !displaced
             && !matches!(remembered, Remembered::AnotherDisk(_));
-        let trim = if found.trim.end > record.trim.end { found.trim } else { record.trim };
+        // With no record, the log that was trimmed would look lost. An entry that names a trim point may
+        // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
+        let trim = if found.record.is_some() { record.trim } else { found.trim };
         let head = if displaced { Head::OPEN_ENDED } else { head(&config, &found, &record, &remembered) };
 
         let (memo, why) = match remembered {
