@@ -88,7 +88,7 @@ fn flip_and_repair(subject: &mut Subject, kind: Files) -> Result<u64> {
     // The newest two segments are the spare and the log's end. The one before holds ordinary writes.
     let chosen = match kind {
         Files::Segments => files.iter().nth_back(2),
-        _ => files.iter().max_by_key(|(_, length)| length),
+        _ => files.last(),
     };
     let (file, length) = chosen.with_context(|| format!("too few {kind:?}"))?;
     cluster[victim].harm(&Harm::Flip(0), &Spot { file: file.clone(), offset: length * 7 / 8 })?;

@@ -64,7 +64,7 @@ impl Strike<'_> {
             // A kill seldom falls inside a write, so the last one is torn even if its sync had returned.
             let point = self.random.usize(..old.len());
             self.disk.open(&spot.file)?.write(spot.offset + point as u64, &old[point..])?;
-            self.dealt.push(format!("torn after {point} of {} bytes at {spot}", old.len()));
+            self.dealt.push(format!("torn after {point} of {} bytes at {}", old.len(), brief(&spot)));
         }
         Ok(aftermath.torn as usize)
     }
@@ -91,7 +91,7 @@ impl Strike<'_> {
         self.random.shuffle(&mut segments);
         for (name, _) in segments.iter().take(count) {
             self.disk.remove(name)?;
-            self.dealt.push(format!("lost {name}"));
+            self.dealt.push(format!("lost {}", short_name(name)));
         }
         Ok(())
     }
@@ -104,7 +104,7 @@ impl Strike<'_> {
     fn harm(&mut self, what: &str, harm: Harm) -> Result<()> {
         let spot = self.spot()?;
         harm.apply(self.disk, &spot)?;
-        self.dealt.push(format!("{what} {spot}"));
+        self.dealt.push(format!("{what} {}", brief(&spot)));
         if Files::Metadata.on(self.disk)?.iter().any(|(name, _)| *name == spot.file) {
             self.metadata_hit.insert(spot.file);
         }
@@ -123,7 +123,7 @@ pub fn ruin_recent(disk: &Folder, value: &[u8]) -> Result<Vec<String>> {
         for offset in halves.flat_map(|half| memchr::memmem::find_iter(&bytes, half)) {
             let spot = Spot { file: file.clone(), offset: offset as u64 };
             Harm::Flip(0).apply(disk, &spot)?;
-            dealt.push(format!("ruined the doomed entry at {spot}"));
+            dealt.push(format!("ruined the doomed entry at {}", brief(&spot)));
         }
         searched += length;
         if searched >= SEARCH_BYTES {
@@ -131,4 +131,15 @@ pub fn ruin_recent(disk: &Folder, value: &[u8]) -> Result<Vec<String>> {
         }
     }
     Ok(dealt)
+}
+
+fn brief(spot: &Spot) -> String {
+    format!("{}+{}", short_name(&spot.file), spot.offset)
+}
+
+/// A file's kind and number, without leading zeros, or a segment's length and cluster.
+fn short_name(file: &str) -> String {
+    let mut parts = file.split('-');
+    let (kind, number) = (parts.next().unwrap_or_default(), parts.next());
+    number.map_or(kind.into(), |number| format!("{kind}-{:0>1}", number.trim_start_matches('0')))
 }

@@ -1,0 +1,52 @@
+//! The benchmarks and the rack outage at a small size: their checks must hold. Nothing here judges speed.
+
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{Cluster, Options, program};
+use serde_json::Value;
+use std::process::Stdio;
+
+fn lab(args: &str) -> Result<Value> {
+    let output =
+        program("caulk-lab")?.args(args.split(' ')).arg("--json").stderr(Stdio::inherit()).output()?;
+    let printed = String::from_utf8(output.stdout)?;
+    ensure!(output.status.success(), "caulk-lab {args}\n{printed}");
+    Ok(serde_json::from_str(printed.lines().last().context("it printed nothing")?)?)
+}
+
+#[test]
+fn every_mix_of_the_benchmark_gets_right_answers() -> Result<()> {
+    let cluster = Cluster::found(&Options::default())?;
+    let endpoints = cluster.endpoints().join(",");
+    for load in [
+        "--clients 50",
+        "--rate 100 --mix read-heavy",
+        "--rate 100 --mix watchers",
+        "--rate 20 --mix large-values",
+    ] {
+        let report = lab(&format!("bench --endpoints {endpoints} --keys 1000 --seconds 2 {load}"))?;
+        assert_eq!(report["wrong_answers"], 0);
+        assert!(["writes_per_s", "p50_ms", "p99_ms"].iter().all(|key| report[key].as_f64() > Some(0.0)));
+    }
+    Ok(())
+}
+
+#[test]
+fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<()> {
+    let page = tempfile::NamedTempFile::new()?;
+    let drill = "rack-outage --clusters 4 --log-size 8MB --rate 100 --doomed 1 --patience 60s --report";
+    let report = lab(&format!("{drill} {}", page.path().display()))?;
+    assert_eq!([&report["clusters"], &report["correct_refusals"]], [4, 1]);
+    assert_eq!([&report["lost_writes"], &report["needless_refusals"]], [0, 0]);
+    assert!(std::fs::read_to_string(page.path())?.contains("<svg"));
+    Ok(())
+}
+
+#[test]
+fn one_returning_node_that_lacks_three_segments_is_enough() -> Result<()> {
+    let report = lab("rack-outage --clusters 2 --log-size 8MB --rate 100 --worst-case --patience 60s")?;
+    assert_eq!(
+        [&report["lost_writes"], &report["needless_refusals"], &report["correct_refusals"]],
+        [0, 0, 0]
+    );
+    Ok(())
+}
