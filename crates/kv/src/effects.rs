@@ -63,14 +63,6 @@ impl Effects {
         &self.changes
     }
 
-    /// The version of `key` that this entry put.
-    pub fn put_of(&self, key: &[u8]) -> Option<&Record> {
-        self.changes
-            .iter()
-            .map(|(record, _)| record)
-            .find(|record| record.key() == key && !record.is_deletion())
-    }
-
     /// The record, if the log service appended this entry.
     pub fn opaque(&self) -> Option<&Bytes> {
         if let Deed::Opaque(record) = &self.deed { Some(record) } else { None }

@@ -40,7 +40,7 @@ impl Rewind {
         self.past.keys.contains(key) && self.undone.get(key).is_none()
     }
 
-    /// Only for a key that it `wants`.
+    /// For a key that it `wants`; or again for the same key, if `previous` was not at hand the first time.
     pub fn undo(&mut self, key: &[u8], previous: Option<Record>) {
         self.undone.insert(key.into());
         match previous {

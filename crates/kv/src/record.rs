@@ -72,12 +72,16 @@ impl Record {
         self.header().modified
     }
 
+    pub fn place(&self) -> Place {
+        self.header().place
+    }
+
     pub fn is_deletion(&self) -> bool {
         self.header().version == 0
     }
 
     /// What it takes up in memory.
-    pub(crate) fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         self.0.len() as u64
     }
 

@@ -98,7 +98,10 @@ impl Cluster {
             let previous = match prior {
                 Prior::None | Prior::Forgotten => None,
                 Prior::Inline(previous) => Some(previous),
-                Prior::At(place) => Some(read(&self.log[&place]).put_of(record.key()).unwrap().clone()),
+                Prior::At(place) => {
+                    let older = read(&self.log[&place]).changes().to_vec().into_iter().map(|(put, _)| put);
+                    older.filter(|put| put.key() == record.key()).find(|put| !put.is_deletion())
+                }
             };
             Change { record, previous }
         });

@@ -1,6 +1,6 @@
 //! Joins the store's watchers to this node: when requests may be acted on, catching up from the log, and giving up.
 
-use super::history::History;
+use super::history::{History, Versions};
 use super::{Context, Finished};
 use crate::api::{Error, Output, StreamId};
 use crate::config::Config;
@@ -9,9 +9,11 @@ use caulk_consensus::{Index, Time};
 use caulk_kv::{CatchUp, Change, Delivery, Revision, WatchRequest, Watchers};
 use caulk_storage::ReadError;
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 const SLICES_PER_STREAM: u64 = 4;
 const MAX_DEFERRED: usize = 1 << 16;
+const KEEP_VERSIONS: Duration = Duration::from_secs(3);
 
 pub(super) struct Watches {
     watchers: Watchers,
@@ -19,6 +21,8 @@ pub(super) struct Watches {
     /// never earlier than what its client has seen.
     deferred: VecDeque<(StreamId, WatchRequest, Revision)>,
     reading: bool,
+    /// What the last catch-up left for the next, and until when it is kept.
+    versions: Option<(Versions, Time)>,
     /// The catch-up from this revision has been failing since then.
     failing: Option<(Revision, Time)>,
     retry_at: Time,
@@ -30,6 +34,7 @@ pub(super) struct Watches {
 
 pub(super) struct CaughtUp {
     catch_up: Box<CatchUp>,
+    versions: Versions,
     result: Result<(Vec<Change>, Revision), ReadError>,
 }
 
@@ -39,6 +44,7 @@ impl Watches {
             watchers: Watchers::new(SLICES_PER_STREAM * config.slice_bytes),
             deferred: VecDeque::new(),
             reading: false,
+            versions: None,
             failing: None,
             retry_at: Time::ZERO,
             stuck: None,
@@ -82,7 +88,10 @@ impl Watches {
     }
 
     pub fn step(&mut self, cx: &mut Context) {
-        self.wake = Time::MAX;
+        if let Some(unused) = self.versions.take_if(|(_, until)| cx.now >= *until) {
+            cx.out.discard(unused);
+        }
+        self.wake = self.versions.as_ref().map_or(Time::MAX, |&(_, until)| until);
         if self.deferred.is_empty() && self.watchers.streams().next().is_none() {
             (self.stuck, self.progress_at) = (None, None);
             return;
@@ -137,23 +146,25 @@ impl Watches {
 
     fn start_catch_up(&mut self, cx: &mut Context) {
         if cx.now < self.retry_at {
-            self.wake = self.retry_at;
+            self.wake = self.wake.min(self.retry_at);
             return;
         }
         if !self.reading
             && let Some(catch_up) = self.watchers.start_catch_up()
         {
             self.reading = true;
+            let mut versions = self.versions.take().unwrap_or_default().0;
             let history = History::of(cx).ok_or(ReadError::Absent);
             cx.out.spawn("catch up", Priority::Client, move |_| {
-                let result = history.and_then(|history| history.changes(&catch_up));
-                Finished::CatchUp(CaughtUp { catch_up: Box::new(catch_up), result })
+                let result = history.and_then(|history| history.changes(&catch_up, &mut versions));
+                Finished::CatchUp(CaughtUp { catch_up: Box::new(catch_up), versions, result })
             });
         }
     }
 
-    pub fn finish_catch_up(&mut self, CaughtUp { catch_up, result }: CaughtUp, cx: &mut Context) {
+    pub fn finish_catch_up(&mut self, CaughtUp { catch_up, versions, result }: CaughtUp, cx: &mut Context) {
         self.reading = false;
+        self.versions = Some((versions, cx.now + KEEP_VERSIONS));
         let first = catch_up.first;
         let (changes, next) = result.unwrap_or_else(|error| {
             if let ReadError::Suspect(suspect) = error {

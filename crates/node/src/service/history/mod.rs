@@ -2,13 +2,16 @@
 //!
 //! There is no index: every entry says its own index and revision, so a search bisects the log's bytes.
 
+mod changes;
+
+pub(super) use changes::Versions;
+
 use super::Context;
 use super::post::Served;
 use crate::api::{Error, Receipt, Verdict};
-use caulk_consensus::{Identity, Index, Offset};
-use caulk_kv::{CatchUp, Change, Effects, Past, Prior, Record, Revision, Rewind};
+use caulk_consensus::{Identity, Index};
+use caulk_kv::{Effects, Revision};
 use caulk_storage::{Content, Entry, ReadError, Reader, entries};
-use std::collections::BTreeMap;
 
 /// A job that can stop early does so after looking at this much log, or keeping this much of it.
 const SLICES_SCANNED: u64 = 32;
@@ -35,50 +38,6 @@ impl History {
             revision: state.store.revision(),
             slice: cx.config.slice_bytes,
         })
-    }
-
-    /// Undoes every change after `revision`.
-    pub fn rewind(&self, mut rewind: Rewind, revision: Revision) -> Result<Past, ReadError> {
-        for found in self.revisions_from(Revision(revision.0 + 1))? {
-            for (record, prior) in found?.1.changes() {
-                if rewind.wants(record.key()) {
-                    rewind.undo(record.key(), self.previous(record.key(), prior)?);
-                }
-            }
-            if rewind.is_done() {
-                break;
-            }
-        }
-        Ok(rewind.finish())
-    }
-
-    /// Some of the changes that `catch_up` wants, and the revision to go on from.
-    pub fn changes(&self, catch_up: &CatchUp) -> Result<(Vec<Change>, Revision), ReadError> {
-        let (mut changes, mut next) = (Vec::<Change>::new(), catch_up.first);
-        let (mut start, mut kept) = (None, 0);
-        // A busy key's previous version has usually just been read.
-        let mut newest = BTreeMap::<Vec<u8>, Record>::new();
-        for found in self.revisions_from(next)? {
-            let (offset, effects) = found?;
-            for (record, prior) in effects.changes().iter().filter(|(record, _)| catch_up.wants(record.key()))
-            {
-                let mut previous = None;
-                if catch_up.wants_previous(record.key()) {
-                    previous = match newest.insert(record.key().to_vec(), record.clone()) {
-                        Some(seen) => (!seen.is_deletion()).then_some(seen),
-                        None => self.previous(record.key(), prior)?,
-                    };
-                }
-                let change = Change { record: record.clone(), previous };
-                kept += change.bytes();
-                changes.push(change);
-            }
-            next = Revision(effects.revision().0 + 1);
-            if self.is_enough(offset - *start.get_or_insert(offset), kept) {
-                break;
-            }
-        }
-        Ok((changes, next))
     }
 
     /// The log service's records from entry `from` on.
@@ -126,41 +85,6 @@ impl History {
         scanned >= SLICES_SCANNED * self.slice || kept >= SLICES_KEPT * self.slice
     }
 
-    /// The entries of revision `first` and every later one, and where they end. It fails rather than skip one.
-    fn revisions_from(
-        &self,
-        first: Revision,
-    ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {
-        let start = self.seek(|entry| Ok(revision(&entry.content)?.map(|revision| revision < first)))?;
-        let mut rest = self.entries_after(start);
-        Ok((first.0..=self.revision.0).map(Revision).map(move |wanted| {
-            loop {
-                let entry = rest.next().ok_or(ReadError::Absent)??;
-                if revision(&entry.content)? >= Some(wanted) {
-                    let effects = effects(&entry.content)?
-                        .filter(|effects| effects.revision() == wanted && !effects.changes().is_empty());
-                    return Ok((entry.identity.end, effects.ok_or(ReadError::Absent)?));
-                }
-            }
-        }))
-    }
-
-    fn previous(&self, key: &[u8], prior: &Prior) -> Result<Option<Record>, ReadError> {
-        match prior {
-            Prior::None => Ok(None),
-            Prior::Inline(record) => Ok(Some(record.clone())),
-            Prior::Forgotten => Err(ReadError::Absent),
-            Prior::At(place) => {
-                let mut entry = self.reader.entry_at(*place)?;
-                while matches!(entry.content, Content::Seal) {
-                    entry = self.reader.entry_at(entry.identity.end)?;
-                }
-                let record = effects(&entry.content)?.and_then(|effects| effects.put_of(key).cloned());
-                record.map(Some).ok_or(ReadError::Absent)
-            }
-        }
-    }
-
     /// A point shortly before the first entry that is not `before`. That gives `None` where it cannot tell.
     fn seek(
         &self,
@@ -202,9 +126,4 @@ impl History {
 fn effects(content: &Content) -> Result<Option<Effects>, ReadError> {
     let Content::Data(payload) = content else { return Ok(None) };
     Effects::decode(payload).map(Some).map_err(|_| ReadError::Absent)
-}
-
-fn revision(content: &Content) -> Result<Option<Revision>, ReadError> {
-    let Content::Data(payload) = content else { return Ok(None) };
-    Effects::revision_of(payload).map(Some).map_err(|_| ReadError::Absent)
 }

@@ -1,0 +1,184 @@
+//! Changes to keys, read from the log together with the versions that they replaced.
+//!
+//! Most entries only point at the version that they replaced. Following each pointer with a read of its own
+//! is slower than the log grows, so pointers are gathered first, and where they lie thick the log is swept.
+
+use super::{History, effects};
+use caulk_consensus::Offset;
+use caulk_kv::{CatchUp, Change, Effects, Past, Place, Prior, Record, Revision, Rewind};
+use caulk_storage::{Content, Entry, ReadError};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Enough for the whole of the usual state.
+const SLICES_OF_VERSIONS: u64 = 64;
+
+/// The version of each key that catching up came across last: most likely what the key's next change points at.
+#[derive(Default)]
+pub(in crate::service) struct Versions {
+    by_key: BTreeMap<Box<[u8]>, Record>,
+    bytes: u64,
+}
+
+impl Versions {
+    fn insert(&mut self, record: &Record) {
+        self.bytes += record.bytes();
+        self.bytes -= self.by_key.insert(record.key().into(), record.clone()).map_or(0, |old| old.bytes());
+    }
+}
+
+/// Versions still to be read: for each key, its place and whatever its reader needs to know.
+type Missing<T> = BTreeMap<Box<[u8]>, (Place, T)>;
+
+impl History {
+    /// Undoes every change after `revision`.
+    pub fn rewind(&self, mut rewind: Rewind, revision: Revision) -> Result<Past, ReadError> {
+        let mut missing = Missing::new();
+        for found in self.revisions_from(Revision(revision.0 + 1))? {
+            for (record, prior) in found?.1.changes() {
+                if rewind.wants(record.key()) {
+                    rewind.undo(record.key(), inline(prior)?);
+                    if let Prior::At(place) = *prior {
+                        missing.insert(record.key().into(), (place, ()));
+                    }
+                }
+            }
+            if rewind.is_done() {
+                break;
+            }
+        }
+        self.fetch(missing, self.slice / 8, |record, wanted| {
+            if wanted.is_some() {
+                rewind.undo(record.key(), Some(record.clone()));
+            }
+        })?;
+        Ok(rewind.finish())
+    }
+
+    /// Some of the changes that `catch_up` wants, and the revision to go on from.
+    pub fn changes(
+        &self,
+        catch_up: &CatchUp,
+        seen: &mut Versions,
+    ) -> Result<(Vec<Change>, Revision), ReadError> {
+        let room = SLICES_OF_VERSIONS * self.slice;
+        if seen.bytes > 2 * room {
+            *seen = Versions::default();
+        }
+        let (mut changes, mut missing, mut next) = (Vec::new(), Missing::new(), catch_up.first);
+        let (mut start, mut end, mut kept) = (None, 0, 0);
+        for found in self.revisions_from(next)? {
+            let effects;
+            (end, effects) = found?;
+            for (record, prior) in effects.changes().iter().filter(|(record, _)| catch_up.wants(record.key()))
+            {
+                let mut previous = None;
+                if catch_up.wants_previous(record.key()) {
+                    previous = inline(prior)?;
+                    if let Prior::At(place) = *prior {
+                        previous =
+                            seen.by_key.get(record.key()).filter(|seen| seen.place() == place).cloned();
+                        if previous.is_none() {
+                            missing.insert(record.key().into(), (place, changes.len()));
+                        }
+                    }
+                    seen.insert(record);
+                    kept += record.bytes();
+                }
+                kept += record.bytes();
+                changes.push(Change { record: record.clone(), previous });
+            }
+            next = Revision(effects.revision().0 + 1);
+            if self.is_enough(end - *start.get_or_insert(end), kept) {
+                break;
+            }
+        }
+        // A sweep also serves the reads that follow this one, so it pays off much sooner than in a rewind.
+        let gap = if seen.bytes < room && next <= self.revision { self.slice } else { self.slice / 8 };
+        self.fetch(missing, gap, |record, wanted| {
+            if let Some(at) = wanted {
+                changes[at].previous = Some(record.clone());
+            }
+            let replaced = |seen: &Record| (record.place()..end).contains(&seen.place());
+            if seen.bytes < room
+                && catch_up.wants_previous(record.key())
+                && !seen.by_key.get(record.key()).is_some_and(replaced)
+            {
+                seen.insert(record);
+            }
+        })?;
+        Ok((changes, next))
+    }
+
+    /// Shows `visit` every missing version, and the other puts that it reads on the way. It reads all the log
+    /// between them if they lie less than `gap` apart on average.
+    fn fetch<T>(
+        &self,
+        mut missing: Missing<T>,
+        gap: u64,
+        mut visit: impl FnMut(&Record, Option<T>),
+    ) -> Result<(), ReadError> {
+        let places: BTreeSet<Place> = missing.values().map(|&(place, _)| place).collect();
+        let (Some(&first), Some(&last)) = (places.first(), places.last()) else { return Ok(()) };
+        let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (places.len() as u64 - 1) {
+            Box::new(self.entries_after(self.reader.entry_at(first)?.parent))
+        } else {
+            Box::new(places.iter().map(|&place| self.entry_written_at(place)))
+        };
+        for entry in entries {
+            let Some(effects) = effects(&entry?.content)? else { continue };
+            for (record, _) in effects.changes().iter().filter(|(record, _)| !record.is_deletion()) {
+                let wanted = missing.get(record.key()).is_some_and(|&(place, _)| place == record.place());
+                visit(
+                    record,
+                    wanted.then(|| missing.remove(record.key())).flatten().map(|(_, wanted)| wanted),
+                );
+            }
+            if missing.is_empty() {
+                return Ok(());
+            }
+        }
+        Err(ReadError::Absent)
+    }
+
+    /// An entry that did not fit into its segment lies after the seal that took its place.
+    fn entry_written_at(&self, place: Place) -> Result<Entry, ReadError> {
+        let entry = self.reader.entry_at(place)?;
+        if matches!(entry.content, Content::Seal) {
+            self.reader.entry_at(entry.identity.end)
+        } else {
+            Ok(entry)
+        }
+    }
+
+    /// The entries of revision `first` and every later one, and where they end. It fails rather than skip one.
+    fn revisions_from(
+        &self,
+        first: Revision,
+    ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {
+        let start = self.seek(|entry| Ok(revision(&entry.content)?.map(|revision| revision < first)))?;
+        let mut rest = self.entries_after(start);
+        Ok((first.0..=self.revision.0).map(Revision).map(move |wanted| {
+            loop {
+                let entry = rest.next().ok_or(ReadError::Absent)??;
+                if revision(&entry.content)? >= Some(wanted) {
+                    let effects = effects(&entry.content)?
+                        .filter(|effects| effects.revision() == wanted && !effects.changes().is_empty());
+                    return Ok((entry.identity.end, effects.ok_or(ReadError::Absent)?));
+                }
+            }
+        }))
+    }
+}
+
+fn inline(prior: &Prior) -> Result<Option<Record>, ReadError> {
+    match prior {
+        Prior::None | Prior::At(_) => Ok(None),
+        Prior::Inline(record) => Ok(Some(record.clone())),
+        Prior::Forgotten => Err(ReadError::Absent),
+    }
+}
+
+fn revision(content: &Content) -> Result<Option<Revision>, ReadError> {
+    let Content::Data(payload) = content else { return Ok(None) };
+    Effects::revision_of(payload).map(Some).map_err(|_| ReadError::Absent)
+}
