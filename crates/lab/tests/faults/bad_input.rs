@@ -170,7 +170,7 @@ fn the_data_directory_of_another_member() -> Result<()> {
     story.crash(&[d, e]);
     let (dir, owner) = (story[d].data_dir.clone(), story[d].name.clone());
     let before = contents(&dir)?;
-    expect_refused(&mut story[e], &dir, &format!("belongs to {owner}"))?;
+    expect_refused(&mut story[e], &dir, &format!("belongs to member {owner}"))?;
     ensure!(contents(&dir)? == before, "the files were changed");
     story.finish()
 }
