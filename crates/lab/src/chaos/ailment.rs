@@ -2,9 +2,9 @@
 
 use super::life::{Life, pick};
 use crate::cluster::Link;
-use crate::disk::damage::{Files, Harm};
+use crate::disk::damage::{Files, Harm, Spot};
 use crate::disk::{Faults, PowerLoss, Remains, wall_clock};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ pub enum Left {
 impl Life<'_> {
     /// Makes a node useless to the others, or nearly, without touching anything that it has synced.
     pub fn afflict(&mut self, node: usize) -> Result<()> {
-        match self.rng.u8(..16) {
+        match self.rng.u8(..17) {
             0..3 => {
                 self.tally("crash");
                 self.crash(&[node])
@@ -48,7 +48,18 @@ impl Life<'_> {
                 self.spoil_links(node);
                 Ok(())
             }
-            _ => self.spoil_disk(node),
+            13..16 => self.spoil_disk(node),
+            _ => {
+                self.tally("clean stop");
+                let machine = &mut self.cluster[node];
+                machine.check_alive()?;
+                ensure!(
+                    machine.pid().is_none() || machine.stop().is_some(),
+                    "{} ignored SIGTERM",
+                    machine.name
+                );
+                Ok(())
+            }
         }
     }
 
@@ -104,6 +115,9 @@ impl Life<'_> {
             if aftermath.broken_promises > 0 {
                 self.tally("forgotten syncs");
             }
+            if aftermath.broken_promises + aftermath.garbled > 0 {
+                self.round.harmed.insert(node);
+            }
             if aftermath.torn > 0 {
                 self.tally("torn writes");
             }
@@ -121,6 +135,7 @@ impl Life<'_> {
 
     /// Does anything at all to the disk of a node that is down, short of a wipe unless `may_wipe`.
     pub fn harm(&mut self, node: usize, may_wipe: bool) -> Result<Left> {
+        self.round.harmed.insert(node);
         let machine = &self.cluster[node];
         match (self.rng.u8(..10), self.backups.get(&node)) {
             (0, _) if may_wipe => machine.wipe().map(|()| self.tally("wipe"))?,
@@ -142,14 +157,21 @@ impl Life<'_> {
         let disk = self.cluster[node].disk()?;
         for files in targets {
             let Some(spot) = files.spot(&disk, &mut rng)? else { continue };
-            match self.cluster[node].harm(&Harm::random(&disk, &mut rng)?, &spot) {
-                // A running node has removed the file meanwhile, or an earlier harm has.
-                Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::NotFound) => {}
-                other => other.map(|()| self.tally("damaged file"))?,
-            }
+            self.harm_spot(node, &spot)?;
+        }
+        Ok(())
+    }
+
+    pub fn harm_spot(&mut self, node: usize, spot: &Spot) -> Result<()> {
+        self.round.harmed.insert(node);
+        let machine = &self.cluster[node];
+        match machine.harm(&Harm::random(&machine.disk()?, &mut self.rng.fork())?, spot) {
+            // A running node has removed the file meanwhile.
+            Err(error) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::NotFound) => {}
+            other => other.map(|()| self.tally("damaged file"))?,
         }
         if self.cluster[node].pid().is_some() {
-            self.unaware.insert(node);
+            self.round.unaware.insert(node);
         }
         Ok(())
     }

@@ -2,11 +2,11 @@
 
 use super::{Report, rounds};
 use crate::clients::Clients;
-use crate::cluster::{Cluster, Options, Program};
+use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
-use anyhow::anyhow;
-use caulk_node::Role;
+use anyhow::{Context, anyhow, ensure};
+use caulk_node::{Role, State};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -32,10 +32,21 @@ pub struct Life<'a> {
     /// `--fsync-window`.
     pub window: Duration,
     pub backups: BTreeMap<usize, Backup>,
-    /// Nodes that were harmed as they ran, and may not know it yet.
+    pub round: Round,
+    pub clients: Clients,
+    pub report: &'a Mutex<Report>,
+}
+
+/// What has happened since the cluster was last whole.
+#[derive(Default)]
+pub struct Round {
+    /// Nodes whose disks have lost or garbled something.
+    pub harmed: BTreeSet<usize>,
+    /// Those of them that were harmed as they ran, and may not know it yet.
     pub unaware: BTreeSet<usize>,
-    clients: Clients,
-    report: &'a Mutex<Report>,
+    /// The first entries of losses that were rightly reported.
+    pub excused: Vec<u64>,
+    pub losses_reported_before: u64,
 }
 
 pub fn live(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
@@ -43,8 +54,8 @@ pub fn live(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Resu
     let window = Duration::from_millis(pick(&mut rng, &[0, 300, 300, 300, 2000, 2000]));
     let cluster = Cluster::found(&options(&mut rng, window, dir))?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
-    let (backups, unaware) = Default::default();
-    let mut life = Life { cluster, rng, window, backups, unaware, clients, report };
+    let (backups, round) = Default::default();
+    let mut life = Life { cluster, rng, window, backups, round, clients, report };
     let result = life.play_until(end);
 
     let (progress, mut report) = (life.clients.progress(), report.lock());
@@ -85,11 +96,41 @@ impl Life<'_> {
                 break;
             }
         }
+        self.check_record()?;
+        self.face_catastrophe()
+    }
+
+    fn check_record(&mut self) -> anyhow::Result<()> {
         let violations = self.clients.finish(&self.cluster)?;
-        if !violations.is_empty() {
-            return Err(anyhow!(violations.join("\n")).into());
+        ensure!(violations.is_empty(), "{}", violations.join("\n"));
+        self.cluster.stop_and_inspect()
+    }
+
+    /// Promise 2. No one knows what has survived, so the cluster may mend itself, with every write, or report a
+    /// loss. It may not go on without a write, or just wait.
+    fn face_catastrophe(&mut self) -> Result<(), Failure> {
+        self.clients.start();
+        self.settle()?;
+        self.linger(1000)?;
+        rounds::catastrophe(self)?;
+        let is_lost = |node| self.cluster[node].status().is_ok_and(|status| status.state == State::Lost);
+        let verdict = || match self.cluster.all().into_iter().all(is_lost) {
+            true => Some(true),
+            false => self.cluster.is_whole().then_some(false),
+        };
+        let lost = poll(PROMISED_RECOVERY, verdict).context("after a catastrophe, neither whole nor lost");
+        if lost.map_err(Failure::NeedlessRefusal)? {
+            self.tally("catastrophe: loss reported");
+            let since = Instant::now();
+            std::thread::sleep(self.window + Duration::from_secs(1));
+            if self.clients.wrote_since(since) {
+                return Err(anyhow!("a write was acknowledged after every node had reported a loss").into());
+            }
+            return Ok(());
         }
-        Ok(self.cluster.stop_and_inspect()?)
+        self.tally("catastrophe: mended");
+        self.demand_writes("it had mended itself")?;
+        Ok(self.check_record()?)
     }
 
     /// Ends every fault, and demands that the cluster become whole. The next round can count on five good copies.
@@ -97,29 +138,45 @@ impl Life<'_> {
         self.cluster.heal();
         self.cluster.all().into_iter().try_for_each(|node| self.cure(node))?;
         self.demand_writes("all were back")?;
-        let unaware = Vec::from_iter(std::mem::take(&mut self.unaware));
+        let unaware = Vec::from_iter(self.round.unaware.iter().copied());
         self.crash(&unaware)?;
         self.cluster.start(&unaware)?;
         self.cluster.wait_until_whole().map_err(Failure::NeedlessRefusal)?;
-        match self.clients.progress().losses_reported {
-            0 => Ok(()),
-            calls => Err(Failure::NeedlessRefusal(anyhow!(
-                "{calls} calls were told of a loss, and there was none"
-            ))),
+        let losses_reported = self.clients.progress().losses_reported;
+        if losses_reported > self.round.losses_reported_before && self.round.excused.is_empty() {
+            return Err(Failure::NeedlessRefusal(anyhow!("clients were told of a loss, and there was none")));
         }
+        self.round = Round { losses_reported_before: losses_reported, ..Round::default() };
+        Ok(())
     }
 
     /// Promise 5 applies from this moment.
     pub fn demand_writes(&mut self, when: &str) -> Result<(), Failure> {
         self.announce(format_args!("writes are due: {when}"));
-        let took = self.clients.wait_for_write();
+        let due = Instant::now();
+        let answer = || {
+            if self.clients.wrote_since(due) {
+                Some(Ok(due.elapsed()))
+            } else {
+                self.reported_loss().map(Err)
+            }
+        };
+        let took = match poll(PROMISED_RECOVERY, answer) {
+            Some(Ok(took)) => Ok(took),
+            Some(Err(loss)) => {
+                self.excuse(&loss)?;
+                self.wipe_the_harmed()?;
+                self.clients.wait_for_write()
+            }
+            None => Err(anyhow!("no write in time; the last error: {}", self.clients.progress().last_error)),
+        };
         let took = took.map_err(|error| Failure::NeedlessRefusal(error.context(format!("after {when}"))))?;
         let slowest = &mut self.report.lock().slowest_resumption_s;
         *slowest = slowest.max(took.as_secs_f64());
         Ok(())
     }
 
-    /// Lets up to this much time pass, and then looks whether a damaged node leads or stands (promise 4).
+    /// Lets up to this much time pass, and then looks for a damaged node that leads or stands, and for a loss.
     pub fn linger(&mut self, most_millis: u64) -> Result<(), Failure> {
         std::thread::sleep(Duration::from_millis(self.rng.u64(..most_millis)));
         for node in self.cluster.all() {
@@ -130,7 +187,7 @@ impl Life<'_> {
                 return Err(anyhow!("a node with known damage is no follower: {status:?}").into());
             }
         }
-        Ok(())
+        self.reported_loss().map_or(Ok(()), |loss| self.excuse(&loss))
     }
 
     pub fn crash(&mut self, nodes: &[usize]) -> anyhow::Result<()> {

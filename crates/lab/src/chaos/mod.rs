@@ -5,6 +5,7 @@
 
 mod ailment;
 mod life;
+mod refusal;
 mod rounds;
 
 use crate::Findings;
@@ -50,6 +51,8 @@ pub struct Report {
     pub acknowledged_writes: u64,
     pub violations: u64,
     pub needless_refusals: u64,
+    /// Reports of a loss that could not be ruled out, because the only copies of a later entry were ruined.
+    pub correct_refusals: u64,
     /// How often each round was played and each fault struck.
     pub faults: BTreeMap<&'static str, u64>,
     /// From when the promises demand service until a write is acknowledged.
@@ -110,6 +113,10 @@ impl fmt::Display for Report {
         writeln!(f, "{clusters} clusters from seed {seed}, {crashes} crashes: {}", faults.join(", "))?;
         writeln!(f, "{operations} calls answered, {acknowledged_writes} writes acknowledged and read back")?;
         writeln!(f, "writes resumed within {:.2} s at the slowest", self.slowest_resumption_s)?;
-        write!(f, "{} violations, {} needless refusals", self.violations, self.needless_refusals)
+        let Report { violations, needless_refusals, correct_refusals, .. } = self;
+        write!(
+            f,
+            "{violations} violations, {needless_refusals} needless refusals, {correct_refusals} correct ones"
+        )
     }
 }

@@ -1,14 +1,18 @@
-//! The rounds of faults. Each begins with a whole cluster, and leaves an intact copy of every acknowledged
-//! write. So any loss is a violation, and each round knows when the promises make service due.
+//! The rounds of faults. Each begins with a whole cluster and, but for the [`catastrophe`], leaves an intact copy
+//! of every acknowledged write. So a refusal is needless once a round has said that service is due, with the one
+//! exception of [`super::refusal`].
 
 use super::ailment::Left;
 use super::life::{Failure, Life, pick};
 use crate::cluster::Link;
+use crate::disk::damage::{Files, Harm, Spot};
+use anyhow::Result;
+use std::collections::BTreeMap;
 
-type Round = fn(&mut Life, &[usize]) -> Result<(), Failure>;
+type Play = fn(&mut Life, &[usize]) -> Result<(), Failure>;
 
 pub fn play_one(life: &mut Life) -> Result<(), Failure> {
-    let rounds: [(&str, Round); 7] = [
+    let rounds: [(&str, Play); 8] = [
         ("round: minority", minority),
         ("round: all crash", all_crash),
         ("round: blackout", blackout),
@@ -16,6 +20,7 @@ pub fn play_one(life: &mut Life) -> Result<(), Failure> {
         ("round: storm", storm),
         ("round: rack outage", rack_outage),
         ("round: rack outage", rack_outage),
+        ("round: rot", rot),
     ];
     let mut cast = life.cluster.all();
     let (name, round) = pick(&mut life.rng, if cast.len() == 5 { &rounds } else { &rounds[..5] });
@@ -92,6 +97,57 @@ fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
         life.demand_writes("a node of the rack returned")?;
     }
     Ok(())
+}
+
+/// Every node's log is damaged all over, so that none is whole and the history must be pieced together. Each
+/// segment is spared on two nodes, of which one at least had it, since commits were on four.
+fn rot(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    life.crash(cast)?;
+    let unplugged = life.rng.usize(..=cast.len());
+    life.cut_power(&cast[..unplugged], &[])?;
+    for (file, (bytes, mut holders)) in older_segments(life)? {
+        life.rng.shuffle(&mut holders);
+        for &node in holders.iter().skip(2) {
+            let spot = Spot { file: file.clone(), offset: life.rng.u64(..bytes) };
+            life.harm_spot(node, &spot)?;
+        }
+    }
+    Ok(())
+}
+
+/// Each one's length and holders. The newest are left out: they may hold the only copy of an entry that was
+/// never acknowledged, and to ruin that is a loss that cannot be ruled out.
+fn older_segments(life: &Life) -> Result<BTreeMap<String, (u64, Vec<usize>)>> {
+    let mut segments = BTreeMap::<_, (_, Vec<_>)>::new();
+    for node in life.cluster.all() {
+        let files = Files::Segments.on(&life.cluster[node].disk()?)?;
+        for (file, bytes) in files.into_iter().rev().skip(3).filter(|&(_, bytes)| bytes > 0) {
+            segments.entry(file).or_insert((bytes, Vec::new())).1.push(node);
+        }
+    }
+    Ok(segments)
+}
+
+/// All lose power, and nothing limits the harm but that no disk lies: none forgets, and none is an older copy.
+pub fn catastrophe(life: &mut Life) -> Result<()> {
+    life.announce("catastrophe");
+    let all = life.cluster.all();
+    life.backups.clear();
+    life.cut_power(&all, &[])?;
+    let (behead, times) = (life.rng.bool(), life.rng.usize(1..5));
+    for &node in &all {
+        if behead && life.rng.u8(..5) > 0 {
+            let segments = Files::Segments.on(&life.cluster[node].disk()?)?;
+            for (file, _) in segments.into_iter().rev().take(life.rng.usize(1..4)) {
+                life.cluster[node].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
+            }
+        }
+        for _ in 0..times {
+            // One node keeps some of its files, or nothing would be left to know of a loss.
+            life.harm(node, node != 0)?;
+        }
+    }
+    all.iter().try_for_each(|&node| life.cure(node))
 }
 
 /// Anything happens to anyone, with no time to recover. Only a minority's disks lose what they have synced.

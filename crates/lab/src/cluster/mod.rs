@@ -243,20 +243,18 @@ impl Cluster {
 
     /// Waits until each node is serving, has read all its files and found no damage, and holds no permit.
     pub fn wait_until_whole(&self) -> Result<Duration> {
-        let whole = |status: &Status| {
-            status.state == State::Serving
-                && status.verified
-                && status.damage.is_empty()
-                && status.permits.is_empty()
-        };
         self.wait_for(&self.all(), "serving, verified, no damage, no permits", PROMISED_RECOVERY, whole)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.nodes.iter().all(|node| node.status().is_ok_and(|status| whole(&status)))
     }
 
     /// Stops every node, and has `caulk inspect` look at its files.
     pub fn stop_and_inspect(&mut self) -> Result<()> {
         self.nodes.iter_mut().try_for_each(Node::check_alive)?;
         for node in &mut self.nodes {
-            node.stop();
+            node.stop().with_context(|| format!("{} did not stop when asked to", node.name))?;
         }
         self.nodes.iter().try_for_each(Node::inspect)
     }
@@ -288,6 +286,10 @@ impl Cluster {
 pub fn memory_dir() -> Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     Ok(builder.prefix("caulk-lab-").tempdir_in("/dev/shm").or_else(|_| builder.tempdir())?)
+}
+
+fn whole(status: &Status) -> bool {
+    status.state == State::Serving && status.verified && status.damage.is_empty() && status.permits.is_empty()
 }
 
 /// Asks until there is an answer, or `patience` has run out.

@@ -1,6 +1,7 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
 use super::children::{built, caulk, tethered};
+use super::poll;
 use crate::disk::damage::{self, Backup, Files, Harm, Spot};
 use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power, wall_clock};
 use anyhow::{Context, Result, bail, ensure};
@@ -16,6 +17,7 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
@@ -147,16 +149,20 @@ impl Node {
 
     /// SIGKILL.
     pub fn crash(&mut self) {
-        if self.end(Signal::KILL).is_some() {
+        if self.reap().is_some() {
             self.note("crash");
         }
     }
 
-    /// SIGTERM, and waits for the end.
+    /// SIGTERM, and waits for the end. `None` if there was no process, or it had to be killed after all.
     pub fn stop(&mut self) -> Option<ExitStatus> {
+        self.pid()?;
         self.note("stop");
         self.resume();
-        self.end(Signal::TERM)
+        self.signal(Signal::TERM);
+        let status = poll(STOP_TIMEOUT, || self.exited());
+        self.reap();
+        status
     }
 
     /// [`Node::lose_power`] with an honest disk, which may lose any part of what was not synced.
@@ -284,8 +290,8 @@ impl Node {
             .is_some_and(|child| alive && kill_process(Pid::from_child(child), signal).is_ok())
     }
 
-    fn end(&mut self, signal: Signal) -> Option<ExitStatus> {
-        self.signal(signal);
+    fn reap(&mut self) -> Option<ExitStatus> {
+        self.signal(Signal::KILL);
         self.paused = false;
         self.process.take()?.wait().ok()
     }

@@ -1,0 +1,46 @@
+//! The one refusal that a round can make right, although it leaves every acknowledged write a copy.
+//!
+//! A harmed node may have held the only copy of an entry that was never acknowledged. If the entry is ruined
+//! and the node's mark is not, no one can tell that it was not acknowledged, and R5's third row says `lost`.
+
+use super::life::{Failure, Life};
+use anyhow::anyhow;
+use caulk_node::Loss;
+
+impl Life<'_> {
+    /// A loss that some node reports now, if clients have been told of one in this round.
+    pub fn reported_loss(&self) -> Option<Loss> {
+        if self.clients.progress().losses_reported == self.round.losses_reported_before {
+            return None;
+        }
+        self.cluster.all().into_iter().find_map(|node| self.cluster[node].status().ok()?.loss)
+    }
+
+    /// The loss must not be called certain, and must lie beyond the log of every node that was not harmed.
+    /// Those are a majority, so no entry there was acknowledged.
+    pub fn excuse(&mut self, loss: &Loss) -> Result<(), Failure> {
+        if self.round.excused.contains(&loss.first) {
+            return Ok(());
+        }
+        let harmed = Vec::from_iter(self.round.harmed.iter().copied());
+        let unharmed = self.cluster.all_but(&harmed);
+        let holds_it =
+            |&node: &usize| self.cluster[node].status().is_ok_and(|at| at.last_index >= loss.first);
+        if loss.certain || harmed.is_empty() || harmed.len() > unharmed.len() || unharmed.iter().any(holds_it)
+        {
+            return Err(Failure::NeedlessRefusal(anyhow!("{loss:?}, with only nodes {harmed:?} harmed")));
+        }
+        self.announce(format_args!("excused: {loss:?}"));
+        self.round.excused.push(loss.first);
+        self.report.lock().correct_refusals += 1;
+        Ok(())
+    }
+
+    /// Puts the excuse to the test: without the harmed disks the cluster must go on, and in the end every
+    /// acknowledged write must be read back.
+    pub fn wipe_the_harmed(&mut self) -> anyhow::Result<()> {
+        let harmed = Vec::from_iter(self.round.harmed.iter().copied());
+        self.cut_power(&harmed, &[])?;
+        harmed.iter().try_for_each(|&node| self.cluster[node].wipe().and_then(|()| self.cure(node)))
+    }
+}
