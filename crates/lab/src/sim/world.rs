@@ -13,8 +13,7 @@ use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{
-    ClusterId, Done, Founding, Job, Node, Output, Pace, Priority, Request, RequestId, Role, State, Status,
-    StreamId,
+    ClusterId, Done, Founding, Job, Node, Output, Pace, Request, RequestId, Role, State, Status, StreamId,
 };
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -421,11 +420,7 @@ impl World {
                 self.clients.handle_watch_closed(stream);
             }
             Output::Job(job) => {
-                let slowest = match job.priority {
-                    Priority::Scrub => self.setup.config.election_timeout / 2,
-                    _ if self.rng.percent(3) => self.setup.timing.job * 10,
-                    _ => self.setup.timing.job,
-                };
+                let slowest = self.setup.timing.job * if self.rng.percent(3) { 10 } else { 1 };
                 let start = at + self.rng.up_to(slowest);
                 self.schedule(start, Event::Job { member, life: self[member].life, job });
             }

@@ -34,7 +34,8 @@ enum Place {
     Log(Range<Offset>),
     /// The first checkpoint from this offset on, from this piece.
     Checkpoint(Offset, u32),
-    Fill(Offset),
+    /// Likewise, it stops where the segments ended when it began.
+    Fill(Range<Offset>),
 }
 
 pub struct Scrubbed {
@@ -119,7 +120,7 @@ impl Open {
                             return Some(self.checkpoint_slice(held.at, piece, size));
                         }
                         Some(held) => Place::Checkpoint(held.at.end, 0),
-                        None => Place::Fill(0),
+                        None => Place::Fill(0..self.storage.unwritten().end),
                     }
                 }
                 // Until the node knows where its log ends, what lies beyond the mark is evidence.
@@ -127,11 +128,11 @@ impl Open {
                     self.scrubber.due_at = context.now() + TRICKLE;
                     return None;
                 }
-                Place::Fill(from) => {
+                Place::Fill(rest) => {
                     let unwritten = self.storage.unwritten();
-                    let start = from.max(unwritten.start);
-                    if start < unwritten.end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
-                        return Some(self.fill_slice(start..unwritten.end.min(start + size)));
+                    let (start, end) = (rest.start.max(unwritten.start), rest.end.min(unwritten.end));
+                    if start < end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
+                        return Some(self.fill_slice(start..end, size));
                     }
                     self.scrubber =
                         Scrubber { passes: self.scrubber.passes + 1, ..Scrubber::new(context.now() + REST) };
@@ -166,13 +167,13 @@ impl Open {
         })
     }
 
-    fn fill_slice(&self, span: Range<Offset>) -> Slice {
-        let reader = self.reader();
+    fn fill_slice(&self, rest: Range<Offset>, size: u64) -> Slice {
+        let (reader, span) = (self.reader(), rest.start..rest.end.min(rest.start + size));
         Box::new(move |pace| {
             let bytes = span.end - span.start;
             pace.spend(bytes);
             let doubt = (!reader.is_fill(span.clone())).then(|| Doubt::Fill(span.clone()));
-            Scrubbed { next: Place::Fill(span.end), bytes, doubt }
+            Scrubbed { next: Place::Fill(span.end..rest.end), bytes, doubt }
         })
     }
 

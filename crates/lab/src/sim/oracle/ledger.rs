@@ -46,6 +46,7 @@ pub struct Ledger {
     committed: Vec<Rc<Written>>,
     /// For each of those, the first entry that could not have been committed without it, of the reign that did.
     committers: Vec<Identity>,
+    /// The highest trim point that a leader has written.
     pub trim: Identity,
     /// By file name.
     pub checkpoints: BTreeMap<String, Bytes>,
@@ -124,11 +125,6 @@ impl Ledger {
         for entry in &new {
             self.committers.push(if entry.identity.reign == end.reign { entry.identity } else { opening });
             self.committed.push(entry.clone());
-            if let Content::Trim(to) = entry.content
-                && to.index > self.trim.index
-            {
-                self.trim = to;
-            }
         }
         new
     }
@@ -169,6 +165,11 @@ impl Ledger {
                 && let Some(bytes) = rest.get(..length as usize)
                 && let Some(entry) = format::entry(self.cluster, Run { after: parent, last: identity }, bytes)
             {
+                if let Content::Trim(to) = entry.content
+                    && to.index > self.trim.index
+                {
+                    self.trim = to;
+                }
                 let (content, bytes, fate) = (entry.content, Bytes::copy_from_slice(bytes), Cell::default());
                 self.entries.insert(
                     (identity.end, identity.hash),

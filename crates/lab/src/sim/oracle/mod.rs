@@ -153,6 +153,10 @@ impl Oracle {
 
     /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
     fn check_winner(&self, member: Member, term: Term, end: Identity) -> Check {
+        // A lone member proposes in the step in which it wins, and writes that in the next.
+        if self.ledger.get(end).is_none() {
+            return Ok(());
+        }
         let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
         match self.ledger.committer(first_lacked) {
             Some(committer) if committer.reign.term <= term => {
