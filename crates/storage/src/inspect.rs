@@ -8,7 +8,7 @@ use crate::storage::identify;
 use crate::tail::Row;
 use crate::writer::MEND;
 use crate::{ClusterId, Disk};
-use caulk_consensus::{Chain, Identity, Rank, Record, Run};
+use caulk_consensus::{Chain, Identity, Record, Run};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -21,7 +21,8 @@ pub struct Inspection {
     pub first_index: u64,
     pub last_index: u64,
     /// The highest entry that the metadata says was finished.
-    pub mark: Option<Rank>,
+    #[serde(skip)]
+    pub mark: Option<Identity>,
     pub segments: usize,
     pub checkpoints: usize,
     pub bytes_verified: u64,
@@ -46,7 +47,7 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         copies.into_iter().max_by_key(|copy| copy.metadata.sequence).map(|copy| copy.metadata.record);
     report.name = Some(member).filter(|name| !name.is_empty());
     report.term = record.as_ref().map(|record| record.promises.term.0);
-    report.mark = record.as_ref().map(|record| record.to_mark.end().rank());
+    report.mark = record.as_ref().map(|record| record.to_mark.end());
     if record.as_ref().is_some_and(|record| record.head.is_some()) {
         report.notes.push("the node had not finished recovering".into());
     }

@@ -19,6 +19,9 @@ impl World {
         self.calm();
         self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
         self.setup.hazards.spare_last_copy = false;
+        // Slow links and late jobs are faults too. With tiny slices, they move less than the clients write.
+        self.network.latency = self.network.latency.min(millis(1));
+        self.setup.timing.job = self.setup.timing.job.min(millis(1));
         if self.rng.percent(50) {
             self.healthy_majority_resumes()?;
         }

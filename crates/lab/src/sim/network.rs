@@ -27,7 +27,7 @@ pub struct Weather {
 }
 
 pub struct Network {
-    latency: Duration,
+    pub latency: Duration,
     pub weather: Weather,
     /// For each member, those that its messages do not reach.
     cut: PerMember<Members>,

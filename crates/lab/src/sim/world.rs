@@ -390,6 +390,7 @@ impl World {
             note!(self, Clients, "{member:?} commits up to {:?}", sighting.commit);
             deeds.push(Deed::Committed);
         }
+        self.clients.trimmed = self.oracle.trim();
         committed.iter().try_for_each(|entry| self.clients.handle_commit(entry, sighting.time))?;
         if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
             self.network.remember(packet, &mut self.rng);
@@ -490,17 +491,14 @@ impl Process {
                 Input::HandOver => node.hand_over(),
             }
         }
+        // A disk that fails in the step takes the node's commit back with it, though not its answers.
+        let commit = node.commit();
         node.step();
+        let commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
         let outputs = std::iter::from_fn(|| node.poll_output()).collect();
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
-        let sighting = Sighting {
-            before,
-            commit: node.commit(),
-            end: node.end(),
-            trim: node.trim(),
-            time: Duration::ZERO,
-        };
+        let sighting = Sighting { before, commit, end: node.end(), trim: node.trim(), time: Duration::ZERO };
         (outputs, sighting, heard)
     }
 }

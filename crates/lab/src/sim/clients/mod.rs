@@ -59,7 +59,7 @@ pub struct Clients {
     epochs: Vec<(Index, Revision)>,
     /// By a client's request, or by trimming.
     compacted: Revision,
-    trimmed: Index,
+    pub trimmed: Index,
 }
 
 pub struct Call {
@@ -255,7 +255,6 @@ impl Clients {
     /// History begins two epochs into what is left.
     fn handle_trim(&mut self, to: Index) {
         self.tally.add("trims", 1);
-        self.trimmed = self.trimmed.max(to);
         self.epochs.retain(|&(index, _)| index > to);
         let floor = self.epochs.get(2).map_or(self.model.latest().revision, |&(_, revision)| revision);
         self.compacted = self.compacted.max(floor);

@@ -1,7 +1,7 @@
 //! What the oracle reads of `docs/format.md`: enough to name what was written, and to find it again.
 
 use bytes::Bytes;
-use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Run, Term};
+use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Rng, Run, Term};
 use caulk_storage::{ClusterId, Entry, HEADER_BYTES};
 use std::ops::Range;
 
@@ -42,6 +42,14 @@ pub fn entry(cluster: ClusterId, run: Run, header_and_payload: &[u8]) -> Option<
     bytes.resize(run.bytes() as usize, 0);
     let batch = Batch { run, bytes: Bytes::from(bytes) };
     caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
+}
+
+/// Where the first word of the fill shows in `bytes`, which lie at `start`.
+pub fn find_fill(cluster: ClusterId, start: Offset, bytes: &[u8]) -> Option<Offset> {
+    let mut words = (start..).step_by(8).zip(bytes.as_chunks().0);
+    words
+        .find(|&(at, word)| *word == Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes())
+        .map(|(at, _)| at)
 }
 
 /// The parts of a whole checkpoint that can each come from another node: its chunks, and its manifest.

@@ -2,11 +2,11 @@
 
 use super::ledger::Fate;
 use super::{Oracle, Written, format, platter};
-use crate::disk::damage::{Harm, Spot};
 use crate::sim::faults::Injury;
 use crate::sim::outcome::{Excuse, Stop};
 use crate::sim::setup::BLOCK_BYTES;
 use caulk_consensus::{Index, Member, Members, Offset};
+use caulk_storage::HEADER_BYTES;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -21,23 +21,6 @@ pub struct Effect {
     lost: Vec<Rc<Written>>,
     /// It took the last copy of something that matters.
     pub is_fatal: bool,
-}
-
-/// Damage that may keep a node from telling where its log ended.
-#[derive(Clone, Default)]
-pub struct Scars {
-    /// Where the furthest damage to its log ends.
-    reach: Offset,
-    /// That was at or past its last intact entry, at some time since it last served.
-    hides_end: bool,
-    wiped: bool,
-}
-
-impl Scars {
-    /// The node serves, and has mended or overwritten everything up to `offset` that could hide its end.
-    pub fn heal(&mut self, offset: Offset) {
-        *self = Scars { reach: if offset == Offset::MAX { 0 } else { self.reach }, ..Scars::default() };
-    }
 }
 
 impl Oracle {
@@ -81,7 +64,7 @@ impl Oracle {
             true => entry.identity.index > self.owed_after(),
             false => is_injury && entry.identity.rank() > self.ledger.top().rank(),
         };
-        let wiped = self.setup.everyone().filter(|other| self.nodes[other].scars.wiped).with(member);
+        let wiped = self.setup.everyone().filter(|other| self.nodes[other].wiped).with(member);
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
             || matches!(cause, Cause::Injury(Injury::Wipe)) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild();
@@ -105,31 +88,8 @@ impl Oracle {
             Cause::Injury(injury) => matches!(injury, Injury::Wipe | Injury::OlderCopy),
             Cause::PowerLoss { lied, .. } => *lied && self.setup.config.strict_recovery,
         };
-        let (trusts_disks, known) = (self.setup.trusts_disks(), &mut self.nodes[member]);
-        let reach = match &cause {
-            Cause::PowerLoss { garbled, .. } => {
-                if *garbled {
-                    Offset::MAX
-                } else {
-                    0
-                }
-            }
-            Cause::Injury(Injury::Wipe) => Offset::MAX,
-            Cause::Injury(Injury::AllMetadata) => {
-                if trusts_disks {
-                    Offset::MAX
-                } else {
-                    0
-                }
-            }
-            Cause::Injury(Injury::OlderCopy) => 0,
-            Cause::Injury(Injury::At(Harm::Remove | Harm::Truncate, spot)) => {
-                format::segment(&spot.file).map_or(0, |span| span.end)
-            }
-            Cause::Injury(Injury::At(_, spot) | Injury::Unreadable(spot)) => end_of_block(spot),
-        };
-        known.scars.reach = known.scars.reach.max(reach);
-        known.scars.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
+        let known = &mut self.nodes[member];
+        known.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
@@ -143,8 +103,8 @@ impl Oracle {
 
     /// Looks at what the evidence now is, after some of it was lost.
     fn reconsider(&mut self, member: Member) {
-        let reach = self.nodes[member].scars.reach;
-        self.nodes[member].scars.hides_end |= reach > 0 && self.intact(member, reach..Offset::MAX).is_empty();
+        let known = &self.nodes[member];
+        self.nodes[member].end_hidden = known.end_hidden || known.injured && !self.shows_its_end(member);
         let owed = self.ledger.committed_after(self.ledger.trim.index);
         let gone =
             owed.iter().rev().filter(|entry| entry.fate.get().dropped && self.copies(entry).is_empty());
@@ -157,12 +117,33 @@ impl Oracle {
         }
     }
 
+    /// Whether, past the mark, the last thing before the fill is an intact entry or a visibly unfinished one.
+    fn shows_its_end(&self, member: Member) -> bool {
+        let (host, intact) = (self.host(member), self.survey(member));
+        let start = match platter::mark(host) {
+            Some(mark) => mark.end,
+            None if self.setup.trusts_disks() && self.setup.size() > 1 => return false,
+            None => intact.last().map_or(0, |entry| entry.identity.end),
+        };
+        let log = platter::read_log(host, start..platter::extent(host).end);
+        let Some(fill) = format::find_fill(self.cluster(), start, &log) else { return false };
+        let ends = intact.iter().map(|entry| entry.identity.end).filter(|&end| end <= fill);
+        let end = ends.fold(start, Offset::max);
+        let is_torn = |entry: &Rc<Written>| {
+            entry.start() == end && log[(end - start) as usize..].starts_with(&entry.bytes[..HEADER_BYTES])
+        };
+        fill < end + HEADER_BYTES as u64
+            || fill / BLOCK_BYTES == end / BLOCK_BYTES
+            || self.ledger.ending_in(fill..Offset::MAX).any(is_torn)
+    }
+
     /// Whether some node can still tell that it finished writing `entry`, or something higher.
     fn has_witness(&self, entry: &Written) -> bool {
         self.setup.everyone().iter().any(|member| {
             let known = &self.nodes[member];
             let remembered = Some(known.end.rank()).filter(|_| !known.unproven);
-            remembered.max(platter::inspect(self.host(member)).mark) >= Some(entry.identity.rank())
+            remembered.max(platter::mark(self.host(member)).map(|mark| mark.rank()))
+                >= Some(entry.identity.rank())
         })
     }
 
@@ -222,12 +203,7 @@ impl Oracle {
         if beyond.any(|entry| self.ledger.branch(entry.identity).any(was_finished_and_is_gone)) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
-        let unsure =
-            self.setup.everyone().filter(|m| self.nodes[m].memo_lost && self.nodes[m].scars.hides_end);
+        let unsure = self.setup.everyone().filter(|m| self.nodes[m].memo_lost && self.nodes[m].end_hidden);
         (unsure.len() >= self.setup.majority()).then_some(Stop::Excused(Excuse::TailsUnknown))
     }
-}
-
-fn end_of_block(spot: &Spot) -> Offset {
-    format::segment(&spot.file).map_or(0, |span| span.start + (spot.offset / BLOCK_BYTES + 1) * BLOCK_BYTES)
 }

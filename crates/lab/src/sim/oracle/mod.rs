@@ -24,7 +24,6 @@ use caulk_node::{ClusterId, Role, State, Status};
 use ledger::Ledger;
 pub use ledger::Written;
 pub use losses::Cause;
-use losses::Scars;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +51,9 @@ struct Known {
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
     injured_while_running: bool,
-    scars: Scars,
+    /// Since it last served, a fault has hidden where its log ended.
+    end_hidden: bool,
+    wiped: bool,
 }
 
 /// What the world saw of one step.
@@ -85,6 +86,11 @@ impl Oracle {
 
     pub fn cluster(&self) -> ClusterId {
         self.ledger.cluster
+    }
+
+    /// The highest trim point that a leader has written.
+    pub fn trim(&self) -> Index {
+        self.ledger.trim.index
     }
 
     pub fn newest_commit(&self) -> Identity {
@@ -131,9 +137,8 @@ impl Oracle {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, seen.trim);
         if status.state == State::Serving {
-            (known.unproven, known.memo_lost) = (false, false);
+            (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
-            known.scars.heal(if known.injured { seen.end.end } else { u64::MAX });
         }
         check_standing(member, &seen.before, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)

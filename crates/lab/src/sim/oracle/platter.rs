@@ -4,7 +4,7 @@ use super::format;
 use crate::disk::MemoryDisk;
 use crate::sim::host::Host;
 use crate::sim::setup::BLOCK_BYTES;
-use caulk_consensus::Offset;
+use caulk_consensus::{Identity, Offset};
 use caulk_storage::{Disk, Inspection};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -56,9 +56,20 @@ pub fn extent(host: &Host) -> Range<Offset> {
 }
 
 pub fn inspect(host: &Host) -> Inspection {
+    inspect_files(host, "")
+}
+
+/// `None` if no copy of the metadata can be read.
+pub fn mark(host: &Host) -> Option<Identity> {
+    inspect_files(host, "meta-").mark
+}
+
+fn inspect_files(host: &Host, prefix: &str) -> Inspection {
     let copy = MemoryDisk::new(BLOCK_BYTES);
     visit(host, |name, bytes| {
-        copy.create(name).and_then(|file| file.write(0, bytes)).expect("memory does not fail")
+        if name.starts_with(prefix) {
+            copy.create(name).and_then(|file| file.write(0, bytes)).expect("memory does not fail");
+        }
     });
     caulk_storage::inspect(Arc::new(copy)).expect("memory does not fail")
 }
