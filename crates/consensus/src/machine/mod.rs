@@ -223,7 +223,10 @@ impl Consensus {
         let reported = self.peers.0.iter().filter_map(|peer| peer.loss).find(|&(_, until)| self.now < until);
         match (self.recovery.as_ref().and_then(Recovery::obstacle), reported) {
             (Some(obstacle), _) => obstacle,
-            (None, Some((loss, _))) if self.leader().is_none() => Condition::Lost(loss),
+            // A quorum that has agreed to an election is newer evidence than any peer's report.
+            (None, Some((loss, _))) if self.leader().is_none() && self.role() == RoleName::Follower => {
+                Condition::Lost(loss)
+            }
             _ if self.is_serving() => Condition::Serving,
             _ if self.is_proven() => Condition::Repairing,
             _ => Condition::Recovering,

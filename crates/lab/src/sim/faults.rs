@@ -88,6 +88,7 @@ impl World {
         self.put_out_fuse(member);
         let mut host = self[member].host.state();
         host.blown = false;
+        host.ghosts.clear();
         host.advance(self.now);
         was_running
     }
@@ -110,7 +111,11 @@ impl World {
             let (host, backup) = (world[member].host.clone(), world[member].backup.clone());
             let disk = &*host.disk;
             let done = match &injury {
-                Injury::At(harm, spot) => harm.apply(disk, spot),
+                Injury::At(harm, spot) => {
+                    let ghost = disk.open(&spot.file).ok().filter(|_| *harm == Harm::Remove);
+                    host.state().ghosts.extend(ghost.map(|file| (spot.file.clone(), file)));
+                    harm.apply(disk, spot)
+                }
                 Injury::Unreadable(spot) => {
                     disk.open(&spot.file).and_then(|file| file.origin()).map(|origin| {
                         host.state().unreadable.push((origin.inode, spot.offset / BLOCK_BYTES * BLOCK_BYTES));
@@ -145,7 +150,7 @@ impl World {
         let host = self[member].host.clone();
         let may_spare = self.setup.hazards.spare_last_copy && !self.rng.percent(1);
         let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));
-        let before = self.oracle.survey(member);
+        let (before, ghosts) = (self.oracle.survey(member), host.state().ghosts.len());
         let cause = fault(self);
         let is_harmless = matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
         let effect = self.oracle.weigh(member, &before, cause);
@@ -153,6 +158,7 @@ impl World {
             Some((image, unreadable)) if effect.is_fatal && !is_harmless => {
                 note!(self, Story, "{member:?}: that is taken back, to spare the last copy");
                 host.disk.revert(image);
+                host.state().ghosts.truncate(ghosts);
                 host.state().unreadable = unreadable;
                 false
             }

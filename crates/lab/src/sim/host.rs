@@ -8,7 +8,7 @@ use super::dice::Dice;
 use super::setup::{BLOCK_BYTES, Setup};
 use crate::disk::{Call, Fate, Faults, FaultyDisk, Gremlin, MemoryDisk, Rng};
 use caulk_node::{Clock, Machine};
-use caulk_storage::Memory;
+use caulk_storage::{File, Memory};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -30,6 +30,8 @@ pub struct HostState {
     pub sync_time: Duration,
     /// Blocks, as inode and offset, that cannot be read until they are written.
     pub unreadable: Vec<(u64, u64)>,
+    /// Segments that were removed under the running process, which may go on writing to them.
+    pub ghosts: Vec<(String, Box<dyn File>)>,
     pub fuse: Option<u32>,
     pub blown: bool,
     /// There are two machines that the disk can be plugged into, and each has its own memory.
@@ -45,6 +47,7 @@ pub struct Activity {
     pub changed: bool,
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
+    pub read_failed: bool,
     pub memo_deleted: bool,
     pub calls: Option<Vec<String>>,
 }
@@ -60,6 +63,7 @@ impl Host {
             faults: Faults { dropped_syncs, ..Faults::default() },
             sync_time: setup.timing.sync,
             unreadable: Vec::new(),
+            ghosts: Vec::new(),
             fuse: None,
             blown: false,
             memos: [None, None],
@@ -88,13 +92,13 @@ impl HostState {
 
     /// The time by this machine's crystal, which goes on across boots.
     pub fn ticks(&self) -> Duration {
-        self.time * self.rate / 1000
+        Duration::from_nanos(self.time.as_nanos() as u64 * u64::from(self.rate) / 1000)
     }
 
     /// The world's time when the node's clock will show `reading`.
     pub fn when(&self, reading: Duration) -> Duration {
-        let ticks = reading.min(Duration::from_secs(1 << 30)) + self.booted;
-        ticks * 1000 / self.rate + Duration::from_micros(1)
+        let ticks = reading.min(Duration::from_secs(1 << 20)) + self.booted;
+        Duration::from_nanos(ticks.as_nanos() as u64 * 1000 / u64::from(self.rate) + 1000)
     }
 
     pub fn reboot(&mut self) {
@@ -153,6 +157,7 @@ impl Gremlin for Host {
         let was_alive = !state.blown;
         let fate = state.decide(call, &self.disk);
         state.activity.changed |= !call.is_read();
+        state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call
             && !matches!(fate, Fate::Refused(_))
         {

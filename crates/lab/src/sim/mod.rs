@@ -54,6 +54,7 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
         world.found()?;
         let episodes = world.rng.pick(&[3, 10, 30, 60, 100]);
         world.be_hostile(episodes)?;
+        world.tally.add("steps under faults", world.steps);
         world.demand_service()
     });
     let stop = result.unwrap_or_else(|panic| Err(Stop::Violation(format!("the simulator {panic}")))).err();

@@ -5,6 +5,7 @@ use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Rng, Run, Ter
 use caulk_storage::{ClusterId, Entry, HEADER_BYTES};
 use std::ops::Range;
 
+pub const CHECKPOINT: &str = "checkpoint-";
 /// An envelope's hash, magic and length.
 const ENVELOPE_HEAD_BYTES: usize = 32;
 
@@ -17,7 +18,7 @@ pub fn segment(name: &str) -> Option<Range<Offset>> {
 
 /// The entry that a file is the state after, if it is a checkpoint.
 pub fn checkpoint(name: &str) -> Option<Index> {
-    name.strip_prefix("checkpoint-")?.parse().ok().map(Index)
+    name.strip_prefix(CHECKPOINT)?.parse().ok().map(Index)
 }
 
 /// The identity that a header claims, and the length of header and payload, if it names `parent` as its parent.

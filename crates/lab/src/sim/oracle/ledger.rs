@@ -1,6 +1,6 @@
 //! Every entry and checkpoint that any node ever wrote, as it was written, and which entries were committed.
 
-use super::{format, platter};
+use super::format;
 use crate::sim::host::Host;
 use crate::sim::outcome::{Check, Stop};
 use bytes::Bytes;
@@ -46,8 +46,9 @@ pub struct Ledger {
     committed: Vec<Rc<Written>>,
     /// For each of those, the first entry that could not have been committed without it, of the reign that did.
     committers: Vec<Identity>,
-    /// The highest trim point that a leader has written.
+    /// The highest trim point that is in force, and the highest that a leader has written.
     pub trim: Identity,
+    pub written_trim: Identity,
     /// By file name.
     pub checkpoints: BTreeMap<String, Bytes>,
 }
@@ -55,7 +56,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(cluster: ClusterId) -> Ledger {
         let (entries, committed, committers, checkpoints) = Default::default();
-        Ledger { cluster, entries, committed, committers, trim: Identity::GENESIS, checkpoints }
+        Ledger { cluster, entries, committed, committers, trim: Identity::GENESIS, written_trim: Identity::GENESIS, checkpoints }
     }
 
     pub fn get(&self, identity: Identity) -> Option<&Rc<Written>> {
@@ -125,30 +126,45 @@ impl Ledger {
         for entry in &new {
             self.committers.push(if entry.identity.reign == end.reign { entry.identity } else { opening });
             self.committed.push(entry.clone());
+            if let Content::Trim(to) = entry.content {
+                self.trim = std::cmp::max_by_key(self.trim, to, |trim| trim.index);
+            }
         }
         new
     }
 
     /// Notes the new entries in what was just written, and any checkpoint under a new name.
     pub fn read_writes(&mut self, host: &Host, writes: &[(u64, Range<u64>)]) {
-        let mut spans = Vec::new();
+        let place = |name: &str, inode: u64| {
+            let written = writes.iter().filter(move |(file, _)| *file == inode);
+            let start = written.clone().next().and_then(|_| format::segment(name)).map(|segment| segment.start);
+            start.into_iter().flat_map(move |start| written.clone().map(move |(_, span)| (start, span.clone())))
+        };
+        let mut pieces = Vec::new();
         host.disk.visit(|name, inode, bytes| {
-            if format::checkpoint(name).is_some() && !self.checkpoints.contains_key(name) {
+            if name.starts_with(format::CHECKPOINT) && !self.checkpoints.contains_key(name) {
                 self.checkpoints.insert(name.into(), Bytes::copy_from_slice(bytes));
             }
-            for (_, written) in writes.iter().filter(|(file, _)| *file == inode) {
-                spans.extend(
-                    format::segment(name)
-                        .map(|segment| segment.start + written.start..segment.start + written.end),
-                );
+            for (start, span) in place(name, inode) {
+                let bytes = bytes.get(span.start as usize..bytes.len().min(span.end as usize));
+                pieces.push((start + span.start, bytes.unwrap_or_default().to_vec()));
             }
         });
-        spans.sort_by_key(|span| span.start);
-        spans.dedup_by(|next, span| {
-            (next.start <= span.end).then(|| span.end = span.end.max(next.end)).is_some()
-        });
-        for span in spans {
-            self.read_entries(span.start, &platter::read_log(host, span));
+        let mut vanished = Vec::new();
+        for (name, file) in &host.state().ghosts {
+            for (start, span) in place(name, file.origin().expect("memory does not fail").inode) {
+                let mut bytes = vec![0; (span.end - span.start) as usize];
+                file.read(span.start, &mut bytes).expect("memory does not fail");
+                pieces.push((start + span.start, bytes));
+                vanished.push(start + span.start..start + span.end);
+            }
+        }
+        pieces.sort_by_key(|&(start, _)| start);
+        pieces.dedup_by(|(start, more), (first, bytes)| (*start == *first + bytes.len() as u64).then(|| bytes.append(more)).is_some());
+        pieces.iter().for_each(|(start, bytes)| self.read_entries(*start, bytes));
+        for span in vanished {
+            let entries = self.ending_in(span.start..Offset::MAX).filter(|entry| entry.start() < span.end);
+            entries.for_each(|entry| entry.fate.set(Fate { destroyed: true, extinct: true, ..entry.fate.get() }));
         }
     }
 
@@ -166,9 +182,9 @@ impl Ledger {
                 && let Some(entry) = format::entry(self.cluster, Run { after: parent, last: identity }, bytes)
             {
                 if let Content::Trim(to) = entry.content
-                    && to.index > self.trim.index
+                    && to.index > self.written_trim.index
                 {
-                    self.trim = to;
+                    self.written_trim = to;
                 }
                 let (content, bytes, fate) = (entry.content, Bytes::copy_from_slice(bytes), Cell::default());
                 self.entries.insert(

@@ -93,6 +93,7 @@ impl Oracle {
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
+        self.nodes[member].metadata_lost |= platter::mark(self.host(member)).is_none();
         self.reconsider(member);
     }
 

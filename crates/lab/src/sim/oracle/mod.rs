@@ -54,6 +54,8 @@ struct Known {
     /// Since it last served, a fault has hidden where its log ended.
     end_hidden: bool,
     wiped: bool,
+    /// Since it last served, there was a time when no copy of its metadata could be read.
+    metadata_lost: bool,
 }
 
 /// What the world saw of one step.
@@ -88,7 +90,6 @@ impl Oracle {
         self.ledger.cluster
     }
 
-    /// The highest trim point that a leader has written.
     pub fn trim(&self) -> Index {
         self.ledger.trim.index
     }
@@ -122,6 +123,7 @@ impl Oracle {
         if activity.changed {
             self.ledger.read_writes(&self.hosts[member.position()], &activity.writes);
         }
+        self.nodes[member].metadata_lost |= activity.read_failed;
         if activity.memo_deleted {
             self.handle_memo_lost(member);
         }
@@ -138,6 +140,7 @@ impl Oracle {
         (known.end, known.trim) = (seen.end, seen.trim);
         if status.state == State::Serving {
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
+            known.metadata_lost &= known.injured_while_running;
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
@@ -151,6 +154,10 @@ impl Oracle {
         }
         let entries = self.ledger.commit(seen.commit);
         self.tally.add("entries committed", entries.len() as u64);
+        // R9: a node with no metadata may take a trim from its log, committed or not.
+        if self.nodes[member].metadata_lost && (self.ledger.trim.index..=self.ledger.written_trim.index).contains(&seen.trim.index) {
+            self.ledger.trim = seen.trim;
+        }
         let decided = self.ledger.trim;
         require!(seen.trim.index <= decided.index, "{member:?} trims to {:?}, beyond {decided:?}", seen.trim);
         Ok(entries)
