@@ -109,6 +109,37 @@ async fn a_large_revision_comes_in_fragments_only_to_a_watch_that_asked() {
     }
 }
 
+/// Kubernetes serves consistent reads from its cache on the strength of this.
+#[tokio::test]
+async fn progress_never_overtakes_the_events_of_a_client_that_stopped_reading() {
+    const PUTS: i64 = 300;
+    let cluster = cluster();
+    let (writer, watcher) = (connect(cluster[0].endpoint()).await, connect(cluster[0].endpoint()).await);
+    let (requests, mut queue) = tokio::sync::mpsc::unbounded_channel();
+    let send = |request| requests.send(pb::WatchRequest { request_union: Some(request) }).unwrap();
+    send(RequestUnion::CreateRequest(pb::WatchCreateRequest { key: "k".into(), ..Default::default() }));
+    let queue = stream::poll_fn(move |context| queue.poll_recv(context));
+    let mut responses = WatchClient::new(watcher).watch(queue).await.unwrap().into_inner();
+    let mut next = async || timeout(PATIENCE, responses.message()).await.unwrap().unwrap().unwrap();
+    assert!(next().await.created);
+
+    // Far more than the stream's windows hold. The writer must not notice.
+    for _ in 0..PUTS {
+        put(&writer, "k", vec![7; 100_000]).await;
+    }
+    send(RequestUnion::ProgressRequest(pb::WatchProgressRequest {}));
+    let mut revisions = Vec::new();
+    let progress = loop {
+        let response = next().await;
+        if response.events.is_empty() {
+            break response;
+        }
+        revisions.extend(response.events.into_iter().map(|event| event.kv.unwrap().mod_revision));
+    };
+    assert_eq!(revisions, Vec::from_iter(2..PUTS + 2));
+    assert_eq!((progress.watch_id, progress.header.unwrap().revision), (-1, PUTS + 1));
+}
+
 #[tokio::test]
 async fn a_node_that_serves_passes_every_probe_and_counts_its_calls() {
     let cluster = cluster();

@@ -129,3 +129,24 @@ async fn a_node_without_a_leader_is_alive_but_neither_healthy_nor_ready() {
     assert!(get("/status").await.1.contains(r#""state":"recovering""#));
     assert!(get("/metrics").await.1.contains("\netcd_server_has_leader 0\n"));
 }
+
+#[tokio::test]
+async fn a_loss_raises_an_alarm_that_cannot_be_disarmed_and_mere_damage_raises_none() {
+    let service = port(Settings::default());
+    let alarm = async |status, request: &str| {
+        service.0.port.handle.publish(status, std::time::Instant::now());
+        let request = Request::post("/v3/maintenance/alarm").body(Full::from(request.to_owned())).unwrap();
+        let answer = service.call(request).await.into_body().collect().await.unwrap().to_bytes();
+        serde_json::from_slice::<serde_json::Value>(&answer).unwrap()
+    };
+    let damage = vec![caulk_node::Damage::Tail { after: 3 }];
+    assert!(alarm(caulk_node::Status { damage, ..Default::default() }, "{}").await["alarms"].is_null());
+    let full = caulk_node::Status { disk_full: true, ..Default::default() };
+    assert_eq!(alarm(full, "{}").await["alarms"][0]["alarm"], "NOSPACE");
+
+    let loss = Some(caulk_node::Loss { certain: true, first: 3, last: None, reason: String::new() });
+    let lost = caulk_node::Status { loss, ..Default::default() };
+    assert_eq!(alarm(lost.clone(), "{}").await["alarms"][0]["alarm"], "CORRUPT");
+    let disarm = r#"{"action": "DEACTIVATE", "alarm": "CORRUPT"}"#;
+    assert_eq!(alarm(lost, disarm).await["code"], Code::FailedPrecondition as i32);
+}

@@ -29,16 +29,24 @@ pub struct Requests {
     /// The store's, so that the revisions asked for lie around it.
     pub revision: i64,
     compacted: i64,
+    /// A transaction that deletes "to the end" and then puts a deleted key with `ignore_value` or
+    /// `ignore_lease` makes etcd panic. So each request may have the one or the other.
+    may_ignore: bool,
 }
 
 impl Requests {
     pub fn new(seed: u64) -> Requests {
-        Requests { rng: Rng::with_seed(seed), revision: 1, compacted: -1 }
+        Requests { rng: Rng::with_seed(seed), revision: 1, compacted: -1, may_ignore: true }
     }
 
     pub fn next(&mut self) -> Request {
         let id = self.pick(&LEASES);
+        self.may_ignore = self.rng.bool();
         match self.rng.u8(..100) {
+            0 if self.percent(30) => {
+                let value = vec![0; self.pick(&[1600 << 10, 2100 << 10])].into();
+                Request::Put(pb::PutRequest { key: "large".into(), value, ..Default::default() })
+            }
             0..25 => Request::Range(self.range()),
             25..48 => Request::Put(self.put()),
             48..53 => Request::Delete(self.delete()),
@@ -63,7 +71,7 @@ impl Requests {
 
     pub fn watch(&mut self) -> pb::WatchCreateRequest {
         let start = if self.percent(25) { 0 } else { self.some_revision().max(0) };
-        // A watch that ends for a compaction frees its id at once here, and never in etcd.
+        // A watch that ends for a compaction frees its id at once here, and not in etcd.
         let doomed = 0 < start && start < self.compacted;
         pb::WatchCreateRequest {
             key: self.key(),
@@ -102,13 +110,15 @@ impl Requests {
             value: self.pick(&VALUES).into(),
             lease: if self.percent(25) { self.pick(&LEASES) } else { 0 },
             prev_kv: self.rng.bool(),
-            ignore_value: self.percent(6),
-            ignore_lease: self.percent(8),
+            ignore_value: self.may_ignore && self.percent(12),
+            ignore_lease: self.may_ignore && self.percent(16),
         }
     }
 
     fn delete(&mut self) -> pb::DeleteRangeRequest {
-        pb::DeleteRangeRequest { key: self.key(), range_end: self.end(), prev_kv: self.rng.bool() }
+        let end = self.end();
+        let range_end = if self.may_ignore && end == "\0" { "c".into() } else { end };
+        pb::DeleteRangeRequest { key: self.key(), range_end, prev_kv: self.rng.bool() }
     }
 
     fn txn(&mut self, depth: u8) -> pb::TxnRequest {

@@ -1,0 +1,23 @@
+# A real etcd as the oracle
+
+**Problem.** Clients depend on what etcd does, not on what it documents. The store's own model test cannot find a
+misreading of etcd, because the same reading wrote both.
+
+**Choice.** Send the same random requests to five caulk nodes and to etcd 3.5.1, and compare everything but ids, terms,
+clocks and batching. 3.5.1 is what a package registry gives us as a binary; the price is that the few things that 3.6
+changed cannot be compared. Before it was pointed at caulk, the test ran etcd against etcd, to show that it is
+deterministic. There are only six keys, so that requests collide, and so that etcd's unstable sort leaves ties in order.
+
+**What it found.**
+
+| | In | Outcome |
+|---|---|---|
+| etcd's duplicate-key check misses a deletion "to the end", so one transaction can put and then delete a key. etcd's delete event then shows what was there before the *revision*; ours showed the put | caulk, and its model | Fixed in both |
+| Through the same hole, deleting and then putting with `ignore_value` or `ignore_lease` panics etcd ("unexpected error during txn"): 5 of the first 13 seeds | etcd | No longer generated |
+| A watch that ends for a compaction keeps its id in etcd, and not here | | Listed as a difference |
+| Our gateway takes base64 without padding; 3.5.1's does not | | Left |
+
+After those, 18 seeds (90,000 requests) showed no difference.
+
+**What it missed.** A watch from revision 1 got no events. etcdctl's test showed that at once, and the random one got as
+far as its fourth round without: only the first rounds can start a watch so early.
