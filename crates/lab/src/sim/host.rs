@@ -44,7 +44,7 @@ pub struct HostState {
 /// What the node did to its machine since the world last looked.
 #[derive(Default)]
 pub struct Activity {
-    pub changed: bool,
+    pub renamed: bool,
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
     pub read_failed: bool,
@@ -156,7 +156,7 @@ impl Gremlin for Host {
         let mut state = self.state();
         let was_alive = !state.blown;
         let fate = state.decide(call, &self.disk);
-        state.activity.changed |= !call.is_read();
+        state.activity.renamed |= matches!(call, Call::Rename(..));
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call
             && !matches!(fate, Fate::Refused(_))

@@ -22,6 +22,8 @@ impl World {
         // Slow links and late jobs are faults too. With tiny slices, they move less than the clients write.
         self.network.latency = self.network.latency.min(millis(1));
         self.setup.timing.job = self.setup.timing.job.min(millis(1));
+        let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
+        self.run_for(stalls.fold(self.now, Duration::max) - self.now)?;
         if self.rng.percent(50) {
             self.healthy_majority_resumes()?;
         }

@@ -327,9 +327,15 @@ impl World {
             }
             Some(_) => {
                 note!(self, All, "{member:?} runs job {}", job.name);
-                if let Some((done, _)) = self.enter(member, |_| job.run(&mut Unpaced))? {
-                    let took = self[member].host.state().time - self.now;
-                    let delay = took + self.rng.up_to(self.setup.timing.job);
+                // A job has a thread of its own, so the time that it takes holds up nothing else.
+                let host = self[member].host.clone();
+                let start = host.state().time.max(self.now);
+                let run = |_: Option<&mut Process>| {
+                    let done = job.run(&mut Unpaced);
+                    (done, std::mem::replace(&mut host.state().time, start))
+                };
+                if let Some(((done, end), _)) = self.enter(member, run)? {
+                    let delay = end - self.now + self.rng.up_to(self.setup.timing.job);
                     self.hand_in(member, delay, Input::Done(done));
                 }
             }

@@ -11,8 +11,10 @@ const ENVELOPE_HEAD_BYTES: usize = 32;
 
 /// The part of the log that a file holds, if it is a segment.
 pub fn segment(name: &str) -> Option<Range<Offset>> {
-    let mut numbers = name.strip_prefix("log-")?.split('-').map(|hex| u64::from_str_radix(hex, 16).ok());
-    let (start, length) = (numbers.next()??, numbers.next()??);
+    let hex = |digits: &str| u64::from_str_radix(digits, 16).ok();
+    let rest = name.strip_prefix("log-")?;
+    // The start has 16 digits, and the cluster at the end has 32.
+    let (start, length) = (hex(&rest[..16])?, hex(&rest[17..rest.len() - 33])?);
     Some(start..start + length)
 }
 

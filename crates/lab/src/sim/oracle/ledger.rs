@@ -56,7 +56,15 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(cluster: ClusterId) -> Ledger {
         let (entries, committed, committers, checkpoints) = Default::default();
-        Ledger { cluster, entries, committed, committers, trim: Identity::GENESIS, written_trim: Identity::GENESIS, checkpoints }
+        Ledger {
+            cluster,
+            entries,
+            committed,
+            committers,
+            trim: Identity::GENESIS,
+            written_trim: Identity::GENESIS,
+            checkpoints,
+        }
     }
 
     pub fn get(&self, identity: Identity) -> Option<&Rc<Written>> {
@@ -137,8 +145,11 @@ impl Ledger {
     pub fn read_writes(&mut self, host: &Host, writes: &[(u64, Range<u64>)]) {
         let place = |name: &str, inode: u64| {
             let written = writes.iter().filter(move |(file, _)| *file == inode);
-            let start = written.clone().next().and_then(|_| format::segment(name)).map(|segment| segment.start);
-            start.into_iter().flat_map(move |start| written.clone().map(move |(_, span)| (start, span.clone())))
+            let start =
+                written.clone().next().and_then(|_| format::segment(name)).map(|segment| segment.start);
+            start
+                .into_iter()
+                .flat_map(move |start| written.clone().map(move |(_, span)| (start, span.clone())))
         };
         let mut pieces = Vec::new();
         host.disk.visit(|name, inode, bytes| {
@@ -160,11 +171,15 @@ impl Ledger {
             }
         }
         pieces.sort_by_key(|&(start, _)| start);
-        pieces.dedup_by(|(start, more), (first, bytes)| (*start == *first + bytes.len() as u64).then(|| bytes.append(more)).is_some());
+        pieces.dedup_by(|(start, more), (first, bytes)| {
+            (*start == *first + bytes.len() as u64).then(|| bytes.append(more)).is_some()
+        });
         pieces.iter().for_each(|(start, bytes)| self.read_entries(*start, bytes));
         for span in vanished {
             let entries = self.ending_in(span.start..Offset::MAX).filter(|entry| entry.start() < span.end);
-            entries.for_each(|entry| entry.fate.set(Fate { destroyed: true, extinct: true, ..entry.fate.get() }));
+            entries.for_each(|entry| {
+                entry.fate.set(Fate { destroyed: true, extinct: true, ..entry.fate.get() })
+            });
         }
     }
 

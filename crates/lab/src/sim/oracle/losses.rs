@@ -81,6 +81,12 @@ impl Oracle {
             let extinct = fate.extinct || (dropped || destroyed) && self.copies(&entry).is_empty();
             entry.fate.set(Fate { dropped, destroyed, extinct });
         }
+        // A ruined copy is evidence too, and can be lost without a sign.
+        for entry in self.ledger.committed_after(self.owed_after()).iter().filter(|_| is_silent) {
+            if entry.fate.get().destroyed && !self.holds(member, entry) {
+                entry.fate.set(Fate { dropped: true, ..entry.fate.get() });
+            }
+        }
         self.checkpoints_injured |= match &cause {
             Cause::Injury(Injury::At(_, spot) | Injury::Unreadable(spot)) => {
                 format::checkpoint(&spot.file).is_some()
@@ -93,7 +99,7 @@ impl Oracle {
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
-        self.nodes[member].metadata_lost |= platter::mark(self.host(member)).is_none();
+        self.look_for_metadata(member);
         self.reconsider(member);
     }
 
@@ -148,9 +154,9 @@ impl Oracle {
         })
     }
 
-    /// The entries up to this one are owed to nobody.
+    /// The entries up to this one are owed to nobody: their trim is decided, and some node has heard so.
     fn owed_after(&self) -> Index {
-        self.ledger.trim.index
+        self.nodes.0.iter().map(|known| known.trim).max().unwrap_or_default()
     }
 
     /// Whether the state up to the trim point can be had, from the log or from pieces of one checkpoint.

@@ -36,6 +36,8 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
+    /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
+    trim_without_metadata: Identity,
     pub tally: Tally,
 }
 
@@ -44,7 +46,7 @@ pub struct Oracle {
 struct Known {
     /// Where its log ended when it was last seen.
     end: Identity,
-    trim: Identity,
+    trim: Index,
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
@@ -54,8 +56,6 @@ struct Known {
     /// Since it last served, a fault has hidden where its log ended.
     end_hidden: bool,
     wiped: bool,
-    /// Since it last served, there was a time when no copy of its metadata could be read.
-    metadata_lost: bool,
 }
 
 /// What the world saw of one step.
@@ -70,15 +70,15 @@ pub struct Sighting {
 
 impl Oracle {
     pub fn new(setup: &Setup, cluster: ClusterId, hosts: Vec<Arc<Host>>) -> Oracle {
-        let (nodes, forgiven, checkpoints_injured, tally) = Default::default();
         Oracle {
             setup: setup.clone(),
             hosts,
             ledger: Ledger::new(cluster),
-            nodes,
-            forgiven,
-            checkpoints_injured,
-            tally,
+            nodes: PerMember::default(),
+            forgiven: None,
+            checkpoints_injured: false,
+            trim_without_metadata: Identity::GENESIS,
+            tally: Tally::default(),
         }
     }
 
@@ -117,13 +117,22 @@ impl Oracle {
 
     pub fn handle_start(&mut self, member: Member) {
         self.nodes[member].injured_while_running = false;
+        self.look_for_metadata(member);
+    }
+
+    fn look_for_metadata(&mut self, member: Member) {
+        if self.nodes[member].injured && platter::mark(self.host(member)).is_none() {
+            self.trim_without_metadata = self.ledger.written_trim;
+        }
     }
 
     pub fn handle_activity(&mut self, member: Member, activity: &Activity) {
-        if activity.changed {
+        if activity.renamed || !activity.writes.is_empty() {
             self.ledger.read_writes(&self.hosts[member.position()], &activity.writes);
         }
-        self.nodes[member].metadata_lost |= activity.read_failed;
+        if activity.read_failed {
+            self.trim_without_metadata = self.ledger.written_trim;
+        }
         if activity.memo_deleted {
             self.handle_memo_lost(member);
         }
@@ -137,10 +146,9 @@ impl Oracle {
         status: &Status,
     ) -> Check<Vec<Rc<Written>>> {
         let known = &mut self.nodes[member];
-        (known.end, known.trim) = (seen.end, seen.trim);
+        (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
         if status.state == State::Serving {
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
-            known.metadata_lost &= known.injured_while_running;
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
@@ -154,8 +162,7 @@ impl Oracle {
         }
         let entries = self.ledger.commit(seen.commit);
         self.tally.add("entries committed", entries.len() as u64);
-        // R9: a node with no metadata may take a trim from its log, committed or not.
-        if self.nodes[member].metadata_lost && (self.ledger.trim.index..=self.ledger.written_trim.index).contains(&seen.trim.index) {
+        if self.ledger.trim.index < seen.trim.index && seen.trim.index <= self.trim_without_metadata.index {
             self.ledger.trim = seen.trim;
         }
         let decided = self.ledger.trim;
@@ -192,7 +199,7 @@ impl Oracle {
 
     /// A stopped node's disk must be whole, and hold each committed entry, byte for byte, at its offset.
     pub fn audit(&self, member: Member, status: &Status) -> Check {
-        let owed = self.ledger.committed_after(self.nodes[member].trim.index.max(self.ledger.trim.index));
+        let owed = self.ledger.committed_after(self.nodes[member].trim);
         let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.identity);
         require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
         let damage = platter::inspect(self.host(member)).damage;
@@ -216,7 +223,7 @@ impl Oracle {
 
     /// A byte of an entry's header or payload. Most of a log with small batches is padding.
     pub fn spot_in_log(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
-        let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim.index))?;
+        let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim))?;
         self.spot(member, entry.start() + rng.u64(..(entry.bytes.len() as u64).min(160)))
     }
 
