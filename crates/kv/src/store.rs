@@ -13,8 +13,9 @@ use std::time::Duration;
 #[derive(Clone)]
 pub struct Store {
     pub(crate) keys: Tree<Record>,
-    /// The size of the records in `keys`.
-    pub(crate) key_bytes: u64,
+    /// The size of the records in `keys`, and of their keys alone.
+    record_bytes: u64,
+    key_bytes: u64,
     pub(crate) leases: Leases,
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
@@ -28,6 +29,7 @@ impl Default for Store {
     fn default() -> Store {
         Store {
             keys: Tree::default(),
+            record_bytes: 0,
             key_bytes: 0,
             leases: Leases::default(),
             clock: 0,
@@ -53,7 +55,12 @@ impl Store {
 
     /// About the size of a checkpoint.
     pub fn bytes(&self) -> u64 {
-        self.key_bytes + 32 * self.lease_count()
+        self.record_bytes + 32 * self.lease_count()
+    }
+
+    /// The most that the entry for deleting every key would need to name them.
+    pub fn deletion_bytes(&self) -> u64 {
+        self.key_bytes + 16 * self.key_count()
     }
 
     pub fn lease_clock(&self) -> Duration {
@@ -118,10 +125,12 @@ impl Store {
         let previous = if record.is_deletion() {
             self.keys.remove(record.key())
         } else {
-            self.key_bytes += record.bytes();
+            self.record_bytes += record.bytes();
+            self.key_bytes += record.key().len() as u64;
             self.keys.insert(record.clone())
         };
-        self.key_bytes -= previous.as_ref().map_or(0, Record::bytes);
+        self.record_bytes -= previous.as_ref().map_or(0, Record::bytes);
+        self.key_bytes -= previous.as_ref().map_or(0, |previous| previous.key().len() as u64);
         let lease = previous.as_ref().map(|previous| previous.header().lease).unwrap_or_default();
         self.leases.reattach(record.key(), lease, record.header().lease);
         previous

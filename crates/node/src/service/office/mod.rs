@@ -12,6 +12,7 @@ use super::post::{Answer, Served, Ticket};
 use crate::api::{Error, Request};
 use caulk_consensus::{Identity, Index, Reign, Time};
 use caulk_kv::{Effects, Past, Store};
+use caulk_storage::MAX_PAYLOAD_BYTES;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -87,7 +88,10 @@ impl Office {
 
     pub fn admit(&mut self, ticket: Ticket, request: Arc<Request>, cx: &mut Context) {
         let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
-        if may_grow && cx.replica.is_full() {
+        // Deleting every key, as one request or one lease's end may, must fit into an entry.
+        let too_many_keys =
+            self.tip.as_ref().is_some_and(|tip| tip.deletion_bytes() > MAX_PAYLOAD_BYTES as u64 / 2);
+        if may_grow && (cx.replica.is_full() || too_many_keys) {
             return cx.post.answer(ticket, Answer::Done(Err(Error::NoSpace)));
         }
         if self.queue.ready.len() + self.queue.parked.len() + self.owed.len() >= MAX_CALLS
