@@ -1,7 +1,10 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
 use crate::permits::Trios;
-use crate::{Batch, Chain, Checkpoint, Holdings, Identity, Member, Offset, Run, Seats, Term};
+use crate::{
+    Batch, Chain, Checkpoint, Holdings, Identity, Index, Loss, LossCause, Member, Offset, Ruling, Run, Seats,
+    Term,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +23,28 @@ pub struct Promises {
     pub vote: Vote,
     pub permits: Trios,
     pub seats: Seats,
-    /// A committed entry that some node was asked to cut (R7). Nothing moves until a person decides.
-    pub halted: Option<Identity>,
+    pub halted: Option<Halt>,
+    pub ruling: Option<Ruling>,
+}
+
+/// Why nothing may move until a person has ruled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Halt {
+    /// Some node was asked to cut this committed entry (R7).
+    Diverged(Index),
+    /// `caulk recover` has begun (R10).
+    Fenced,
+}
+
+impl Halt {
+    pub fn loss(self) -> Loss {
+        match self {
+            Halt::Diverged(first) => {
+                Loss { first, last: Some(first), certain: true, cause: LossCause::Diverged }
+            }
+            Halt::Fenced => Loss { first: Index(0), last: None, certain: false, cause: LossCause::Fenced },
+        }
+    }
 }
 
 /// A bound on the entries that a node may have acknowledged. It is in bytes, not indexes, because that
@@ -112,13 +135,12 @@ pub struct Found {
 pub enum Write {
     /// Put these entries at their place.
     Put(Batch),
-    /// The log now ends at `end`, which may be further than before. Set `strays` aside.
-    Cut {
-        end: Offset,
-        strays: Vec<Run>,
-    },
+    /// Keep a copy of these entries, which are about to be cut or written over.
+    SetAside(Vec<Run>),
+    /// The log now ends here, which may be further than before.
+    Cut(Offset),
     /// Replace the memo.
-    Remember(Option<Memo>),
+    Remember(Option<Box<Memo>>),
     /// Write every copy of the metadata.
     Save(Box<Record>),
     /// Write one copy: nothing in it is a new promise.

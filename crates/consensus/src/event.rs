@@ -66,5 +66,7 @@ pub enum Event {
         member: Member,
         address: String,
     },
-    Halted(Identity),
+    Ruled {
+        kept: Identity,
+    },
 }

@@ -4,7 +4,7 @@
 //! and gives back writes for the disk, messages for peers and tasks that take a while. It holds every
 //! message until the writes before it are synced, so a caller cannot promise too early.
 //!
-//! `docs/protocol.md` states the rules; comments here cite them as R1 to R9.
+//! `docs/protocol.md` states the rules; comments here cite them as R1 to R10.
 
 mod config;
 mod durable;
@@ -18,6 +18,7 @@ mod message;
 mod permits;
 mod rng;
 mod rounds;
+mod ruling;
 mod seats;
 mod survey;
 
@@ -30,6 +31,7 @@ pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{Goods, Message, Want};
 pub use rng::Rng;
+pub use ruling::{Ruling, Salvage, Testimony, salvage};
 pub use seats::Seats;
 pub use survey::{Grounds, Loss, LossCause};
 

@@ -1,9 +1,10 @@
 //! What nodes say to each other.
 
+use crate::durable::Halt;
 use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
 use crate::survey::{Answer, Loss};
-use crate::{Batch, Chain, Identity, Index, Members, Offset, Rank, Reign, Term};
+use crate::{Batch, Chain, Identity, Index, Members, Offset, Rank, Reign, Ruling, Term};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -11,6 +12,7 @@ use std::ops::Range;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) claim: Claim,
+    pub(crate) era: Reign,
     pub(crate) term: Term,
     pub(crate) body: Body,
 }
@@ -119,7 +121,9 @@ pub enum Note {
     /// The sender no longer leads, so nobody need wait for it.
     Resigned,
     Seats(Moves),
-    Halt(Identity),
+    Halt(Halt),
+    /// The sender's ruling, in reply to a message from another era.
+    Ruling(Option<Box<Ruling>>),
     /// `urgent` says that the sender knows of no leader.
     Fetch {
         want: Want,

@@ -5,7 +5,7 @@
 //! names the new address and admits no one. Once a quorum has committed an entry while knowing that, it is
 //! *open* to the new address. Like a term, a seat only ever rises.
 
-use crate::{Member, Members, PerMember};
+use crate::{MAX_MEMBERS, Member, Members, PerMember};
 use serde::{Deserialize, Serialize};
 
 /// Ordered by its fields. The default is "not known", and is the lowest.
@@ -49,6 +49,18 @@ impl Seats {
             *seat = Seat { moves: 0, address: address.clone(), open: true };
         }
         seats
+    }
+
+    /// R10: the highest of the `known` seats, with each member that answered seated where it is.
+    pub fn as_found(known: impl Iterator<Item = (Member, Seat)>, addresses: &[(Member, String)]) -> Moves {
+        let mut seats = Seats::default();
+        known.for_each(|(member, seat)| _ = seats.raise(member, seat));
+        for (member, address) in addresses {
+            let moved = seats.is_elsewhere(*member, address);
+            let moves = seats.0[*member].moves.saturating_add(moved.into());
+            seats.0[*member] = Seat { moves, address: address.clone(), open: true };
+        }
+        seats.all(Members::all(MAX_MEMBERS))
     }
 
     pub fn claim(&self, me: Member, address: &str) -> Claim {

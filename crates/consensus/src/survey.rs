@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Answer {
     /// The node's log, if it is serving.
     pub serving: Option<Chain>,
+    /// It is not serving, but repair is getting it there.
+    pub mending: bool,
     /// The highest entry that it surely finished writing.
     pub floor: Rank,
     /// The highest that it may have acknowledged.
@@ -31,7 +33,7 @@ pub enum Verdict {
         grounds: Grounds,
     },
     Lost(Loss),
-    /// For those who have not answered.
+    /// For those who have not answered, or may yet serve.
     Waiting(Members),
 }
 
@@ -65,6 +67,8 @@ pub enum LossCause {
     Checkpoints,
     /// A node was asked to cut an entry that it knew to be committed (R7).
     Diverged,
+    /// Nothing need be lost yet, but a person has begun to rule on it (R10).
+    Fenced,
 }
 
 /// `answers` includes the asker's own, and `permits` are the asker's.
@@ -73,6 +77,8 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Tri
     let chain_of = |member| answers[member].as_ref().and_then(|answer| answer.serving.as_ref());
     let witnesses = everyone.filter(|member| chain_of(member).is_some());
     let silent = everyone.filter(|member| answers[member].is_none());
+
+    let mending = everyone.filter(|member| answers[member].as_ref().is_some_and(|answer| answer.mending));
 
     // Row 1: every quorum has a member in any majority.
     let majority = witnesses.len() >= config.majority();
@@ -86,8 +92,12 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Tri
         Some(chain) if majority || pair => {
             Verdict::Target { chain: chain.clone(), grounds: Grounds::Witnesses(witnesses) }
         }
-        _ if silent.is_empty() => decide_from_everyone(config, answers),
-        _ => Verdict::Waiting(silent),
+        _ if !silent.is_empty() => Verdict::Waiting(silent),
+        _ => match decide_from_everyone(config, answers) {
+            // A report of loss ends clients' watches and wakes a person, so it waits for rows 1 and 2.
+            Verdict::Lost(_) if !mending.is_empty() => Verdict::Waiting(mending),
+            verdict => verdict,
+        },
     }
 }
 
@@ -116,8 +126,9 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
     }
 
     // The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it.
-    let mut bases: Vec<Identity> = all().flat_map(|answer| &answer.checkpoints).map(|held| held.at).collect();
-    bases.retain(|&at| lacking_everywhere(answers, at).is_empty());
+    let checkpoints = || all().flat_map(|answer| &answer.checkpoints);
+    let mut bases: Vec<Identity> = checkpoints().map(|held| held.at).collect();
+    bases.retain(|&at| lacking_everywhere(checkpoints(), at).is_empty());
     bases.push(Identity::GENESIS);
     bases.sort_by_key(|base| std::cmp::Reverse(base.end));
     let from_base = |&base: &Identity| {
@@ -143,10 +154,9 @@ pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
     trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS)
 }
 
-fn lacking_everywhere(answers: &PerMember<Option<Answer>>, at: Identity) -> Pieces {
-    let copies =
-        answers.0.iter().flatten().flat_map(|answer| &answer.checkpoints).filter(|held| held.at == at);
-    copies.fold(Pieces::all(), |lacking, held| {
-        held.lacking().map_or(Pieces::default(), |p| p.intersection(&lacking))
+pub fn lacking_everywhere<'a>(held: impl Iterator<Item = &'a Checkpoint>, at: Identity) -> Pieces {
+    held.filter(|copy| copy.at == at).fold(Pieces::all(), |everywhere, copy| match copy.lacking() {
+        Some(here) => here.intersection(&everywhere),
+        None => Pieces::default(),
     })
 }

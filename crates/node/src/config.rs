@@ -59,6 +59,15 @@ impl Config {
         }
     }
 
+    pub(crate) fn storage(&self) -> caulk_storage::Settings {
+        caulk_storage::Settings {
+            member: self.name(self.me).into(),
+            segment_bytes: self.segment_bytes,
+            slice_bytes: self.slice_bytes,
+            thorough: self.verify_on_start == VerifyOnStart::Full,
+        }
+    }
+
     pub fn name(&self, member: Member) -> &str {
         &self.names[member.position()]
     }

@@ -21,5 +21,7 @@ pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use job::{Done, Job, Pace, Priority};
 pub use node::Node;
-pub use replica::{OpenError, describe_message};
+pub use replica::{
+    OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, describe_message, restore,
+};
 pub use status::*;

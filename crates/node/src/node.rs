@@ -3,7 +3,7 @@
 use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
-use crate::replica::{OpenError, Replica};
+use crate::replica::{OpenError, RecoverError, RecoverStep, Replica, Statement};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
@@ -55,6 +55,11 @@ impl Node {
 
     pub fn handle_founding(&mut self, founding: Founding) -> Result<(), FoundingError> {
         self.replica.handle_founding(founding)
+    }
+
+    pub fn handle_recover(&mut self, step: RecoverStep) -> Result<Statement, RecoverError> {
+        let applied = self.service.applied(&mut self.replica);
+        self.replica.handle_recover(step, applied)
     }
 
     pub fn handle_done(&mut self, done: Done) {

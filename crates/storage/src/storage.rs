@@ -247,18 +247,17 @@ impl Storage {
         let disk = self.log.segments.disk.clone();
         match write {
             Write::Put(batch) => self.log.put(batch.run.after.end, &batch.bytes)?,
-            Write::Cut { end, strays } => {
+            Write::SetAside(strays) if strays.is_empty() => {}
+            Write::SetAside(strays) => {
                 self.log.sync()?;
-                if !strays.is_empty() {
-                    // They are provably uncommitted, so a disk too full to keep them is no reason to stop.
-                    let kept = aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes);
-                    self.bytes_set_aside += kept.unwrap_or(0);
-                }
-                self.log.cut(end)?;
+                // Nobody is owed them, so a disk too full to keep them is no reason to stop.
+                let kept = aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes);
+                self.bytes_set_aside += kept.unwrap_or(0);
             }
+            Write::Cut(end) => self.log.cut(end)?,
             Write::Remember(memo) => {
                 self.log.sync()?;
-                self.note.memo = memo;
+                self.note.memo = memo.map(|memo| *memo);
                 self.note.store(memory)?;
             }
             Write::Save(record) => {

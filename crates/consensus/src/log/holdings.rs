@@ -52,11 +52,11 @@ impl Holdings {
         self.0 = self.0.iter().flat_map(|run| run.without(gone)).collect();
     }
 
-    /// Keeps only what is in `chain`. Returns the rest.
-    pub fn keep_within(&mut self, chain: &Chain) -> Vec<Run> {
+    /// Keeps only a `part` of each run. Returns the rest.
+    pub fn keep(&mut self, part: impl Fn(&Run) -> Option<Run>) -> Vec<Run> {
         let mut strays = Vec::new();
         for run in std::mem::take(&mut self.0) {
-            let kept = chain.overlap(&run);
+            let kept = part(&run);
             self.0.extend(kept);
             match kept {
                 Some(kept) => strays.extend(run.without(&kept)),

@@ -11,7 +11,7 @@ pub use chain::Chain;
 pub use checkpoint::{Checkpoint, Pieces, Stage};
 pub use holdings::Holdings;
 
-use crate::{Batch, Identity, Run};
+use crate::{Batch, Identity, Ruling, Run};
 use std::collections::VecDeque;
 
 #[derive(Debug)]
@@ -152,13 +152,34 @@ impl Log {
         if self.commit.end < self.trim.end {
             self.commit = self.trim;
         }
-        let mut strays = self.holdings.keep_within(&chain);
+        let mut strays = self.holdings.keep(|run| chain.overlap(run));
         strays.retain(|stray| stray.last.end > chain.start().end);
         self.chain = chain;
         self.anchored = true;
         self.recent.clear();
         self.refresh();
         strays
+    }
+
+    /// R10: forgets all that `ruling` leaves out, and with it which history this node answers for. Returns
+    /// the entries and the checkpoints that are given up.
+    pub(crate) fn overrule(&mut self, ruling: &Ruling) -> (Vec<Run>, Vec<Identity>) {
+        let strays = self.holdings.keep(|run| ruling.admitted_part(run));
+        let ruled_out = self.checkpoints.extract_if(.., |checkpoint| !ruling.admits(checkpoint.at));
+        let ruled_out = ruled_out.map(|checkpoint| checkpoint.at).collect();
+        if !ruling.admits(self.trim) || self.trim.end < ruling.trim.end {
+            self.trim = ruling.trim;
+        }
+        if !ruling.admits(self.commit) || self.commit.end < self.trim.end {
+            self.commit = self.trim;
+        }
+        if !ruling.admits(self.end()) {
+            self.chain = Chain::at(Identity::GENESIS);
+        }
+        self.anchored = false;
+        self.recent.clear();
+        self.refresh();
+        (strays, ruled_out)
     }
 
     /// Returns whether that was news. An entry that is not in the chain is passed over.
@@ -185,7 +206,7 @@ impl Log {
     pub(crate) fn forget_up_to(&mut self, start: Identity) {
         assert!(start.end <= self.trim.end);
         self.chain = self.chain.starting_at(start);
-        self.holdings.keep_within(&self.chain);
+        self.holdings.keep(|run| self.chain.overlap(run));
         self.refresh();
     }
 

@@ -50,6 +50,7 @@ impl Consensus {
             permits: Permits::new(promises.permits),
             seats: promises.seats,
             halted: promises.halted,
+            ruling: promises.ruling,
             standing: Standing::Unproven { mark: record.to_mark.end(), head },
             log: Log::new(record.to_mark, found.holdings, trim, record.commit, found.checkpoints),
             role: Role::Follower(Following { leader: None, until: Time::MAX }),
@@ -85,6 +86,7 @@ impl Consensus {
         let on_disk = self.log.holdings().runs().iter().map(|run| run.last);
         let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();
         self.raise_term(newest.unwrap_or(self.term));
+        self.overrule_again();
         if let Some(memo) = memo {
             self.standing = Standing::Proven;
             self.adopt(memo.chain, memo.trim);

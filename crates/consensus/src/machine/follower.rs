@@ -1,6 +1,7 @@
 //! Taking a leader's entries, and the one way in which a log is ever cut.
 
 use super::{Consensus, Following, Role, Standing};
+use crate::durable::Halt;
 use crate::message::{Ack, Append, Cargo, Fitness, Reply};
 use crate::{Batch, Chain, Event, Head, Identity, Member, Run, Term, Write};
 
@@ -93,7 +94,7 @@ impl Consensus {
     /// Returns false, and halts, if that would give up an entry that is known to be committed (R7).
     pub(super) fn adopt(&mut self, chain: Chain, trim: Identity) -> bool {
         if !chain.allows(self.log.commit()) {
-            self.halt(self.log.commit());
+            self.halt(Halt::Diverged(self.log.commit().index));
             return false;
         }
         if let Standing::Unproven { mark, head } = &mut self.standing {
@@ -108,18 +109,9 @@ impl Consensus {
         let strays = self.log.adopt(chain, trim);
         // The mark comes down first, or a crash during the cut would look like a loss.
         self.save_now();
-        self.out.write(Write::Cut { end: self.log.end().end, strays });
+        self.out.write(Write::SetAside(strays));
+        self.out.write(Write::Cut(self.log.end().end));
         self.repair.restart(self.now);
         true
-    }
-
-    pub(super) fn halt(&mut self, entry: Identity) {
-        if self.halted.is_none() {
-            self.halted = Some(entry);
-            self.resign("the cluster has halted");
-            self.follow_nobody("the cluster has halted");
-            self.out.save();
-            self.out.tell(Event::Halted(entry));
-        }
     }
 }

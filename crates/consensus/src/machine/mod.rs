@@ -3,6 +3,7 @@
 
 mod boot;
 mod election;
+mod era;
 mod follower;
 mod leader;
 mod outbox;
@@ -12,14 +13,14 @@ mod repair;
 mod retention;
 mod source;
 
-use crate::durable::Vote;
+use crate::durable::{Halt, Vote};
 use crate::message::{Body, Fitness, Note, Reply, Request};
 use crate::permits::Permits;
 use crate::rounds::{Round, Rounds};
 use crate::seats::{Admission, Moves};
 use crate::{
-    Config, Event, Head, Identity, Index, Log, Loss, LossCause, Member, Members, Message, PerMember, Rank,
-    Reign, Rng, Seats, Term, Time,
+    Config, Event, Head, Identity, Index, Log, Loss, Member, Members, Message, PerMember, Rank, Reign, Rng,
+    Ruling, Seats, Term, Time,
 };
 use election::Campaign;
 use leader::Leadership;
@@ -37,7 +38,8 @@ pub struct Consensus {
     vote: Vote,
     permits: Permits,
     seats: Seats,
-    halted: Option<Identity>,
+    halted: Option<Halt>,
+    ruling: Option<Ruling>,
     log: Log,
 
     standing: Standing,
@@ -106,7 +108,10 @@ impl Consensus {
     /// Any entries in the message must have been verified.
     pub fn handle_message(&mut self, now: Time, from: Member, message: Message) {
         self.now = now;
-        if !self.config.peers().contains(from) || !self.admit(from, &message) {
+        if !self.config.peers().contains(from)
+            || !self.is_of_this_era(from, &message)
+            || !self.admit(from, &message)
+        {
             return;
         }
         self.peers[from].heard_at = Some(now);
@@ -216,9 +221,8 @@ impl Consensus {
     }
 
     pub fn condition(&self) -> Condition {
-        if let Some(entry) = self.halted {
-            let (first, cause) = (entry.index, LossCause::Diverged);
-            return Condition::Lost(Loss { first, last: Some(first), certain: true, cause });
+        if let Some(halt) = self.halted {
+            return Condition::Lost(halt.loss());
         }
         let reported = self.peers.0.iter().filter_map(|peer| peer.loss).find(|&(_, until)| self.now < until);
         match (self.recovery.as_ref().and_then(Recovery::obstacle), reported) {
@@ -283,8 +287,8 @@ impl Consensus {
             // In a lower term than the sender's, this node could still be led by one who lacks the entry.
             Note::Commit(commit) if term <= self.term && self.is_acknowledging() => self.learn_commit(commit),
             Note::Resigned if term >= self.term => self.on_leader_gone(from),
-            Note::Commit(_) | Note::Resigned | Note::Seats(_) => {}
-            Note::Halt(entry) => self.halt(entry),
+            Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::Ruling(_) => {}
+            Note::Halt(halt) => self.halt(halt),
             Note::Fetch { want, pin, urgent } => self.on_fetch(from, want, pin, urgent),
             Note::Fetched(goods) => self.on_fetched(from, goods),
             Note::Refused { want, offer } => self.on_refused(from, term, &want, offer),
@@ -420,6 +424,11 @@ impl Consensus {
     }
 
     fn message(&self, body: Body) -> Message {
-        Message { claim: self.seats.claim(self.config.me, &self.config.address), term: self.term, body }
+        Message {
+            claim: self.seats.claim(self.config.me, &self.config.address),
+            era: self.era(),
+            term: self.term,
+            body,
+        }
     }
 }

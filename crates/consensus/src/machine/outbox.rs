@@ -128,10 +128,10 @@ impl Consensus {
         })
     }
 
-    fn memo(&self) -> Option<Memo> {
+    fn memo(&self) -> Option<Box<Memo>> {
         let memo =
             || Memo { promises: self.promises(), chain: self.log.chain().clone(), trim: self.log.trim() };
-        self.is_proven().then(memo)
+        self.is_proven().then(memo).map(Box::new)
     }
 
     fn promises(&self) -> Promises {
@@ -141,6 +141,7 @@ impl Consensus {
             permits: self.permits.held(),
             seats: self.seats.clone(),
             halted: self.halted,
+            ruling: self.ruling.clone(),
         }
     }
 }

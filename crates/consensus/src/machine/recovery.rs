@@ -2,10 +2,12 @@
 
 use super::{Condition, Consensus, Standing};
 use crate::durable::Vote;
-use crate::message::{Note, Request};
+use crate::message::Request;
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
-use crate::{Chain, Event, Grounds, Head, Loss, Member, Members, PerMember, Rng, Seats, Term, Time};
+use crate::{
+    Chain, Event, Grounds, Head, Identity, Loss, Member, Members, PerMember, Rng, Seats, Term, Time,
+};
 
 pub struct Recovery {
     /// Kept across retries, so that peers change their stamps once.
@@ -15,7 +17,7 @@ pub struct Recovery {
     /// It stands until there is a target, whoever goes away meanwhile.
     loss: Option<Loss>,
     waiting_for: Option<Members>,
-    /// When the survey began, or gave its target.
+    /// When the survey last gave a target.
     since: Time,
     quiet_until: Time,
 }
@@ -25,8 +27,9 @@ struct Survey {
     answers: PerMember<Option<Answer>>,
     highest_term: Term,
     ask_at: Time,
-    /// When to forget the answers, so that a peer that has gone away is waited for.
-    renew_at: Time,
+    /// When this round's first request went out. A round is renewed now and then, so that a peer that has
+    /// gone away is waited for.
+    began_at: Option<Time>,
     /// Answers are given at different moments, so a loss is reported only when two rounds agree on it.
     suspected: Option<Loss>,
 }
@@ -37,13 +40,18 @@ impl Recovery {
         Recovery { id, survey, loss: None, waiting_for: None, since: now, quiet_until }
     }
 
+    /// For a node that has been told its target.
+    pub fn with_target(rng: &mut Rng, now: Time) -> Recovery {
+        Recovery { survey: None, ..Recovery::new(rng, now, now) }
+    }
+
     pub fn obstacle(&self) -> Option<Condition> {
         self.loss.map(Condition::Lost).or(self.waiting_for.map(Condition::Waiting))
     }
 
     pub fn forget_answers(&mut self) {
         if let Some(survey) = &mut self.survey {
-            (survey.answers, survey.highest_term) = Default::default();
+            (survey.answers, survey.highest_term, survey.began_at) = Default::default();
         }
     }
 
@@ -55,13 +63,18 @@ impl Recovery {
 }
 
 impl Consensus {
-    pub(super) fn answer(&self) -> Answer {
-        let (floor, head) = match self.standing {
+    pub(super) fn mark_and_head(&self) -> (Identity, Head) {
+        match self.standing {
             Standing::Proven => (self.log.end(), Head::of(self.log.end())),
             Standing::Unproven { mark, head } => (mark, head),
-        };
+        }
+    }
+
+    pub(super) fn answer(&self) -> Answer {
+        let (floor, head) = self.mark_and_head();
         Answer {
             serving: self.is_serving().then(|| self.log.chain().clone()),
+            mending: self.is_mending(),
             floor: floor.rank(),
             head,
             holdings: self.log.holdings().clone(),
@@ -79,7 +92,7 @@ impl Consensus {
             None => self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now)),
             Some(recovery) if recovery.survey.is_some() => return,
             Some(recovery) if self.now < recovery.since + self.config.election_timeout / 2 => return,
-            Some(recovery) => (recovery.survey, recovery.since) = (Some(Survey::default()), self.now),
+            Some(recovery) => recovery.survey = Some(Survey::default()),
         }
         self.out.tell(Event::Surveying);
         self.new_round();
@@ -90,8 +103,8 @@ impl Consensus {
     }
 
     pub(super) fn advance_recovery(&mut self) {
-        if let Some(entry) = self.halted {
-            return self.spread_halt(entry);
+        if let Some(halt) = self.halted {
+            return self.spread_halt(halt);
         }
         let Some(recovery) = &self.recovery else { return };
         if self.is_serving() {
@@ -105,24 +118,18 @@ impl Consensus {
         }
     }
 
-    fn spread_halt(&mut self, entry: crate::Identity) {
-        if self.repair.is_time_to_speak(self.now, self.config.election_timeout / 2) {
-            self.config.peers().iter().for_each(|peer| self.note(peer, Note::Halt(entry)));
-        }
-    }
-
     fn advance_survey(&mut self) {
-        let now = self.now;
-        if let Some(survey) = self.survey().filter(|survey| survey.renew_at <= now) {
-            let first = survey.renew_at.is_zero();
-            survey.renew_at = Time::MAX;
-            if !first {
-                self.new_round();
-            }
+        let (now, heartbeat, timeout) =
+            (self.now, self.config.heartbeat_interval, self.config.election_timeout);
+        if self
+            .survey()
+            .and_then(|survey| survey.began_at)
+            .is_some_and(|began_at| began_at + timeout * 3 <= now)
+        {
+            self.new_round();
         }
-        let (heartbeat, timeout) = (self.config.heartbeat_interval, self.config.election_timeout);
         let Some(Recovery { id, loss, survey: Some(survey), .. }) = &mut self.recovery else { return };
-        survey.renew_at = survey.renew_at.min(now + timeout * 3);
+        survey.began_at.get_or_insert(now);
         if survey.ask_at <= now {
             // Those who have answered are asked again too: they may be serving by now.
             survey.ask_at = now + heartbeat;
@@ -161,14 +168,14 @@ impl Consensus {
             }
             Verdict::Lost(_) => self.new_round(),
             // Replies get a moment to arrive before anyone is named.
-            Verdict::Waiting(silent) => {
-                let settled = recovery.since + self.config.heartbeat_interval * 3 <= now;
-                let absent = silent.filter(|peer| {
-                    self.peers[peer].heard_at.is_none_or(|at| at + self.config.heartbeat_interval * 3 <= now)
-                });
-                let named = if absent.is_empty() { recovery.waiting_for.unwrap_or(silent) } else { absent };
-                if settled && recovery.waiting_for.replace(named) != Some(named) {
-                    self.out.tell(Event::Waiting(named));
+            Verdict::Waiting(members) => {
+                let settled =
+                    survey.began_at.is_some_and(|at| at + self.config.heartbeat_interval * 3 <= now);
+                if settled
+                    && recovery.loss.is_none()
+                    && recovery.waiting_for.replace(members) != Some(members)
+                {
+                    self.out.tell(Event::Waiting(members));
                 }
             }
         }
@@ -179,9 +186,8 @@ impl Consensus {
         let Some(recovery) = &mut self.recovery else { return };
         let Some(survey) = recovery.survey.take() else { return };
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
-        if self.is_proven() {
-            self.standing = Standing::Unproven { mark: self.log.end(), head: Head::of(self.log.end()) };
-        }
+        let (mark, head) = self.mark_and_head();
+        self.standing = Standing::Unproven { mark, head };
         self.raise_term_quietly(survey.highest_term);
         self.vote = Vote::Spent;
         self.out.tell(Event::Decided { target: target.end(), grounds });

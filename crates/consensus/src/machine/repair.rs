@@ -1,6 +1,7 @@
 //! R2: filling holes and mending checkpoints from whoever has an intact copy. No leader is needed.
 
 use super::Consensus;
+use crate::durable::Halt;
 use crate::fetch::Fetcher;
 use crate::message::{Note, Offer, Pin};
 use crate::{
@@ -88,6 +89,9 @@ impl Consensus {
     /// A checkpoint was written and read back, and `lacking` are its bad pieces.
     pub fn handle_checkpoint(&mut self, now: Time, at: Identity, lacking: Pieces) {
         self.now = now;
+        if self.ruling.as_ref().is_some_and(|ruling| !ruling.admits(at)) {
+            return self.delete_checkpoint(at);
+        }
         let held_whole = matches!(self.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged));
         if !lacking.is_empty() {
             self.out.tell(Event::CheckpointDamaged { at, pieces: lacking.count() });
@@ -134,7 +138,9 @@ impl Consensus {
 
     /// Whether only a checkpoint of the state in memory can replace one that is damaged.
     pub fn wants_checkpoint(&self) -> bool {
-        self.repair.rebuild || self.log.is_anchored() && self.log.rebuild_from().is_none() && !self.has_hope()
+        let beyond_help = self.log.is_anchored() && self.log.rebuild_from().is_none() && !self.has_hope();
+        // The state in memory may have entries that no disk has any more, and a ruling can keep it.
+        self.repair.rebuild || beyond_help || self.halted == Some(Halt::Fenced)
     }
 
     /// About how much repair has yet to fetch.
@@ -188,6 +194,15 @@ impl Consensus {
             }
         }
         self.drop_needless_checkpoints();
+    }
+
+    /// Whether this node is on its way to serving, as far as it can tell.
+    pub(super) fn is_mending(&self) -> bool {
+        let progressing = self.now < self.repair.progress_at + self.config.election_timeout / 2;
+        // Its own state can replace any checkpoint.
+        let self_sufficient = self.is_proven() && self.log.holes().is_empty() && self.fitness.loaded;
+        let hopeful = !self.is_surveying() || self.is_proven() && progressing || self_sufficient;
+        hopeful && self.log.is_anchored() && self.halted.is_none() && !self.is_serving()
     }
 
     /// Prefers a peer that is awake, and spares the leader.

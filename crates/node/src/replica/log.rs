@@ -11,9 +11,10 @@ impl Replica {
         self.context.now()
     }
 
-    /// Changes when an operator's `recover` replaces the history. All that was applied is then void.
-    pub fn era(&self) -> u32 {
-        0
+    /// Zero at first. It changes when an operator's `recover` replaces the history: all that was applied is
+    /// then void.
+    pub fn era(&self) -> u64 {
+        self.consensus().map_or(self.context.era, |consensus| consensus.era().nonce)
     }
 
     /// The cluster has reported a loss.
@@ -145,7 +146,7 @@ impl Replica {
         }
     }
 
-    fn consensus(&self) -> Option<&Consensus> {
+    pub(super) fn consensus(&self) -> Option<&Consensus> {
         self.opened().map(|open| &open.consensus)
     }
 

@@ -7,12 +7,17 @@
 mod founding;
 mod log;
 mod packet;
+mod recover;
 mod report;
+mod restore;
 mod scrub;
 mod work;
 
+pub use recover::{Plan, RecoverError, RecoverStep, Statement};
+pub use restore::{RestoreError, restore};
+
 use crate::api::{Level, Output};
-use crate::config::{Config, Machine, VerifyOnStart};
+use crate::config::{Config, Machine};
 use crate::job::Pace;
 use crate::status::Counters;
 use bytes::Bytes;
@@ -52,6 +57,8 @@ struct Context {
     loaded: bool,
     /// The highest term so far. Clients drop a node whose term falls.
     term: Term,
+    /// As last known, so that a failed disk does not look like a change of history.
+    era: u64,
 }
 
 enum Life {
@@ -74,6 +81,8 @@ struct Open {
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
     damaged_after: Option<u64>,
+    /// The run of `caulk recover` that last fenced this node. It lapses with the opening, as a promise might.
+    fenced_by: Option<u64>,
 }
 
 /// What to do with a disk that knows of no cluster, or of one that has never begun.
@@ -87,8 +96,8 @@ enum Joining<'a> {
 impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, OpenError> {
         let rng = Rng::new(!machine.seed);
-        let (output, counters, loaded, term) = Default::default();
-        let context = Context { config, machine, rng, output, counters, loaded, term };
+        let (output, counters, loaded, term, era) = Default::default();
+        let context = Context { config, machine, rng, output, counters, loaded, term, era };
         let life = Life::Blank(Blank::default());
         let mut replica = Replica { context, life, reserved: None, links: PerMember::default() };
         if let Err(storage::OpenError::OtherMember { owner }) = replica.open_disk(Joining::No) {
@@ -187,17 +196,11 @@ impl Replica {
     /// On an error the replica is left failed, and tries again by itself.
     fn open_disk(&mut self, joining: Joining) -> Result<(), storage::OpenError> {
         let Context { config, machine, rng, .. } = &mut self.context;
-        let settings = storage::Settings {
-            member: config.name(config.me).into(),
-            segment_bytes: config.segment_bytes,
-            slice_bytes: config.slice_bytes,
-            thorough: config.verify_on_start == VerifyOnStart::Full,
-        };
         let join = match joining {
             Joining::No => None,
             Joining::Wiped(cluster) | Joining::Founding(cluster, _) => Some(cluster),
         };
-        match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), join) {
+        match Storage::open(machine.disk.clone(), &mut *machine.memory, config.storage(), rng.draw(), join) {
             Ok(Some(mut boot)) => {
                 if let Joining::Founding(_, addresses) = joining {
                     let record = Record::founding(addresses);
@@ -268,6 +271,7 @@ impl Open {
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now),
             damaged_after,
+            fenced_by: None,
         }
     }
 
@@ -320,6 +324,7 @@ impl Open {
             self.consensus.handle_synced(context.now());
         }
         context.term = context.term.max(self.consensus.term());
+        context.era = self.consensus.era().nonce;
         while let Some(event) = self.consensus.poll_event() {
             context.report(event);
         }

@@ -200,7 +200,9 @@ fn words(config: &Config, event: Event) -> (Level, String) {
         Event::Moved { member, address } => {
             (Warning, format!("{} has moved to {address}", config.name(member)))
         }
-        Event::Halted(entry) => (Error, diverged(entry.index.0)),
+        Event::Ruled { kept } => {
+            (Warning, format!("an operator has ruled: the history is kept up to entry {}", kept.index.0))
+        }
     }
 }
 
@@ -229,13 +231,14 @@ fn lost(config: &Config, loss: &consensus::Loss) -> String {
         LossCause::Floors(who) => format!("{} finished writing further", names(config, who).join(", ")),
         LossCause::Heads(who) => format!("{} may have acknowledged more", names(config, who).join(", ")),
         LossCause::Checkpoints => "they are trimmed, and no checkpoint can be pieced together".into(),
-        LossCause::Diverged => return diverged(first),
+        LossCause::Diverged => {
+            return format!(
+                "two histories: entry {first} was committed, yet a node was told to cut it; both are kept, see `caulk recover`"
+            );
+        }
+        LossCause::Fenced => {
+            return "halted by `caulk recover`; if that was interrupted, run it again".into();
+        }
     };
     format!("{which} {verdict}: no intact copy is left, and {evidence}; see `caulk recover`")
-}
-
-fn diverged(index: u64) -> String {
-    format!(
-        "two histories: entry {index} was committed, yet a node was told to cut it; both are kept, see `caulk recover`"
-    )
 }

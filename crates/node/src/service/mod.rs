@@ -26,7 +26,7 @@ use crate::status::Status;
 use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult};
-use caulk_consensus::{Member, Time};
+use caulk_consensus::{Identity, Member, Time};
 use caulk_kv::{Past, WatchRequest};
 use caulk_storage::ReadError;
 use leader::Leader;
@@ -38,7 +38,7 @@ use watches::{CaughtUp, Watches};
 pub struct Service {
     config: Config,
     /// The replica's, as last seen.
-    era: Option<u32>,
+    era: Option<u64>,
     applier: Applier,
     calls: Calls,
     leader: Leader,
@@ -168,6 +168,12 @@ impl Service {
         let parts =
             [self.applier.deadline(), self.calls.deadline(), self.leader.deadline(), self.watches.deadline()];
         parts.into_iter().fold(self.pasts.deadline(), Time::min)
+    }
+
+    /// The last entry applied to the state in memory.
+    pub fn applied(&mut self, replica: &mut Replica) -> Option<Identity> {
+        self.follow_era(replica);
+        self.applier.state().map(|state| state.at)
     }
 
     pub fn describe(&self, status: &mut Status) {

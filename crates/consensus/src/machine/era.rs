@@ -1,0 +1,103 @@
+//! R7 and R10: halting, and starting again under a ruling.
+
+use super::{Consensus, Recovery, Retention, Standing};
+use crate::durable::{Halt, Vote};
+use crate::message::{Body, Note};
+use crate::permits::{Permits, Trios};
+use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Testimony, Time, Write};
+
+/// For `caulk recover`.
+impl Consensus {
+    /// Names the history that this node is in. It is the default until there has been a ruling.
+    pub fn era(&self) -> Reign {
+        self.ruling.as_ref().map_or(Reign::default(), |ruling| ruling.era)
+    }
+
+    pub fn testimony(&self, applied: Option<Identity>) -> Testimony {
+        Testimony { term: self.term, ruling: self.ruling.clone(), answer: self.answer(), applied }
+    }
+
+    /// The first phase: this era commits nothing more, so a ruling cannot be overtaken by it.
+    pub fn fence(&mut self, now: Time) {
+        self.now = now;
+        self.halt(Halt::Fenced);
+    }
+
+    /// The second phase. The caller vouches that this node has run, fenced, since before the ruling was
+    /// made: it has then promised nothing in the new era, and may take the ruling's chain as its target.
+    pub fn rule(&mut self, now: Time, ruling: Ruling) {
+        self.now = now;
+        self.submit_to(ruling.clone());
+        if self.era() == ruling.era && !self.log.is_anchored() {
+            self.permits = Permits::new(Trios::default());
+            self.recovery = Some(Recovery::with_target(&mut self.rng, now));
+            self.adopt(ruling.chain, ruling.trim);
+        }
+    }
+}
+
+impl Consensus {
+    pub(super) fn halt(&mut self, halt: Halt) {
+        if self.halted.is_none() {
+            self.halted = Some(halt);
+            self.resign("the cluster has halted");
+            self.follow_nobody("the cluster has halted");
+            self.out.save();
+            self.out.tell(Event::Lost(halt.loss()));
+        }
+    }
+
+    pub(super) fn spread_halt(&mut self, halt: Halt) {
+        if self.repair.is_time_to_speak(self.now, self.config.election_timeout / 2) {
+            self.config.peers().iter().for_each(|peer| self.note(peer, Note::Halt(halt)));
+        }
+    }
+
+    /// Nodes of different eras tell each other of their rulings, and nothing else.
+    pub(super) fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
+        match &message.body {
+            Body::Note(Note::Ruling(Some(ruling))) if ruling.era > self.era() => {
+                self.submit_to((**ruling).clone())
+            }
+            Body::Note(Note::Ruling(_)) if message.era >= self.era() => {}
+            _ if message.era == self.era() => return true,
+            _ => self.note(from, Note::Ruling(self.ruling.clone().map(Box::new))),
+        }
+        false
+    }
+
+    /// Gives up what a newer ruling leaves out, and recovers by R5: this node may have been in that era
+    /// before, and forgotten.
+    fn submit_to(&mut self, ruling: Ruling) {
+        if ruling.era <= self.era() {
+            return;
+        }
+        let (mark, head) = self.mark_and_head();
+        self.standing = Standing::Unproven {
+            mark: if ruling.admits(mark) { mark } else { Identity::GENESIS },
+            head: if head.term < ruling.era.term { Head::default() } else { head },
+        };
+        self.follow_nobody("an operator has ruled on the history");
+        (self.term, self.vote, self.halted) = (self.term.max(ruling.era.term), Vote::Spent, None);
+        self.permits = Permits::new(Trios::ALL);
+        self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now));
+        self.retention = Retention::new(self.now);
+        self.peers.0.iter_mut().for_each(|peer| peer.loss = None);
+        self.raise_seats(ruling.seats.clone());
+        self.new_stamp();
+        self.out.tell(Event::Ruled { kept: ruling.chain.end() });
+        let (strays, checkpoints) = self.log.overrule(&ruling);
+        self.ruling = Some(ruling);
+        self.save_now();
+        self.out.write(Write::SetAside(strays));
+        checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at)));
+    }
+
+    /// A boot may find on the disk some of what the ruling gave up.
+    pub(super) fn overrule_again(&mut self) {
+        if let Some(ruling) = &self.ruling {
+            let (_, checkpoints) = self.log.overrule(ruling);
+            checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at)));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! R10: the way out of a refusal. A person accepts the loss, and a *ruling* says what is kept.
+//!
+//! A ruling begins a new *era*, in a term far above any that the old one can have reached. So an entry
+//! belongs to the history if it is in the ruling's chain or of such a term, and a member that turns up
+//! later can sort its own disk.
+
+use crate::seats::Moves;
+use crate::survey::{Answer, lacking_everywhere};
+use crate::{Chain, Head, Identity, Index, Member, Members, PerMember, Reign, Run, Seats, Term};
+use serde::{Deserialize, Serialize};
+
+/// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
+const TERM_JUMP: u32 = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ruling {
+    /// The era's first term, and a nonce that orders two rulings made at once.
+    pub era: Reign,
+    /// What is kept of the old history.
+    pub chain: Chain,
+    pub trim: Identity,
+    pub(crate) seats: Moves,
+}
+
+impl Ruling {
+    pub fn admits(&self, entry: Identity) -> bool {
+        entry.reign.term >= self.era.term || self.chain.contains(entry)
+    }
+
+    pub(crate) fn admitted_part(&self, run: &Run) -> Option<Run> {
+        if run.reign().term >= self.era.term { Some(*run) } else { self.chain.overlap(run) }
+    }
+}
+
+/// What one member tells `caulk recover`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub(crate) term: Term,
+    pub(crate) ruling: Option<Ruling>,
+    pub(crate) answer: Answer,
+    /// The state that it has in memory. It writes that out once it is fenced.
+    pub applied: Option<Identity>,
+}
+
+/// A ruling, and what it gives up.
+#[derive(Clone, Debug)]
+pub struct Salvage {
+    pub ruling: Ruling,
+    /// The highest entry that some member finished writing or still holds, if that is not kept.
+    pub discarded_to: Option<Index>,
+    /// Members that may have acknowledged more than anyone can name.
+    pub open_ended: Members,
+    /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
+    pub history_lost: Option<(Index, Index)>,
+    /// The ruling rests on a state that is still only in memory, and must not be given yet.
+    pub awaits_checkpoint: bool,
+}
+
+/// Keeps the highest history that can be rebuilt from what the members testify. `addresses` are where
+/// those that answered are now; one that is blank has an address and no testimony.
+pub fn salvage(
+    testimonies: &PerMember<Option<Testimony>>,
+    addresses: &[(Member, String)],
+    nonce: u64,
+) -> Salvage {
+    let all = || testimonies.0.iter().flatten();
+    let before = all().filter_map(|testimony| testimony.ruling.as_ref()).max_by_key(|ruling| ruling.era);
+    let admits = |entry: &Identity| before.is_none_or(|ruling| ruling.admits(*entry));
+    let held = all().flat_map(|testimony| testimony.answer.holdings.runs());
+    let runs: Vec<Run> = held.filter_map(|run| before.map_or(Some(*run), |r| r.admitted_part(run))).collect();
+    let from = |start: Identity| Chain::piece_together(start, runs.iter().copied());
+
+    let checkpoints = || all().flat_map(|testimony| &testimony.answer.checkpoints);
+    let on_disk =
+        checkpoints().map(|held| held.at).filter(|&at| lacking_everywhere(checkpoints(), at).is_empty());
+    let on_disk = on_disk.filter(admits).chain([Identity::GENESIS]).map(|base| (base, true));
+    let in_memory = all().filter_map(|testimony| testimony.applied).filter(admits).map(|base| (base, false));
+    let (base, is_on_disk) = on_disk
+        .chain(in_memory)
+        .max_by_key(|&(base, is_on_disk)| (from(base).end().rank(), is_on_disk, base.end))
+        .expect("there is always the empty state");
+    let end = from(base).end();
+
+    // As much of the log before the base is kept as leads to it without a gap.
+    let trims = all().map(|testimony| testimony.answer.trim).filter(admits);
+    let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS);
+    let mut starts: Vec<Identity> =
+        runs.iter().map(|run| run.after).filter(|s| s.end > old_trim.end).collect();
+    starts.push(old_trim);
+    starts.sort_by_key(|start| start.end);
+    let leads_there = |chain: &Chain| chain.end() == end && chain.contains(base);
+    let chain = starts.into_iter().map(from).find(leads_there).unwrap_or_else(|| from(base));
+    let trim = if chain.contains(old_trim) { old_trim } else { chain.start() };
+
+    let named = all().flat_map(|t| [t.answer.floor.index, t.answer.commit.index]);
+    let strays = runs.iter().filter(|run| !chain.allows(run.last)).map(|run| run.last.index);
+    let term = all().map(|testimony| testimony.term).max().unwrap_or_default();
+    let unbounded =
+        |member: &Member| testimonies[*member].as_ref().is_none_or(|t| t.answer.head > Head::of(end));
+    Salvage {
+        discarded_to: named.filter(|&index| index > end.index).chain(strays).max(),
+        open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
+        history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
+        awaits_checkpoint: !is_on_disk,
+        ruling: Ruling {
+            era: Reign { term: Term(term.0.saturating_add(TERM_JUMP)), nonce },
+            seats: Seats::as_found(all().flat_map(|testimony| testimony.answer.seats.clone()), addresses),
+            chain,
+            trim,
+        },
+    }
+}

@@ -1,0 +1,42 @@
+//! `caulk restore`: the first files of a new cluster that does not start empty.
+
+use crate::config::{Config, Machine};
+use caulk_consensus::{Chain, Checkpoint, Identity, Index, Record, Stage, Write};
+use caulk_storage::{self as storage, ClusterId, Failure, Storage};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("the data directory is not empty; nothing was changed")]
+    NotEmpty,
+    #[error("{0}; empty the data directory and restore again")]
+    Disk(#[from] Failure),
+}
+
+/// Gives an empty disk the state in `chunks`, as if a log that led to it had been trimmed. Every member needs
+/// the same `cluster` and chunks. They start unproven, so the cluster serves once all of them are up.
+pub fn restore(
+    config: &Config,
+    mut machine: Machine,
+    cluster: ClusterId,
+    chunks: impl Iterator<Item = Vec<u8>>,
+) -> Result<(), RestoreError> {
+    if !machine.disk.list().map_err(Failure::Write)?.is_empty() {
+        return Err(RestoreError::NotEmpty);
+    }
+    let at = Identity { index: Index(1), end: machine.disk.block_bytes(), ..Identity::GENESIS };
+    let memory = &mut *machine.memory;
+    memory.delete().map_err(Failure::Write)?;
+    let mut storage = match Storage::open(machine.disk, memory, config.storage(), machine.seed, Some(cluster))
+    {
+        Ok(Some(boot)) => boot.storage,
+        Err(storage::OpenError::Disk(failure)) => return Err(failure.into()),
+        Ok(None) | Err(storage::OpenError::OtherMember { .. }) => return Err(RestoreError::NotEmpty),
+    };
+    let temporary = storage.temporary_name();
+    storage.checkpoints().write(at, &temporary, chunks, &mut |_| {})?;
+    let checkpoints = vec![Checkpoint { at, stage: Stage::Written }];
+    let record =
+        Record { to_mark: Chain::at(at), trim: at, commit: at, checkpoints, ..Record::founding(&[]) };
+    storage.write(Write::Cut(at.end), memory)?;
+    Ok(storage.write(Write::Save(Box::new(record)), memory)?)
+}
