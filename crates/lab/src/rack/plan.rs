@@ -45,9 +45,10 @@ pub struct Plan {
     /// Leave the returning nodes the whole of the real disk and link
     #[arg(long)]
     pub no_cap: bool,
-    /// Leave out the extra cluster that keeps its power and shares the cap
+    /// Add a busy cluster that keeps its power, and watch its p99. Three of its nodes join the cap with their
+    /// shares, so the returning nodes can draw on more than their own
     #[arg(long)]
-    pub no_bystander: bool,
+    pub bystander: bool,
     /// Clusters that lose every copy of an entry in the last outage [default: a few, from 50 clusters on]
     #[arg(long)]
     doomed: Option<usize>,
@@ -75,7 +76,7 @@ pub struct Fate {
 impl Plan {
     /// The bystander, if there is one, comes after the clusters that are struck.
     pub fn all_clusters(&self) -> std::ops::Range<usize> {
-        0..self.clusters + usize::from(!self.no_bystander)
+        0..self.clusters + usize::from(self.bystander)
     }
 
     pub fn is_bystander(&self, cluster: usize) -> bool {
