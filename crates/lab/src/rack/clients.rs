@@ -99,11 +99,7 @@ impl<'a> Clients<'a> {
             let mut ended = ended.clone();
             if self.plan.is_bystander(client.cluster) {
                 let _ = tokio::time::timeout(BYSTANDER_WINDOW, ended.wait_for(|&ended| ended)).await;
-                let window = load.take_window();
-                // Calls that failed are in no percentile, but they were slower than any.
-                let failing = window.failed_calls * 100 >= window.writes;
-                client.record.lock().outage_p99_ms =
-                    Some(if failing { TIMEOUT.as_secs_f64() * 1e3 } else { window.p99_ms });
+                client.record.lock().meanwhile = Some(load.take_window());
             } else {
                 tokio::select! {
                     () = client.watch_recovery(&mut load, cut, self.plan.dark) => {}

@@ -1,7 +1,7 @@
 //! What one machine did and saw, with no judgement. Times are seconds since the power was cut.
 
 use super::plan::Plan;
-use crate::load::Checks;
+use crate::load::{Checks, Window};
 use caulk_node::{Counters, State};
 use serde::{Deserialize, Serialize};
 
@@ -56,8 +56,8 @@ pub struct ClientRecord {
     pub first_write: Option<f64>,
     pub full_rate: Option<f64>,
     pub usual_p99_ms: f64,
-    /// The bystander's, while the others recover.
-    pub outage_p99_ms: Option<f64>,
+    /// The bystander's figures while the others recover.
+    pub meanwhile: Option<Window>,
     pub checks: Checks,
 }
 

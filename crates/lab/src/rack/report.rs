@@ -5,7 +5,7 @@ use super::record::{ClientRecord, Outage, Share, Traffic};
 use super::verdict::{Outcome, Verdict, judge_all};
 use crate::Findings;
 use crate::cluster::PROMISED_RECOVERY;
-use crate::load::Checks;
+use crate::load::{Checks, Window};
 use crate::page::{Page, Series, rounded};
 use anyhow::{Context, Result, ensure};
 use caulk_server::units::format_size;
@@ -36,6 +36,12 @@ const LINK: [(&str, Bytes); 3] = [
     ("sent", |bytes| bytes.sent),
 ];
 
+#[derive(Serialize)]
+struct Bystander {
+    usual_p99_ms: f64,
+    meanwhile: Window,
+}
+
 /// A cluster that should have reached a milestone and did not counts with the whole time that it was watched.
 #[derive(Serialize)]
 pub struct Report {
@@ -55,8 +61,8 @@ pub struct Report {
     violations: usize,
     #[serde(flatten)]
     checks: Checks,
-    /// In the outage where it suffered most: as usual, and while the others recovered.
-    bystander_p99_ms: Option<(f64, f64)>,
+    /// In the outage where its p99 rose most.
+    bystander: Option<Bystander>,
     problems: Vec<String>,
     #[serde(skip)]
     plan: Plan,
@@ -97,7 +103,10 @@ impl Report {
             verdicts.iter().filter(|one| one.outcome == Outcome::Recovered && time(one).is_none()).count()
         };
         let clients = outages.iter().flat_map(|outage| &outage.clients);
-        let bystander = clients.filter_map(|client| Some((client.usual_p99_ms, client.outage_p99_ms?)));
+        let bystander = clients.filter_map(|client| {
+            Some(Bystander { usual_p99_ms: client.usual_p99_ms, meanwhile: client.meanwhile.clone()? })
+        });
+        let rise = |one: &Bystander| one.meanwhile.p99_ms / one.usual_p99_ms;
         Ok(Report {
             clusters: plan.clusters,
             outages: plan.outages,
@@ -112,7 +121,7 @@ impl Report {
             correct_refusals: count(Outcome::CorrectRefusal),
             violations: count(Outcome::ShouldHaveRefused) + count(Outcome::UnreportedLoss),
             checks: all_checks(&outages),
-            bystander_p99_ms: bystander.max_by(|a, b| (a.1 / a.0).total_cmp(&(b.1 / b.0))),
+            bystander: bystander.max_by(|a, b| rise(a).total_cmp(&rise(b))),
             problems: outages.iter().flat_map(|outage| outage.problems.clone()).collect(),
             plan,
             verdicts,
@@ -212,8 +221,10 @@ impl Report {
             ),
             self.checks.to_string(),
         ];
-        lines.extend(self.bystander_p99_ms.map(|(usual, then)| {
-            format!("the bystander's p99: {usual} ms as usual, {then} ms during recovery")
+        lines.extend(self.bystander.as_ref().map(|Bystander { usual_p99_ms, meanwhile }| {
+            format!(
+                "the bystander's usual p99 is {usual_p99_ms:.2} ms. While the others recover:\n{meanwhile}"
+            )
         }));
         lines.extend(self.problems.iter().cloned());
         lines
