@@ -1,0 +1,20 @@
+# Four-node quorums and permits
+
+**The problem.** After a rack outage, three of five disks may have silently dropped their last writes. With plain majorities those
+three may be all that held an entry. The rules that answer this (R3) came with a model and the schedule that breaks without each
+one; none was weakened. What was left to decide was *when* to ask for a trio, and how a member moves.
+
+**When.** A permit is not free: its holder cannot later recover from the two nodes outside that trio, so a needless permit just
+before an outage turns a two-second recovery into a wait for an operator. But waiting to ask adds to the W that ageing takes.
+
+- A leader asks at once if two links have *broken*, and after half an election timeout if two followers are merely silent or behind.
+- A candidate asks during the pre-vote, one heartbeat after it has exactly three willing. So permits age before any term is spent,
+  and the election that follows is one round trip. If a fourth node denied it for having a worse log, it waits a whole timeout, since
+  that node should win with four.
+- A node that may not vote stays silent, and does not deny, so that it does not cause that longer wait.
+
+**Moves.** The design has a move count once it is committed, with the others refusing the old address from then on. On paper that
+fails: A, B, C and the laggard D commit the move, but D never hears of the commit and A forgets it. Then A, D and the old machine form
+one trio while B, C and the new machine form another. Putting the seats in the log, to take effect when written, mends that but needs
+the log to be read to know who may speak. A seat is instead a promise like a term: it only rises, it rides on every append, and
+recovery adopts the highest. It opens after one commit, which proves that a quorum has saved it.

@@ -1,0 +1,19 @@
+# Lazy verification
+
+**The problem.** Reading 45 nodes' 90 GB takes 90 s, and a cluster should be back in three. But promise 4 bars a damaged node from
+voting, and damage that nobody has looked for is not known.
+
+**Chosen.** A boot believes the metadata's list of runs, except for the newest 8 MiB, where a power loss does its harm, and for files
+that are missing or short, which one directory listing shows. It searches everything that is *not* listed. So its work grows with the
+damage, not with the log. Every later read verifies, and a scrubber reads the rest at the lowest priority.
+
+The risk is that a node votes with rot in its old log. That is safe: a vote rests on the log's end, and the hole is filled or reported
+when it is found. It is the fourth limit in the README.
+
+**Details.**
+- The rest of the last segment is up to 16 MB of fill, which alone would break the 16 MB bound. The search gives up after 2 MiB of
+  unbroken fill. An entry beyond such a gap can only be there if syncs were dropped, and the scrubber later writes over it.
+- A reader on another thread can race with a cut or a trim, and see damage that is not there. So it only reports a *suspect*. The node's
+  own thread, where no write is under way, reads it again and decides. Passing read errors vanish in the same way.
+- Wrong guess: the scrubber's pass over the fill ended where the segments ended. Under load that end runs away, and the simulator found
+  nodes that never finished a pass. It now stops where they ended when it began.
