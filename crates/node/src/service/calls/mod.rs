@@ -1,7 +1,7 @@
 //! Every request that this node has taken and not yet answered, and where each has got to.
 //!
-//! A read can be tried anywhere, any number of times. A write is sent to one reign, once, and is sent again only
-//! after that leader has said that it was not executed.
+//! A read or a renewal can be tried any number of times. Any other write is sent to one reign, once, and is sent
+//! again only after that leader has said that it was not executed.
 
 mod reads;
 
@@ -12,7 +12,7 @@ use super::post::{Answer, Question, Served, Ticket};
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
 use caulk_consensus::{Index, Member, PerMember, Reign, Time};
-use caulk_kv::{Past, Revision};
+use caulk_kv::{Command, Past, Revision};
 use reads::Reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -98,9 +98,18 @@ impl Call {
         }
     }
 
-    /// Whether it may have taken effect.
+    /// Whether running it twice does no harm. A second renewal only makes a lease last longer.
+    fn is_repeatable(&self) -> bool {
+        !self.is_write()
+            || matches!(
+                *self.request,
+                Request::Kv { command: Command::Renew(_) | Command::TimeToLive { .. }, .. }
+            )
+    }
+
+    /// Whether it may have taken effect, and so cannot be tried again.
     fn is_in_doubt(&self) -> bool {
-        matches!(self.stage, Stage::Sent(..)) && self.is_write()
+        matches!(self.stage, Stage::Sent(..)) && !self.is_repeatable()
     }
 }
 
@@ -196,11 +205,13 @@ impl Calls {
         let awaited = ticket.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
         match answer {
             // A slow answer to a read is as good as the answer to its latest attempt.
-            Answer::Done(Ok(served)) if awaited || !call.is_write() => {
+            Answer::Done(Ok(served)) if awaited || call.is_repeatable() => {
                 self.finish(ticket.number, Ok(served), cx)
             }
             _ if !awaited => {}
-            Answer::Done(Err(error)) if call.is_write() || error != Error::TimedOut => {
+            Answer::Done(Err(error))
+                if !call.is_repeatable() || !matches!(error, Error::TimedOut | Error::LeaderChanged) =>
+            {
                 self.finish(ticket.number, Err(error), cx);
             }
             _ if self.leader.is_some_and(|(to, reign)| call.stage != Stage::Sent(to, reign)) => {
@@ -248,7 +259,7 @@ impl Calls {
         }
         match call.stage {
             Stage::Held => self.fresh.push(number),
-            Stage::Sent(to, reign) if call.is_write() => {
+            Stage::Sent(to, reign) if call.is_in_doubt() => {
                 // A deposed leader that is alive settles its answers as soon as its successor has committed.
                 let grace = config.election_timeout * if self.leader.is_some() { 1 } else { PATIENCE };
                 if self.leader != Some((to, reign)) && self.leader_age(cx) >= grace {
