@@ -1,9 +1,11 @@
 //! Nodes come back from an outage with damaged, old or empty disks, and every write still has a copy.
 
-use crate::story::{Landmark, Story};
+use crate::story::{Landmark, Story, WINDOW};
 use anyhow::{Context, Result};
+use caulk_lab::cluster::PROMISED_RECOVERY;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_lab::disk::{Remains, Rng};
+use caulk_node::State;
 use std::time::Duration;
 
 /// Two writes, a few segments apart. The newer is one of the last before the outage.
@@ -43,6 +45,23 @@ fn torn_tails() -> Result<()> {
         story.forgetful_power_loss(&[a, b, c], Duration::from_millis(200), remains)?;
         story.start(&[a, b, c])?;
         story.expect_writes(&format!("tears of the kind {remains:?}"))?;
+    }
+    story.finish()
+}
+
+/// Or the node could not show that it held no permit, and one that returns alone would not be enough.
+#[test]
+fn forgotten_syncs_never_tear_every_copy_of_the_metadata() -> Result<()> {
+    let mut story = Story::begin()?;
+    for _ in 0..8 {
+        let [a, b, c, _, _] = story.cast()?;
+        std::thread::sleep(WINDOW * 3 / 2);
+        story.forgetful_power_loss(&[a, b, c], WINDOW, Remains::Garbled)?;
+        story.cut_off(&[a, b, c]);
+        story.start(&[a, b, c])?;
+        story.wait_for(&[a, b, c], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
+        story.wait_for(&[a, b, c], "no permits", Duration::ZERO, |status| status.permits.is_empty())?;
+        story.heal();
     }
     story.finish()
 }

@@ -19,7 +19,6 @@ pub const LONG_ENOUGH: Duration = Duration::from_secs(5);
 pub const EVENTUALLY: Duration = Duration::from_secs(120);
 
 const REST: Duration = Duration::from_millis(25);
-const CORES_FOR_A_STORY: usize = 3;
 
 pub struct Story {
     cluster: Cluster,
@@ -204,8 +203,7 @@ static ONE_ENDED: Condvar = Condvar::new();
 
 impl Turn {
     fn take() -> Turn {
-        let most =
-            std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_FOR_A_STORY));
+        let most = std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2 + 1);
         let mut running = RUNNING.lock();
         ONE_ENDED.wait_while(&mut running, |running| *running >= most);
         *running += 1;
