@@ -87,8 +87,12 @@ impl Consensus {
         let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();
         self.raise_term(newest.unwrap_or(self.term));
         self.overrule_again();
-        if let Some(memo) = memo {
+        if let Some(mut memo) = memo {
             self.standing = Standing::Proven;
+            // A crash can come between an entry's write and its memo. This node never acknowledged that entry,
+            // but others may have, and this may be the last copy.
+            let beyond = Chain::piece_together(memo.chain.end(), self.log.holdings().runs().iter().copied());
+            beyond.runs().for_each(|run| memo.chain.push(run));
             self.adopt(memo.chain, memo.trim);
             self.owe_everything();
             self.log.holes().to_vec().into_iter().for_each(|hole| self.out.tell(Event::Damaged(hole)));

@@ -101,7 +101,9 @@ impl World {
             note!(world, Story, "{member:?} LOSES POWER: {remains:?} of the last {forget:?}, {aftermath:?}");
             world.tally.add("power losses that tore a write", (aftermath.torn > 0).into());
             world.tally.add("power losses that undid a sync", (aftermath.broken_promises > 0).into());
-            Cause::PowerLoss { lied: aftermath.broken_promises > 0, garbled: aftermath.garbled > 0 }
+            // The slowest clock takes a ninth longer over it.
+            let since = world.now.saturating_sub(forget * 10 / 9);
+            Cause::PowerLoss { lied: aftermath.broken_promises > 0, garbled: aftermath.garbled > 0, since }
         })
     }
 
@@ -152,7 +154,7 @@ impl World {
         let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));
         let (before, ghosts) = (self.oracle.survey(member), host.state().ghosts.len());
         let cause = fault(self);
-        let is_harmless = matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
+        let is_harmless = matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         let effect = self.oracle.weigh(member, &before, cause);
         match saved {
             Some((image, unreadable)) if effect.is_fatal && !is_harmless => {

@@ -9,9 +9,15 @@ use caulk_consensus::{Index, Member, Members, Offset};
 use caulk_storage::HEADER_BYTES;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 pub enum Cause {
-    PowerLoss { lied: bool, garbled: bool },
+    /// `since` is the earliest time, by the world's clock, of anything that it may have undone.
+    PowerLoss {
+        lied: bool,
+        garbled: bool,
+        since: Duration,
+    },
     Injury(Injury),
 }
 
@@ -95,9 +101,13 @@ impl Oracle {
             Cause::PowerLoss { lied, .. } => *lied && self.setup.config.strict_recovery,
         };
         let known = &mut self.nodes[member];
+        known.end_hidden |= match cause {
+            Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
+            Cause::Injury(_) => is_silent && known.end_hidden_at.is_some(),
+        };
         known.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
-        known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false });
+        known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
         self.look_for_metadata(member);
         self.reconsider(member);
@@ -161,7 +171,7 @@ impl Oracle {
 
     /// Whether the state up to the trim point can be had, from the log or from pieces of one checkpoint.
     fn can_rebuild(&self) -> bool {
-        let trim = self.owed_after();
+        let trim = self.highest_trim_heard;
         let is_whole = |(name, bytes): (&String, &bytes::Bytes)| {
             let mut lacking = format::pieces(bytes, BLOCK_BYTES as usize);
             for member in self.setup.everyone().iter() {
@@ -188,12 +198,15 @@ impl Oracle {
             .collect();
         held.sort();
         let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.identity.hash).is_err();
-        if let Some(gone) = self.ledger.committed_after(self.owed_after()).iter().find(|entry| is_gone(entry))
-        {
-            return Some(match gone.fate.get().extinct {
-                true => Stop::CorrectRefusal("an acknowledged entry has no intact copy"),
-                false => Stop::Violation(format!("{:?} is gone, and no fault is to blame", gone.identity)),
-            });
+        for gone in self.ledger.committed_after(self.owed_after()).iter().filter(|entry| is_gone(entry)) {
+            if gone.fate.get().extinct {
+                return Some(Stop::CorrectRefusal("an acknowledged entry has no intact copy"));
+            } else if gone.identity.index > self.highest_trim_heard {
+                return Some(Stop::Violation(format!(
+                    "{:?} is gone, and no fault is to blame",
+                    gone.identity
+                )));
+            }
         }
         if !self.can_rebuild() {
             return Some(match self.checkpoints_injured {

@@ -36,6 +36,8 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
+    /// Disks can forget a trim point, but what was deleted below it stays deleted.
+    highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
     trim_without_metadata: Identity,
     pub tally: Tally,
@@ -55,6 +57,8 @@ struct Known {
     injured_while_running: bool,
     /// Since it last served, a fault has hidden where its log ended.
     end_hidden: bool,
+    /// When that was last so. A disk that goes back in time brings it back.
+    end_hidden_at: Option<Duration>,
     wiped: bool,
 }
 
@@ -77,6 +81,7 @@ impl Oracle {
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
+            highest_trim_heard: Index(0),
             trim_without_metadata: Identity::GENESIS,
             tally: Tally::default(),
         }
@@ -132,6 +137,7 @@ impl Oracle {
         }
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
+            self.nodes[member].end_hidden = true;
         }
         if activity.memo_deleted {
             self.handle_memo_lost(member);
@@ -147,7 +153,9 @@ impl Oracle {
     ) -> Check<Vec<Rc<Written>>> {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
+        self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
+            known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
