@@ -18,3 +18,11 @@ fails: A, B, C and the laggard D commit the move, but D never hears of the commi
 one trio while B, C and the new machine form another. Putting the seats in the log, to take effect when written, mends that but needs
 the log to be read to know who may speak. A seat is instead a promise like a term: it only rises, it rides on every append, and
 recovery adopts the highest. It opens after one commit, which proves that a quorum has saved it.
+
+**Wrong guess: three copies are three chances.** The permits share a record with the mark, which went to one of three copies in turn
+every 100 ms. So all three were always within W, and a disk that tears what it had lied about could tear them together. Unreadable
+metadata means all permits, so that node could not join the two survivors: 2 of about 250 plain rack outages in the first chaos runs
+waited for all five. Rotating slots inside each file was rejected on paper, because the slot that is old enough to be safe is too old to
+have a permit that has just aged. Now a fourth copy takes the marks, and one copy always rests, unless it lacks a new permit. While
+changing this, a second bug showed: a mark could name a commit that the memo did not reach yet, and a crash between the two writes would
+have halted the cluster.

@@ -141,11 +141,15 @@ pub enum Write {
     Cut(Offset),
     /// Replace the memo.
     Remember(Option<Box<Memo>>),
-    /// Write every copy of the metadata.
+    /// Write the metadata so that it outlives the loss of any one copy.
     Save(Box<Record>),
-    /// Write one copy: nothing in it is a new promise.
-    Mark(Box<Record>),
-    /// Entries that end at or before this offset may be deleted.
+    /// Write one copy, for nothing depends on it yet. With `refresh`, W has passed since any other was written,
+    /// so one of those may be brought up to date.
+    Mark {
+        record: Box<Record>,
+        refresh: bool,
+    },
+    /// Entries that end at or before this offset may be deleted, once no copy of the metadata names them.
     DeleteLog(Offset),
     DeleteCheckpoint(Identity),
 }

@@ -30,6 +30,7 @@ pub use log::{Chain, Checkpoint, Holdings, Log, Pieces, Stage};
 pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{Goods, Message, Want};
+pub use permits::Trios;
 pub use rng::Rng;
 pub use ruling::{Ruling, Salvage, Testimony, salvage};
 pub use seats::Seats;

@@ -19,6 +19,10 @@ impl Trios {
         self.0 >> u8::from(trio) & 1 == 1
     }
 
+    pub fn covers(self, other: Trios) -> bool {
+        other.0 & !self.0 == 0
+    }
+
     fn insert(&mut self, trio: Members) {
         self.0 |= 1 << u8::from(trio);
     }

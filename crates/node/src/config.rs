@@ -64,7 +64,8 @@ impl Config {
             member: self.name(self.me).into(),
             segment_bytes: self.segment_bytes,
             slice_bytes: self.slice_bytes,
-            thorough: self.verify_on_start == VerifyOnStart::Full,
+            may_lie: !self.fsync_window.is_zero(),
+ thorough: self.verify_on_start == VerifyOnStart::Full,
         }
     }
 

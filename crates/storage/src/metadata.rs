@@ -1,16 +1,19 @@
-//! Term, vote, permits, the mark and what the log holds: three copies, apart from the segments.
+//! Term, vote, permits, the mark and what the log holds: four copies, apart from the segments.
 //!
-//! Copies are written one after another, so a tear ruins one at most. A promise is made only once all three
-//! have it, so any one that survives will do.
+//! Copies are written one after another, so an honest disk tears one at most. A lying disk can tear all that
+//! were written in its last W, so one copy is always left to rest, unless it lacks a new permit. Any copy that
+//! survives therefore has every permit, which is the one thing that peers cannot give back.
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::Record;
+use caulk_consensus::{Offset, Record, Trios};
 use serde::{Deserialize, Serialize};
 use std::io;
 
-pub const COPIES: usize = 3;
+pub const COPIES: usize = 4;
+/// The copy that takes every write, marks included.
+const BUSY: usize = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Metadata {
@@ -28,6 +31,7 @@ pub struct Metadata {
 
 /// A copy that could be read.
 pub struct Copy {
+    pub number: usize,
     pub metadata: Metadata,
     /// It is not in the file that it was written to.
     pub copied: bool,
@@ -43,77 +47,119 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let bytes = envelope::read(&*file, disk.block_bytes())?;
     let metadata: Metadata = envelope::open(Purpose::Metadata { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(metadata.origin);
-    Some(Copy { metadata, copied, bytes: bytes.len() as u64 })
+    Some(Copy { number: copy, metadata, copied, bytes: bytes.len() as u64 })
 }
 
 pub struct Writer {
     metadata: Metadata,
-    /// Each file's length, where it is known to be that of the envelope in it.
-    lengths: [Option<u64>; COPIES],
+    /// What is in each copy, if it is known to be good.
+    copies: [Option<Summary>; COPIES],
+    /// With honest disks, term and vote are not taken from peers either, so every copy needs them.
+    rests_one: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Summary {
+    sequence: u64,
+    permits: Trios,
+    log_start: Offset,
+    /// The file's length, once this process has set it and synced its name.
+    length: Option<u64>,
+}
+
+impl Summary {
+    fn of(metadata: &Metadata, length: Option<u64>) -> Summary {
+        let Metadata { sequence, record, .. } = metadata;
+        let (permits, log_start) = (record.promises.permits, record.to_mark.start().end);
+        Summary { sequence: *sequence, permits, log_start, length }
+    }
 }
 
 impl Writer {
-    /// `metadata.record` is not written until `set` has replaced it.
-    pub fn new(metadata: Metadata) -> Writer {
-        Writer { metadata, lengths: [None; COPIES] }
+    /// `metadata.record` is never written: `save` comes first, and replaces it.
+    pub fn new(metadata: Metadata, found: &[Copy], rests_one: bool) -> Writer {
+        let mut copies = [None; COPIES];
+        for copy in found.iter().filter(|copy| !copy.copied) {
+            copies[copy.number] = Some(Summary::of(&copy.metadata, None));
+        }
+        Writer { metadata, copies, rests_one }
     }
 
-    pub fn set(&mut self, record: Record) {
-        self.metadata.record = record;
-        self.metadata.sequence += 1;
+    /// Begins with the oldest and the bad, so that the newest good copy is the last at risk.
+    pub fn save(&mut self, disk: &dyn Disk, record: Record) -> Result<(), Failure> {
+        let has_permits =
+            |copy: &usize| self.copies[*copy].is_some_and(|it| it.permits.covers(record.promises.permits));
+        let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(has_permits);
+        let resting = resting.filter(|_| self.rests_one);
+        self.set(record);
+        self.oldest_first()
+            .into_iter()
+            .filter(|&copy| Some(copy) != resting)
+            .try_for_each(|copy| self.write(disk, copy))
     }
 
-    /// Writes the copy whose turn it is.
-    pub fn write_one(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
-        self.write(disk, self.metadata.sequence as usize % COPIES)
+    /// With `refresh`, the copy that has rested longest is brought up to date too.
+    pub fn mark(&mut self, disk: &dyn Disk, record: Record, refresh: bool) -> Result<(), Failure> {
+        if record.promises != self.metadata.record.promises {
+            return self.save(disk, record);
+        }
+        self.set(record);
+        let oldest = self.oldest_first().into_iter().find(|&copy| copy != BUSY).filter(|_| refresh);
+        oldest.into_iter().chain([BUSY]).try_for_each(|copy| self.write(disk, copy))
     }
 
-    /// Begins with the copies that are not known to be good, so that the last good one is the last at risk.
-    pub fn write_all(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
-        let mut order: [usize; COPIES] = std::array::from_fn(|copy| copy);
-        order.sort_by_cached_key(|&copy| self.lengths[copy].is_some() || self.is_good(disk, copy));
-        order.into_iter().try_for_each(|copy| self.write(disk, copy))
+    /// No copy names any entry before this offset.
+    pub fn log_start(&self) -> Offset {
+        self.copies.iter().flatten().map(|copy| copy.log_start).min().unwrap_or(0)
     }
 
     /// Reads the copies back and rewrites the bad ones. Returns how many those were.
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
-        let stale =
-            |copy: &Copy| copy.copied || copy.metadata.sequence + (COPIES as u64) < self.metadata.sequence;
-        let sound =
-            |copy: &Copy| !stale(copy) && copy.metadata.record.promises == self.metadata.record.promises;
+        let sound = |copy: &Copy| {
+            !copy.copied
+                && self.copies[copy.number].is_some_and(|known| known.sequence == copy.metadata.sequence)
+        };
         let bad: Vec<usize> =
             (0..COPIES).filter(|&copy| !read(disk, copy).as_ref().is_some_and(sound)).collect();
         for &copy in &bad {
-            self.lengths[copy] = None;
+            self.copies[copy] = None;
             self.write(disk, copy)?;
         }
         Ok(bad.len())
     }
 
-    fn is_good(&self, disk: &dyn Disk, copy: usize) -> bool {
-        read(disk, copy).is_some_and(|copy| copy.metadata.member == self.metadata.member)
+    fn set(&mut self, record: Record) {
+        self.metadata.record = record;
+        self.metadata.sequence += 1;
+    }
+
+    fn oldest_first(&self) -> [usize; COPIES] {
+        let mut order = std::array::from_fn(|copy| copy);
+        order.sort_by_key(|&copy| self.copies[copy].map(|known| known.sequence));
+        order
     }
 
     fn write(&mut self, disk: &dyn Disk, copy: usize) -> Result<(), Failure> {
+        let mut before = self.copies[copy].take().and_then(|known| known.length);
         let file = match disk.open(&name(copy)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.lengths[copy] = None;
+                before = None;
                 disk.create(&name(copy))
             }
             opened => opened,
         }?;
         self.metadata.origin = file.origin()?;
         let bytes = envelope::seal(Purpose::Metadata { copy }, &self.metadata, disk.block_bytes());
-        let before = self.lengths[copy].take();
+        let length = bytes.len() as u64;
         file.write(0, &bytes)?;
-        if before != Some(bytes.len() as u64) {
-            file.set_len(bytes.len() as u64)?;
+        if before != Some(length) {
+            file.set_len(length)?;
         }
         sync_file(&*file)?;
         if before.is_none() {
             sync_names(disk)?;
         }
-        self.lengths[copy] = Some(bytes.len() as u64);
+        self.copies[copy] = Some(Summary::of(&self.metadata, Some(length)));
         Ok(())
     }
 }

@@ -20,6 +20,8 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// The newest eight slices are verified at boot.
     pub slice_bytes: u64,
+    /// The disk may forget its last writes.
+    pub may_lie: bool,
     /// Verify the whole log at boot.
     pub thorough: bool,
 }
@@ -49,6 +51,7 @@ pub struct Storage {
     metadata: metadata::Writer,
     checkpoints: Checkpoints,
     note: Note,
+    deletable_to: Offset,
     /// Files that are out of use, for someone with time to remove.
     condemned: Vec<String>,
     bytes_set_aside: u64,
@@ -88,7 +91,7 @@ impl Storage {
     ) -> Result<Boot, Failure> {
         let (disk, cluster) = (segments.disk.clone(), segments.cluster);
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
-        let newest = copies.into_iter().max_by_key(|copy| copy.metadata.sequence);
+        let newest = copies.iter().max_by_key(|copy| copy.metadata.sequence);
         let last_run = newest.as_ref().map(|copy| copy.metadata.run);
         let remembered = note.map_or(Remembered::Nothing, |note| note.about(last_run));
         let record = newest.as_ref().map(|copy| &copy.metadata.record);
@@ -98,15 +101,19 @@ impl Storage {
         let previous_run = last_run.filter(|_| !matches!(remembered, Remembered::AnotherDisk(_)));
         let mut storage = Storage {
             log: Writer::new(segments.clone(), settings.segment_bytes, rng.draw()),
-            metadata: metadata::Writer::new(Metadata {
-                cluster,
-                member: member.clone(),
-                sequence: newest.as_ref().map_or(0, |copy| copy.metadata.sequence),
-                run,
-                machine: memory.machine(),
-                origin: Default::default(),
-                record: Record::founding(&[]),
-            }),
+            metadata: metadata::Writer::new(
+                Metadata {
+                    cluster,
+                    member: member.clone(),
+                    sequence: newest.as_ref().map_or(0, |copy| copy.metadata.sequence),
+                    run,
+                    machine: memory.machine(),
+                    origin: Default::default(),
+                    record: Record::founding(&[]),
+                },
+                &copies,
+                settings.may_lie,
+            ),
             checkpoints: Checkpoints::new(disk, cluster),
             note: Note { cluster, member, run, previous_run, memo: None },
             condemned: files
@@ -115,6 +122,7 @@ impl Storage {
                 .filter(|name| name.starts_with(TEMPORARY))
                 .collect(),
             bytes_set_aside: 0,
+            deletable_to: 0,
             settings,
         };
 
@@ -254,7 +262,10 @@ impl Storage {
                 let kept = aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes);
                 self.bytes_set_aside += kept.unwrap_or(0);
             }
-            Write::Cut(end) => self.log.cut(end)?,
+            Write::Cut(end) => {
+                self.deletable_to = self.deletable_to.min(end);
+                self.log.cut(end)?;
+            }
             Write::Remember(memo) => {
                 self.log.sync()?;
                 self.note.memo = memo.map(|memo| *memo);
@@ -262,20 +273,26 @@ impl Storage {
             }
             Write::Save(record) => {
                 self.log.sync()?;
-                self.metadata.set(*record);
-                self.metadata.write_all(&*disk)?;
+                self.metadata.save(&*disk, *record)?;
                 if self.note.previous_run.take().is_some() {
                     self.note.store(memory)?;
                 }
+                self.delete_log()?;
             }
-            Write::Mark(record) => {
+            Write::Mark { record, refresh } => {
                 self.log.sync()?;
-                self.metadata.set(*record);
-                self.metadata.write_one(&*disk)?;
+                self.metadata.mark(&*disk, *record, refresh)?;
+                self.delete_log()?;
             }
-            Write::DeleteLog(end) => self.condemned.extend(self.log.condemn_up_to(end)?),
+            Write::DeleteLog(end) => self.deletable_to = end,
             Write::DeleteCheckpoint(at) => self.condemned.extend(self.log.condemn(&checkpoint::name(at))),
         }
+        Ok(())
+    }
+
+    /// If an older copy of the metadata were all that survived, what it names must not look lost.
+    fn delete_log(&mut self) -> Result<(), Failure> {
+        self.condemned.extend(self.log.condemn_up_to(self.deletable_to.min(self.metadata.log_start()))?);
         Ok(())
     }
 

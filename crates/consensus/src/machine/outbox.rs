@@ -31,10 +31,6 @@ impl Outbox {
         self.record_is_stale = true;
     }
 
-    pub fn will_save(&self) -> bool {
-        self.record_is_stale
-    }
-
     pub fn send(&mut self, to: Member, message: Message) {
         self.messages.push_back((to, message));
     }
@@ -103,7 +99,15 @@ impl Consensus {
         (self.out.memo_is_stale, self.out.record_is_stale) = (false, false);
         self.out.write(Write::Remember(self.memo()));
         self.out.write(Write::Save(self.record()));
-        self.retention.saved();
+        self.retention.saved(self.now, &self.config);
+    }
+
+    /// The memo goes first: after a crash, its chain must have all that the metadata calls committed.
+    pub(super) fn mark_now(&mut self, refresh: bool) {
+        if std::mem::take(&mut self.out.memo_is_stale) || self.out.record_is_stale {
+            self.out.write(Write::Remember(self.memo()));
+        }
+        self.out.write(Write::Mark { record: self.record(), refresh });
     }
 
     pub(super) fn record(&self) -> Box<Record> {

@@ -102,7 +102,7 @@ impl Consensus {
             self.repair.rebuild = false;
             self.repair.progress_at = now;
             self.retention.look_at(now);
-            self.out.save();
+            self.retention.mark_is_stale(now);
         }
     }
 
@@ -164,7 +164,7 @@ impl Consensus {
     pub(super) fn advance_repair(&mut self) {
         if self.log.is_whole() || !self.log.is_anchored() || self.halted.is_some() {
             if std::mem::take(&mut self.repair.active) && self.is_serving() {
-                self.out.save();
+                self.mark_now(false);
                 self.out.tell(Event::Repaired);
                 self.repair.fetcher.rest();
                 self.stand_soon();

@@ -3,16 +3,20 @@
 
 use super::Consensus;
 use crate::message::Pin;
-use crate::{Identity, Member, PerMember, Stage, Time, Want, Write};
+use crate::{Config, Identity, Member, PerMember, Stage, Time, Want, Write};
 use std::time::Duration;
 
 /// How far the mark may lag, so that a batch costs one sync.
 const MARK_LAG: Duration = Duration::from_millis(100);
+const RESTING_COPIES: u8 = 3;
 
 pub struct Retention {
     /// When to look for chores.
     due_at: Time,
-    record: Freshness,
+    mark_is_stale: bool,
+    /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
+    copies_behind: u8,
+    refresh_at: Time,
     /// Each with the time at which it lapses.
     pins: PerMember<Option<(Pin, Time)>>,
     /// What each peer asked for, while it is being read.
@@ -21,18 +25,18 @@ pub struct Retention {
     deleted: Identity,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Freshness {
-    Stale,
-    /// Only one copy has the newest mark. The others follow once the log goes quiet.
-    Marked,
-    Saved,
-}
-
 impl Retention {
     pub fn new(now: Time) -> Retention {
         let (pins, reads) = Default::default();
-        Retention { due_at: now, record: Freshness::Saved, pins, reads, deleted: Identity::GENESIS }
+        Retention {
+            due_at: now,
+            mark_is_stale: false,
+            copies_behind: 0,
+            refresh_at: now,
+            pins,
+            reads,
+            deleted: Identity::GENESIS,
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -44,12 +48,19 @@ impl Retention {
     }
 
     pub fn mark_is_stale(&mut self, now: Time) {
-        self.record = Freshness::Stale;
+        (self.mark_is_stale, self.copies_behind) = (true, RESTING_COPIES);
         self.look_at(now + MARK_LAG);
     }
 
-    pub fn saved(&mut self) {
-        self.record = Freshness::Saved;
+    pub fn saved(&mut self, now: Time, config: &Config) {
+        (self.mark_is_stale, self.copies_behind) = (false, RESTING_COPIES);
+        self.rest(now, config);
+    }
+
+    /// What has just been written is left alone until a power loss can no longer tear it.
+    fn rest(&mut self, now: Time, config: &Config) {
+        self.refresh_at = now + config.fsync_window * 5 / 4 + MARK_LAG * 2;
+        self.look_at(self.refresh_at);
     }
 
     pub fn pin(&mut self, peer: Member, pin: Pin, until: Time) {
@@ -99,14 +110,16 @@ impl Consensus {
         if self.log.is_anchored() && self.halted.is_none() {
             self.delete_what_is_free();
         }
-        match self.retention.record {
-            Freshness::Stale if !self.out.will_save() => {
-                self.out.write(Write::Mark(self.record()));
-                self.retention.record = Freshness::Marked;
-                self.retention.look_at(self.now + MARK_LAG);
-            }
-            Freshness::Stale | Freshness::Marked => self.out.save(),
-            Freshness::Saved => {}
+        let retention = &mut self.retention;
+        let refresh = retention.copies_behind > 0 && retention.refresh_at <= self.now;
+        if refresh {
+            retention.copies_behind -= 1;
+            retention.rest(self.now, &self.config);
+        } else if retention.copies_behind > 0 {
+            retention.look_at(retention.refresh_at);
+        }
+        if std::mem::take(&mut retention.mark_is_stale) || refresh {
+            self.mark_now(refresh);
         }
     }
 
@@ -115,7 +128,7 @@ impl Consensus {
             match checkpoint.stage {
                 Stage::Verified { aged_at } if aged_at <= self.now => {
                     self.log.set_stage(checkpoint.at, Some(Stage::Aged));
-                    self.retention.record = Freshness::Stale;
+                    self.retention.mark_is_stale(self.now);
                 }
                 Stage::Verified { aged_at } => self.retention.look_at(aged_at),
                 _ => {}
@@ -144,7 +157,7 @@ impl Consensus {
         if start.end > self.retention.deleted.end {
             self.log.forget_up_to(start);
             self.retention.deleted = start;
-            self.save_now();
+            self.retention.mark_is_stale(now);
             self.out.write(Write::DeleteLog(start.end));
         }
         // One older checkpoint is kept while the log leads on from it: a second way to rebuild the state.
@@ -162,7 +175,8 @@ impl Consensus {
 
     pub(super) fn delete_checkpoint(&mut self, at: Identity) {
         self.log.set_stage(at, None);
-        self.save_now();
+        self.mark_now(false);
+        self.retention.mark_is_stale(self.now);
         self.out.write(Write::DeleteCheckpoint(at));
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 /// Just inside the default fsync window.
 const LONGEST_FORGETTING_MS: u64 = 1_900;
-const METADATA_COPIES: usize = 3;
+const METADATA_COPIES: usize = 4;
 /// How far back from the log's end a doomed entry is looked for.
 const SEARCH_BYTES: u64 = 64 << 20;
 
