@@ -20,6 +20,9 @@ each call. It is not. CPU of the server's one thread for each 400-byte Put, in f
 | The table | 16.5, 12.5, 16.5, 17.8, 17.2 | 16.5 |
 
 The difference is within the noise. Whatever a call costs is spent below both, in HTTP/2 and the sockets.
+A profile of five real nodes (`perf record` under `caulk-lab bench --rate 8000`, on an overloaded machine) agrees: the
+threads that serve clients had 37% of all samples, of which h2, hyper and http had 7.9 points, the kernel 7.5, copying
+4.6, tokio 3.6, this module 1.0 and prost 0.6. No single function in it is worth attacking.
 
 **Choice.** The table, for its shape and not for speed. A call is one line in `calls.rs` and one function, and it is
 on the gateway, bounded and counted by being there. It also lets the port charge a request's bytes to one pool as

@@ -54,3 +54,17 @@ fn records_age_out_and_reading_below_the_rest_says_so() {
     fail(&mut log(&cluster, 0, "read --from 1"), "have been trimmed");
     assert!(succeed(&mut log(&cluster, 0, "read --limit 1 --raw"), "").starts_with("xxx"));
 }
+
+#[test]
+fn a_tail_moves_to_another_node_without_a_gap_or_a_repeat() {
+    let mut cluster = cluster();
+    let leader = cluster.wait_for_leader().unwrap();
+    let doomed = (leader + 1) % 5;
+    let words = format!("tail --endpoints {}", cluster[doomed].endpoint());
+    let tail = Running::new(&mut log(&cluster, leader, &words));
+    for record in ["before", "after"] {
+        let receipt = succeed(&mut log(&cluster, leader, &format!("append {record}")), "");
+        assert_eq!(tail.lines(), [format!("{} {record}", receipt.trim())]);
+        cluster.crash(&[doomed]);
+    }
+}
