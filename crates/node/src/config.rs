@@ -65,7 +65,7 @@ impl Config {
             segment_bytes: self.segment_bytes,
             slice_bytes: self.slice_bytes,
             may_lie: !self.fsync_window.is_zero(),
- thorough: self.verify_on_start == VerifyOnStart::Full,
+            thorough: self.verify_on_start == VerifyOnStart::Full,
         }
     }
 

@@ -67,7 +67,7 @@ impl Inspection {
         for (number, name) in (0..COPIES).map(|number| (number, metadata::name(number))) {
             let copy = metadata::read(disk, number);
             match (&copy, scan::file_length(files, &name)) {
-                (Some(copy), Some(length)) if length == copy.bytes => self.bytes_verified += length,
+                (Some(copy), Some(length)) if !copy.overlong => self.bytes_verified += length,
                 (_, None) => self.damage.push(format!("{name} is missing")),
                 _ => self.damage.push(format!("{name} is damaged")),
             }

@@ -35,7 +35,14 @@ pub struct Copy {
     pub metadata: Metadata,
     /// It is not in the file that it was written to.
     pub copied: bool,
-    pub bytes: u64,
+    /// Something follows it in its file, which does not make it less true.
+    pub overlong: bool,
+}
+
+impl Copy {
+    fn is_sound(&self) -> bool {
+        !self.copied && !self.overlong
+    }
 }
 
 pub fn name(copy: usize) -> String {
@@ -47,7 +54,8 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let bytes = envelope::read(&*file, disk.block_bytes())?;
     let metadata: Metadata = envelope::open(Purpose::Metadata { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(metadata.origin);
-    Some(Copy { number: copy, metadata, copied, bytes: bytes.len() as u64 })
+    let overlong = envelope::read_exactly(&*file, bytes.len() as u64, 1).is_some();
+    Some(Copy { number: copy, metadata, copied, overlong })
 }
 
 pub struct Writer {
@@ -79,7 +87,7 @@ impl Writer {
     /// `metadata.record` is never written: `save` comes first, and replaces it.
     pub fn new(metadata: Metadata, found: &[Copy], rests_one: bool) -> Writer {
         let mut copies = [None; COPIES];
-        for copy in found.iter().filter(|copy| !copy.copied) {
+        for copy in found.iter().filter(|copy| copy.is_sound()) {
             copies[copy.number] = Some(Summary::of(&copy.metadata, None));
         }
         Writer { metadata, copies, rests_one }
@@ -116,7 +124,7 @@ impl Writer {
     /// Reads the copies back and rewrites the bad ones. Returns how many those were.
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
         let sound = |copy: &Copy| {
-            !copy.copied
+            copy.is_sound()
                 && self.copies[copy.number].is_some_and(|known| known.sequence == copy.metadata.sequence)
         };
         let bad: Vec<usize> =
