@@ -24,4 +24,5 @@ next expiry is: every half election timeout at most, every 30 s at least.
 
 **Given up.** A lease ends a quarter of an election timeout late, to cover the time that a renewal's answer took: one of
 3 s ended after 3.25 s on five real nodes. A leader whose own clock runs fast ends long leases early by that much, as etcd's does.
-A change of leader visits every lease once; we have not measured that with many.
+A change of leader visits every lease once, and gives those of one TTL the same deadline. With 20,000 leases on a busy
+machine, a handover and the next write took 65 ms; later all ended within 0.4 s, and the slowest write meanwhile took 14 ms.
