@@ -1,6 +1,6 @@
 //! Bad input gets a clear error, and changes nothing.
 
-use crate::story::{LONG_ENOUGH, Story};
+use crate::story::{LONG_ENOUGH, Story, contents};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{BACKGROUND, Cluster, Node, Options, PROMISED_RECOVERY, caulk, poll};
 use caulk_lab::disk::Rng;
@@ -10,7 +10,7 @@ use caulk_server::proto::etcdserverpb::kv_client::KvClient;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use tonic::Code;
 
 /// An idle cluster with one write in it is given `input`. No entry is added, and no election held.
@@ -154,13 +154,6 @@ fn expect_refused(node: &mut Node, data_dir: &Path, words: &str) -> Result<()> {
     node.crash();
     node.data_dir = own;
     Ok(())
-}
-
-fn contents(dir: &Path) -> Result<std::collections::BTreeMap<PathBuf, Vec<u8>>> {
-    fs::read_dir(dir)?
-        .map(|entry| entry.and_then(|at| Ok((at.path(), fs::read(at.path())?))))
-        .map(|file| Ok(file?))
-        .collect()
 }
 
 #[test]

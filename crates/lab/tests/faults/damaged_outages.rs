@@ -131,7 +131,8 @@ fn every_segment_missing_from_the_newest_writes_on() -> Result<()> {
 fn one_bad_copy_of_the_metadata() -> Result<()> {
     outage_with(|story, node, _| {
         let harm = [Harm::Flip(0), Harm::Zero, Harm::Remove][node % 3].clone();
-        story[node].harm(&harm, &Spot { file: format!("meta-{}", node % 3), offset: 20 })
+        let copies = Files::Metadata.on(&story[node].disk()?)?;
+        story[node].harm(&harm, &Spot { file: copies[node % copies.len()].0.clone(), offset: 20 })
     })
 }
 

@@ -1,9 +1,12 @@
 //! Promise 2: when an acknowledged write is gone, or may be, the cluster stops and says so.
 
-use crate::story::{EVENTUALLY, Landmark, Story};
+use crate::story::{EVENTUALLY, LONG_ENOUGH, Landmark, Story, WINDOW};
 use anyhow::{Result, ensure};
-use caulk_lab::cluster::caulk;
+use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk};
+use caulk_lab::disk::Remains;
 use caulk_node::{Loss, State, Status};
+use caulk_server::proto::log::AppendRequest;
+use caulk_server::proto::log::log_client::LogClient;
 use tonic::Code;
 
 fn is_lost(status: &Status, test: impl Fn(&Loss) -> bool) -> bool {
@@ -92,4 +95,26 @@ fn five_wiped_disks_do_not_become_a_new_cluster() -> Result<()> {
     story.start(&all)?;
     story.expect_refusal(&all, "blank", |status| status.state == State::Blank)?;
     story.end()
+}
+
+/// One of the stated limits: the cluster cannot know, and goes on.
+#[test]
+fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let all @ [leader, ..] = story.cast::<5>()?;
+    let append = |story: &Story, after| {
+        let request = AppendRequest { data: "a record".into(), after };
+        let mut log = BACKGROUND.block_on(LogClient::connect(story[leader].endpoint()))?;
+        anyhow::Ok(BACKGROUND.block_on(log.append(request)).map(|answer| answer.into_inner().receipt))
+    };
+    let old = append(&story, None)??;
+    std::thread::sleep(LONG_ENOUGH);
+    let forgotten = append(&story, old.clone())??;
+    story.forgetful_power_loss(&all, WINDOW, Remains::Nothing)?;
+    story.start(&all)?;
+    story.wait_for(&all, "a leader", PROMISED_RECOVERY, |status| status.leader.is_some())?;
+    append(&story, old)??;
+    let answer = append(&story, forgotten)?;
+    ensure!(answer.as_ref().is_err_and(|error| error.code() == Code::FailedPrecondition), "{answer:?}");
+    story.finish()
 }

@@ -7,7 +7,9 @@ use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{Role, State, Status};
 use parking_lot::{Condvar, Mutex};
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, RangeInclusive};
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -168,6 +170,11 @@ impl Story {
 
 pub fn lying_disk() -> Faults {
     Faults { dropped_syncs: 1.0, ..Faults::default() }
+}
+
+pub fn contents(dir: &Path) -> Result<BTreeMap<PathBuf, Vec<u8>>> {
+    let read = |path: PathBuf| Ok((path.clone(), std::fs::read(path)?));
+    std::fs::read_dir(dir)?.map(|entry| read(entry?.path())).collect()
 }
 
 impl Deref for Story {

@@ -1,21 +1,20 @@
 //! The log is trimmed all the time, so the state rests on checkpoints, and repairs race the trimming.
 
 use crate::loss::expect_lost;
-use crate::story::{EVENTUALLY, Story};
+use crate::story::{EVENTUALLY, Story, contents};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::Link;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{State, Status};
 
-const RETAIN_BYTES: u64 = 2 << 20;
 /// With the values' usual size, a state of some megabytes: several times the log that is retained.
 const BULK_WRITES: usize = 40_000;
 /// On each link, a little more than the load writes.
 const SLOW: Link = Link::Slow { bytes_per_second: 1_500_000 };
 
 /// Under load, with a large state. Returns values from all over it, which are no longer in any log.
-fn begin() -> Result<(Story, Vec<Vec<u8>>)> {
-    let mut story = Story::begin_idle(5, &["--retain-bytes", &RETAIN_BYTES.to_string()])?;
+fn begin(flags: &[&str]) -> Result<(Story, Vec<Vec<u8>>)> {
+    let mut story = Story::begin_idle(5, &[&["--retain-bytes", "2MiB"], flags].concat())?;
     let values = story.clients.write_many(BULK_WRITES)?;
     let written = story[story.wait_for_leader()?].status()?.last_index;
     story.clients.start();
@@ -31,7 +30,7 @@ fn flip_in_checkpoints(story: &Story, node: usize, value: &[u8]) -> Result<()> {
 
 #[test]
 fn a_different_chunk_of_the_checkpoint_damaged_on_each_of_five() -> Result<()> {
-    let (mut story, values) = begin()?;
+    let (mut story, values) = begin(&[])?;
     let all = story.cast::<5>()?;
     story.power_loss(&all)?;
     all.iter().try_for_each(|&node| flip_in_checkpoints(&story, node, &values[node]))?;
@@ -42,7 +41,7 @@ fn a_different_chunk_of_the_checkpoint_damaged_on_each_of_five() -> Result<()> {
 
 #[test]
 fn three_return_without_their_checkpoints() -> Result<()> {
-    let (mut story, _) = begin()?;
+    let (mut story, _) = begin(&[])?;
     let [a, b, c, _, _] = story.cast()?;
     story.power_loss(&[a, b, c])?;
     for node in [a, b, c] {
@@ -57,7 +56,7 @@ fn three_return_without_their_checkpoints() -> Result<()> {
 
 #[test]
 fn the_same_chunk_ruined_on_all_five_is_a_loss() -> Result<()> {
-    let (mut story, values) = begin()?;
+    let (mut story, values) = begin(&[])?;
     let all = story.cast::<5>()?;
     story.power_loss(&all)?;
     all.iter().try_for_each(|&node| flip_in_checkpoints(&story, node, &values[0]))?;
@@ -67,8 +66,8 @@ fn the_same_chunk_ruined_on_all_five_is_a_loss() -> Result<()> {
 }
 
 /// A follower is wiped and refilled over slow links. `midway` is given it and the node that has sent it most.
-fn transfer(midway: impl Fn(&mut Story, usize, usize) -> Result<()>) -> Result<()> {
-    let (mut story, _) = begin()?;
+fn transfer(flags: &[&str], midway: impl Fn(&mut Story, usize, usize) -> Result<()>) -> Result<()> {
+    let (mut story, _) = begin(flags)?;
     let [.., receiver] = story.cast::<5>()?;
     story.power_loss(&[receiver])?;
     story[receiver].wipe()?;
@@ -87,18 +86,29 @@ fn transfer(midway: impl Fn(&mut Story, usize, usize) -> Result<()>) -> Result<(
 }
 
 #[test]
-fn a_transfer_over_slow_links_finishes() -> Result<()> {
-    transfer(|_, _, _| Ok(()))
+fn a_transfer_over_slow_links_finishes_and_its_receiver_forwards_writes_meanwhile() -> Result<()> {
+    transfer(&[], |story, receiver, _| Ok(story.clients.write(receiver).map(drop)?))
+}
+
+#[test]
+fn a_transfer_finishes_although_its_pins_lapse() -> Result<()> {
+    transfer(&["--pin-bytes", "512KiB"], |story, receiver, source| {
+        story.set_border(&[receiver], Link::Silent);
+        let end = story[source].status()?.last_index;
+        story.wait_for(&[source], "trimmed", EVENTUALLY, |status| status.first_index > end)?;
+        story.set_border(&[receiver], SLOW);
+        Ok(())
+    })
 }
 
 #[test]
 fn a_transfer_outlives_its_source() -> Result<()> {
-    transfer(|story, _, source| story.power_loss(&[source]))
+    transfer(&[], |story, _, source| story.power_loss(&[source]))
 }
 
 #[test]
 fn a_transfer_outlives_its_receivers_power_loss() -> Result<()> {
-    transfer(|story, receiver, _| {
+    transfer(&[], |story, receiver, _| {
         story.power_loss(&[receiver])?;
         story.start(&[receiver])
     })
@@ -106,7 +116,7 @@ fn a_transfer_outlives_its_receivers_power_loss() -> Result<()> {
 
 #[test]
 fn a_repair_over_slow_links_finishes_although_its_entries_are_trimmed() -> Result<()> {
-    let (mut story, _) = begin()?;
+    let (mut story, _) = begin(&[])?;
     let [.., node] = story.cast::<5>()?;
     story.crash(&[node]);
     for (file, _) in Files::Segments.on(&story[node].disk()?)? {
@@ -121,12 +131,36 @@ fn a_repair_over_slow_links_finishes_although_its_entries_are_trimmed() -> Resul
 
 #[test]
 fn a_dead_peer_does_not_stop_the_trimming_and_catches_up_afterwards() -> Result<()> {
-    let (mut story, _) = begin()?;
+    let (mut story, _) = begin(&[])?;
     let [a, b, c, d, dead] = story.cast()?;
     story.crash(&[dead]);
     for _ in 0..2 {
         let end = story[a].status()?.last_index;
         story.wait_for(&[a, b, c, d], "trimmed", EVENTUALLY, |status| status.first_index > end)?;
+    }
+    story.finish()
+}
+
+/// Every other story ends with a clean `caulk inspect`, which means something only if it can fail.
+#[test]
+fn inspect_finds_a_flipped_bit_or_a_missing_file_of_any_kind_and_changes_nothing() -> Result<()> {
+    let (mut story, _) = begin(&[])?;
+    let all @ [.., node] = story.cast::<5>()?;
+    let landmark = story.landmark(&all)?;
+    story[node].stop();
+    let whole = story[node].back_up()?;
+    let newest = |files: Files| -> Result<Spot> {
+        Ok(Spot { file: files.on(&story[node].disk()?)?.pop().context("no such file")?.0, offset: 100 })
+    };
+    for spot in [story.spot(node, &landmark)?, newest(Files::Metadata)?, newest(Files::Checkpoints)?] {
+        for harm in [Harm::Flip(0), Harm::Remove] {
+            story[node].restore(&whole)?;
+            story[node].inspect()?;
+            story[node].harm(&harm, &spot)?;
+            let before = contents(&story[node].data_dir)?;
+            ensure!(story[node].inspect().is_err(), "it missed {harm:?} at {spot}");
+            ensure!(contents(&story[node].data_dir)? == before, "it changed the files");
+        }
     }
     story.finish()
 }
