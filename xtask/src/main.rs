@@ -1,6 +1,7 @@
 //! The project's chores: `cargo xtask --help`.
 
 mod deploy;
+mod planted;
 mod tools;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +20,8 @@ enum Task {
     },
     /// Check formatting, and run clippy with its warnings as errors
     Lint,
+    /// Put known bugs into a copy of the tree, one at a time, and see that the simulator catches each
+    PlantedBugs(planted::Args),
     /// Check and test deploy/alerts.yml with Debian's promtool
     Alerts,
     /// Build a Debian package under target/
@@ -29,6 +32,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { args } => test(&args),
         Task::Lint => lint(),
+        Task::PlantedBugs(args) => planted::hunt_all(&args),
         Task::Alerts => deploy::check_alerts(),
         Task::Deb => deploy::debian_package(),
     }

@@ -7,7 +7,7 @@ use super::trace::{note, standing};
 use super::world::{Deed, World};
 use crate::disk::Remains;
 use caulk_consensus::{Member, Members};
-use caulk_node::State;
+use caulk_node::{Index, Role, State};
 use std::time::Duration;
 
 /// Promise 5.
@@ -36,8 +36,13 @@ impl World {
             }
             2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
             3 => self.healthy_majority_resumes()?,
+            4 if self.setup.size() > 1 && self.has_room_for_pins() => self.slow_transfer_ends()?,
             _ => return self.audit(),
         }
+        self.everyone_ends_whole()
+    }
+
+    pub fn everyone_ends_whole(&mut self) -> Check {
         self.everyone_resumes()?;
         self.everything_is_mended()?;
         self.audit()
@@ -144,6 +149,27 @@ impl World {
         Ok(())
     }
 
+    /// Whether the log is trimmed much faster than a pin fills up, and a slow link still carries the load.
+    fn has_room_for_pins(&self) -> bool {
+        let config = &self.setup.config;
+        config.retain_bytes * 16 <= config.pin_bytes && config.slice_bytes >= 4 << 10
+    }
+
+    /// A wiped node behind a slow link catches up, though the log is trimmed several times in the meanwhile.
+    fn slow_transfer_ends(&mut self) -> Check {
+        self.await_normal_operation()?;
+        let followers = self.those(|status| status.role == Role::Follower);
+        let Some(member) = self.rng.one_of(followers) else { return Ok(()) };
+        self.tally.add("checks that a transfer outruns trimming", 1);
+        let (timeout, pause) = (self.setup.config.election_timeout, self.setup.load.pause);
+        self.strike(member, Blow::Crash)?;
+        self.injure(member, Injury::Wipe);
+        (self.network.distant, self.setup.load.pause) = (Some((member, timeout / 5)), timeout / 12);
+        self.everyone_resumes()?;
+        (self.network.distant, self.setup.load.pause) = (None, pause);
+        Ok(())
+    }
+
     /// Until all follow one leader and hold no permit, not even one that a power loss could bring back.
     fn await_normal_operation(&mut self) -> Check {
         let everyone = self.setup.everyone();
@@ -178,7 +204,11 @@ impl World {
                 Err(Stop::Violation(format!("no loss is reported, though due ({reason}): {nodes}")))
             }
             None if reports => {
-                Err(Stop::NeedlessRefusal(format!("a loss is reported, and there is none: {nodes}")))
+                let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
+                let truth = self.oracle.describe_copies(Index(loss.map_or(1, |loss| loss.first)));
+                Err(Stop::NeedlessRefusal(format!(
+                    "a loss is reported, and there is none ({truth}): {nodes}"
+                )))
             }
             None => Err(Stop::NeedlessRefusal(format!(
                 "no write, or some node did not {goal}, in {RESUME_WITHIN:?}: {nodes}"

@@ -21,6 +21,8 @@ mod oracle;
 mod outcome;
 mod panics;
 mod schedule;
+#[cfg(test)]
+mod script;
 mod setup;
 mod trace;
 mod world;

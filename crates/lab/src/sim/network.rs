@@ -29,6 +29,8 @@ pub struct Weather {
 pub struct Network {
     pub latency: Duration,
     pub weather: Weather,
+    /// One member may be this much further from all the others.
+    pub distant: Option<(Member, Duration)>,
     /// For each member, those that its messages do not reach.
     cut: PerMember<Members>,
     /// When the last punctual message on each link arrives. They keep their order, as on a connection.
@@ -41,8 +43,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(latency: Duration) -> Network {
-        let (weather, cut, arrivals, held, echoes) = Default::default();
-        Network { latency, weather, cut, arrivals, held, echoes }
+        let (weather, distant, cut, arrivals, held, echoes) = Default::default();
+        Network { latency, weather, distant, cut, arrivals, held, echoes }
     }
 
     pub fn is_open(&self, from: Member, to: Member) -> bool {
@@ -76,6 +78,8 @@ impl Network {
         if rng.percent(weather.delay) {
             return [Some(now + rng.up_to(weather.longest_delay)), again];
         }
+        let distant = self.distant.filter(|(member, _)| [packet.from, packet.to].contains(member));
+        let now = now + distant.map_or(Duration::ZERO, |(_, distance)| distance);
         let arrival = &mut self.arrivals[packet.from][packet.to];
         *arrival = (*arrival).max(now + self.latency / 10 + rng.up_to(self.latency));
         [Some(*arrival), again]

@@ -90,6 +90,7 @@ impl Setup {
     }
 
     /// The product's own timeouts, and no fault that is not asked for.
+    #[cfg(test)]
     pub fn plain(size: usize) -> Setup {
         let timing = Timing {
             message: millis(1),

@@ -62,7 +62,7 @@ pub struct Clients {
     pub trimmed: Index,
 }
 
-pub struct Call {
+struct Call {
     member: Member,
     request: Request,
     sent: Duration,
@@ -71,10 +71,8 @@ pub struct Call {
     compacted_floor: Revision,
     /// What became of it in the log.
     effect: Option<Effect>,
-    /// The client was told that it had no effect.
-    denied: bool,
 
-    pub answer: Option<Result<Reply, Error>>,
+    answer: Option<Result<Reply, Error>>,
 }
 
 enum Effect {
@@ -137,8 +135,9 @@ impl Clients {
         RequestId(self.calls.len() as u64)
     }
 
-    pub fn call(&self, id: RequestId) -> &Call {
-        &self.calls[id.0 as usize]
+    #[cfg(test)]
+    pub fn answer(&self, id: RequestId) -> Option<&Result<Reply, Error>> {
+        self.calls[id.0 as usize].answer.as_ref()
     }
 
     pub fn send(&mut self, member: Member, request: Request, sent: Duration) -> Input {
@@ -147,7 +146,7 @@ impl Clients {
             self.leases.handle_revoke_sent(lease);
         }
         let (floor, compacted_floor) = (self.seen, self.seen_compacted);
-        let (effect, denied, answer) = (None, false, None);
+        let (effect, answer) = (None, None);
         self.calls.push(Call {
             member,
             request: request.clone(),
@@ -155,7 +154,6 @@ impl Clients {
             floor,
             compacted_floor,
             effect,
-            denied,
             answer,
         });
         self.pending.insert((member, id));
@@ -268,7 +266,8 @@ impl Clients {
         let call = call
             .ok_or_else(|| Stop::Violation(format!("nobody wrote {:?}", String::from_utf8_lossy(value))))?;
         require!(call.effect.is_none(), "{id:?} took effect twice");
-        require!(!call.denied, "{id:?} took effect after its client was told that it had not");
+        let is_open = matches!(call.answer, None | Some(Err(Error::TimedOut | Error::LeaderChanged)));
+        require!(is_open, "{id:?} took effect after its client was told that it had not");
         Ok(call)
     }
 

@@ -19,9 +19,7 @@ impl Clients {
         judged.map_err(|why| Stop::Violation(format!("{why}: {id:?} {:?} got {result:?}", call.request)))?;
         self.tally.add(if result.is_ok() { "answers checked" } else { "errors checked" }, 1);
         self.learn(id, &result, now)?;
-        let call = &mut self.calls[id.0 as usize];
-        call.denied = !matches!(result, Err(Error::TimedOut | Error::LeaderChanged));
-        call.answer = Some(result);
+        self.calls[id.0 as usize].answer = Some(result);
         Ok(())
     }
 
@@ -93,6 +91,7 @@ impl Clients {
                 };
                 expect(is_right, "the verdict is wrong")
             }
+            (Request::MoveLeader(_), Reply::LeaderMoved) => Ok(()),
             _ => Err("it is of the wrong kind".into()),
         }
     }

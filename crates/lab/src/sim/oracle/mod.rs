@@ -20,7 +20,7 @@ use super::trace::standing;
 use crate::disk::Rng;
 use crate::disk::damage::Spot;
 use caulk_consensus::{Identity, Index, Member, Members, PerMember, Term};
-use caulk_node::{ClusterId, Role, State, Status};
+use caulk_node::{ClusterId, Damage, Role, State, Status};
 use ledger::Ledger;
 pub use ledger::Written;
 pub use losses::Cause;
@@ -52,6 +52,8 @@ struct Known {
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
+    /// It has begun to recover, so its memo no longer says where its log ended.
+    recovering: bool,
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
     injured_while_running: bool,
@@ -127,6 +129,7 @@ impl Oracle {
 
     fn look_for_metadata(&mut self, member: Member) {
         if self.nodes[member].injured && platter::mark(self.host(member)).is_none() {
+            self.nodes[member].memo_lost |= self.nodes[member].recovering;
             self.trim_without_metadata = self.ledger.written_trim;
         }
     }
@@ -153,6 +156,7 @@ impl Oracle {
     ) -> Check<Vec<Rc<Written>>> {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
+        known.recovering = !status.proven;
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
@@ -222,6 +226,13 @@ impl Oracle {
         Ok(())
     }
 
+    /// The entries with this index, and who holds each.
+    pub fn describe_copies(&self, index: Index) -> String {
+        let entries = self.ledger.ending_in(0..u64::MAX).filter(|entry| entry.identity.index == index);
+        let copies = entries.map(|entry| format!("{:?} is on {:?}", entry.identity, self.copies(entry)));
+        format!("{:?} is committed; {}", self.ledger.top(), copies.collect::<Vec<_>>().join(", "))
+    }
+
     /// A byte of one of the newest entries, or just past them.
     pub fn spot_near_end(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
         let end = if rng.bool() { self.nodes[member].end.end } else { self.ledger.top().end };
@@ -248,8 +259,11 @@ impl Oracle {
         spot
     }
 
-    pub fn committed(&self, index: Index) -> Option<&Written> {
-        self.ledger.committed(index)
+    /// The entry that holds `value`, and where in it that is.
+    #[cfg(test)]
+    pub fn find(&self, value: &[u8]) -> Option<(&Written, u64)> {
+        let mut entries = self.ledger.ending_in(0..u64::MAX);
+        entries.find_map(|entry| Some((&**entry, memchr::memmem::find(&entry.bytes, value)? as u64)))
     }
 }
 
@@ -258,7 +272,9 @@ fn check_standing(member: Member, before: &Status, after: &Status) -> Check {
     let is_damaged = |status: &Status| !status.damage.is_empty();
     let (old, new) = (&before.counters, &after.counters);
     let took_part = new.votes_cast > old.votes_cast || new.campaigns > old.campaigns;
-    let stayed_damaged = before.damage.iter().any(|damage| after.damage.contains(damage));
+    // A disk that has failed twice in the same way was open in between.
+    let mut lasting = before.damage.iter().filter(|damage| !matches!(damage, Damage::Disk { .. }));
+    let stayed_damaged = lasting.any(|damage| after.damage.contains(damage));
     require!(!(took_part && stayed_damaged), "{member:?} voted or stood, and is {}", standing(after));
     let is_fit = !is_damaged(after) && after.state == State::Serving;
     require!(

@@ -1,0 +1,158 @@
+//! Shows that the simulator has teeth: each bug of `planted-bugs.toml` is put into a copy of the tree, and the
+//! simulator that is built from that copy must fail. The product's own build never sees them.
+
+use crate::{cargo, root, target_dir};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only the bugs with these names
+    names: Vec<String>,
+    /// Give up on a bug after this many simulated crashes
+    #[arg(long, default_value_t = 5_000_000)]
+    crashes: u64,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// End with one line that holds the results as a JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+struct Catalogue {
+    bug: Vec<Bug>,
+}
+
+#[derive(Deserialize)]
+struct Bug {
+    name: String,
+    edit: Vec<Edit>,
+}
+
+#[derive(Deserialize)]
+struct Edit {
+    file: String,
+    find: String,
+    replace: String,
+}
+
+/// The part of the simulator's report that matters here.
+#[derive(Deserialize)]
+struct Report {
+    seeds: u64,
+    crashes: u64,
+    failures: Vec<Failure>,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Failure {
+    seed: u64,
+    what: String,
+}
+
+#[derive(Serialize)]
+struct Hunt {
+    name: String,
+    crashes: u64,
+    caught: Option<Failure>,
+}
+
+pub fn hunt_all(args: &Args) -> Result<()> {
+    let mut bugs = catalogue()?;
+    bugs.retain(|bug| args.names.is_empty() || args.names.contains(&bug.name));
+    ensure!(bugs.len() >= args.names.len(), "planted-bugs.toml does not have all of {:?}", args.names);
+    let tree = target_dir().join("planted-bugs/tree");
+    let (mut hunts, mut seeds) = (Vec::new(), 0);
+    for bug in &bugs {
+        let mut report = simulate(&tree, Some(bug), args, u64::MAX)?;
+        let (crashes, caught) = (report.crashes, report.failures.pop());
+        match &caught {
+            Some(Failure { seed, what }) => {
+                println!("{:<28} caught after {crashes:>7} crashes, in seed {seed}: {what:.110}", bug.name);
+                seeds = seeds.max(report.seeds);
+            }
+            None => println!("{:<28} NOT CAUGHT in {crashes} crashes", bug.name),
+        }
+        hunts.push(Hunt { name: bug.name.clone(), crashes, caught });
+    }
+    // A seed that fails anyway has caught nothing.
+    let control = simulate(&tree, None, args, seeds)?;
+    ensure!(control.failures.is_empty(), "seed {} fails with no bug planted", control.failures[0].seed);
+    let (planted, caught) = (hunts.len(), hunts.iter().filter(|hunt| hunt.caught.is_some()).count());
+    println!("Caught {caught} of {planted}. With no bug planted, the same {seeds} seeds pass.");
+    if args.json {
+        println!("{}", serde_json::json!({ "planted": planted, "caught": caught, "bugs": hunts }));
+    }
+    ensure!(caught == planted, "not every bug was caught");
+    Ok(())
+}
+
+fn catalogue() -> Result<Vec<Bug>> {
+    Ok(toml::from_str::<Catalogue>(&fs::read_to_string(root().join("xtask/planted-bugs.toml"))?)?.bug)
+}
+
+fn simulate(tree: &Path, bug: Option<&Bug>, args: &Args, seeds: u64) -> Result<Report> {
+    for part in ["Cargo.toml", "Cargo.lock", "crates", "xtask"] {
+        copy(Path::new(part), tree, bug)?;
+    }
+    let target = tree.with_file_name("target");
+    let mut build = cargo(["build", "--quiet", "--release", "--locked", "--package", "caulk-lab"]);
+    build.current_dir(tree).env("CARGO_TARGET_DIR", &target).env("RUSTFLAGS", "--cap-lints allow");
+    build.env("CARGO_PROFILE_RELEASE_INCREMENTAL", "true").env("CARGO_PROFILE_RELEASE_LTO", "off");
+    build.env("CARGO_PROFILE_RELEASE_DEBUG", "false").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "256");
+    ensure!(build.status()?.success(), "{} does not build", bug.map_or("the tree", |bug| &bug.name));
+    let mut sim = Command::new(target.join("release/caulk-lab"));
+    sim.args(["sim", "--json", "--fail-fast"]).stderr(Stdio::null());
+    for (flag, number) in [("--seeds", seeds), ("--first-seed", args.first_seed), ("--crashes", args.crashes)]
+    {
+        sim.arg(flag).arg(number.to_string());
+    }
+    let output = String::from_utf8(sim.output()?.stdout)?;
+    serde_json::from_str(output.lines().last().unwrap_or_default()).context("the simulator made no report")
+}
+
+/// Writes only what differs, so that cargo builds only that again.
+fn copy(path: &Path, tree: &Path, bug: Option<&Bug>) -> Result<()> {
+    let (from, to) = (root().join(path), tree.join(path));
+    if from.is_dir() {
+        fs::create_dir_all(&to)?;
+        for stale in fs::read_dir(&to)?.flatten().filter(|entry| !from.join(entry.file_name()).exists()) {
+            fs::remove_file(stale.path()).or_else(|_| fs::remove_dir_all(stale.path()))?;
+        }
+        return fs::read_dir(from)?.try_for_each(|entry| copy(&path.join(entry?.file_name()), tree, bug));
+    }
+    let mut bytes = fs::read(from)?;
+    for edit in bug.iter().flat_map(|bug| &bug.edit).filter(|edit| Path::new(&edit.file) == path) {
+        bytes = edit.apply(&String::from_utf8(bytes)?)?.into_bytes();
+    }
+    if fs::read(&to).ok().as_ref() != Some(&bytes) {
+        fs::create_dir_all(tree)?;
+        fs::write(to, bytes)?;
+    }
+    Ok(())
+}
+
+impl Edit {
+    fn apply(&self, source: &str) -> Result<String> {
+        let count = source.matches(&self.find).count();
+        ensure!(
+            count == 1,
+            "{} has this {count} times, so planted-bugs.toml is out of date:\n{}",
+            self.file,
+            self.find
+        );
+        Ok(source.replace(&self.find, &self.replace))
+    }
+}
+
+#[test]
+fn every_bug_can_still_be_planted() -> Result<()> {
+    for edit in catalogue()?.iter().flat_map(|bug| &bug.edit) {
+        edit.apply(&fs::read_to_string(root().join(&edit.file))?)?;
+    }
+    Ok(())
+}
