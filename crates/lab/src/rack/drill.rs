@@ -47,9 +47,16 @@ pub fn run(plan: &Plan, site: &Site, first_cut: Option<Instant>, dir: &Path, mem
     runtime.block_on(clients.found_and_fill(&progress))?;
 
     let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress };
-    let mut outages = Vec::new();
-    for number in 0..plan.outages {
-        outages.push(drill.outage(number)?);
+    let mut outages = vec![drill.outage(0)?];
+    for number in 1..plan.outages {
+        match drill.outage(number) {
+            Ok(outage) => outages.push(outage),
+            // The cause is most likely in the outage before, whose record must not be lost.
+            Err(error) => {
+                outages[number as usize - 1].problems.push(format!("the drill ended early: {error:#}"));
+                break;
+            }
+        }
     }
     // Other machines may still be reading back from this one's nodes.
     drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - WARM_UP));

@@ -46,7 +46,7 @@ struct Bystander {
 #[derive(Serialize)]
 pub struct Report {
     clusters: usize,
-    outages: u32,
+    outages: usize,
     seed: u64,
     slowest_first_write_s: f64,
     median_first_write_s: f64,
@@ -84,8 +84,9 @@ impl Report {
                 "give each machine's share once"
             );
         }
-        let outages: Vec<_> =
-            (0..plan.outages as usize).map(|number| whole_outage(&shares, number)).collect();
+        let completed = shares.iter().map(|share| share.outages.len()).min().unwrap_or(0);
+        ensure!(completed > 0, "a share holds no outage");
+        let outages: Vec<_> = (0..completed).map(|number| whole_outage(&shares, number)).collect();
         let mut verdicts: Vec<_> =
             (0..).zip(&outages).flat_map(|(number, outage)| judge_all(&plan, number, outage)).collect();
         ensure!(verdicts.len() == plan.clusters * outages.len(), "the shares leave some clusters out");
@@ -109,7 +110,7 @@ impl Report {
         let rise = |one: &Bystander| one.meanwhile.p99_ms / one.usual_p99_ms;
         Ok(Report {
             clusters: plan.clusters,
-            outages: plan.outages,
+            outages: completed,
             seed: plan.seed,
             slowest_first_write_s: slowest(&first_write),
             median_first_write_s: slowest(&first_write[..first_write.len().div_ceil(2)]),
@@ -233,7 +234,7 @@ impl Report {
 
 fn whole_outage(shares: &[Share], number: usize) -> Outage {
     let mut whole = Outage::default();
-    for part in shares.iter().filter_map(|share| share.outages.get(number)).cloned() {
+    for part in shares.iter().map(|share| share.outages[number].clone()) {
         whole.nodes.extend(part.nodes);
         whole.clients.extend(part.clients);
         whole.problems.extend(part.problems);

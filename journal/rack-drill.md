@@ -1,0 +1,23 @@
+# Holding the rack to its share, and judging it from outside
+
+**Problem.** The drill's figure means something only if the returning nodes have no more disk and link than on the
+reference machine, whatever caulk's own budget does, and if a refusal is judged by something other than the refuser.
+
+**The cap.** Control groups need privileges, and do not limit loopback. So a machine's nodes share a small file that
+says when its disk and link are next free, and each sleeps out its turn, 128 kB at a time. The harness's own proxies
+could not carry the links: 600 clusters would need some 40,000 descriptors in one process. The relays run inside each
+lab node instead, and lose power with it. They and the faulty disk cost time that a real node would not spend.
+
+**A wrong first design.** A healthy bystander was part of every run, and brought three more shares into the pool. With one
+returning node that made the cap four times its due. The bystander is now asked for by a flag. It hardly moved the worst
+case (10.1 s with it, 9.9 s without; one run each, one cluster of 2 GB, on an overloaded machine).
+
+**Torn tails.** A kill seldom lands inside a write, least of all under a light load, so a power loss alone would not tear
+half the tails. The drill tears the last append itself, even if its sync had returned. That is harsher than a real tear.
+
+**The judge** knows one rule, R5's second row: the survivors can vouch for a returning node unless it holds a permit for the
+rack's trio. A wiped node holds all permits. One whose every copy of the metadata was hit may or may not, so either outcome
+is accepted. For a loss to be certain the survivors are crashed as well, or they might mend the entry from memory.
+
+**Several machines** share only a seed and a start time. Each writes down what it did and saw, and judging is a function of
+those records, so one machine is the same drill with one record.
