@@ -11,8 +11,8 @@ The risk is that a node votes with rot in its old log. That is safe: a vote rest
 when it is found. It is the fourth limit in the README.
 
 **Details.**
-- The rest of the last segment is up to 16 MB of fill, which alone would break the 16 MB bound. The search gives up after 2 MiB of
-  unbroken fill. An entry beyond such a gap can only be there if syncs were dropped, and the scrubber later writes over it.
+- The rest of the last segment is up to 16 MB of fill, which alone would break the 16 MB bound. The search gives up after 1 MiB of
+  unbroken fill. (With 2 MiB, and the entries since the mark read twice and on top of the newest 8 MiB, a boot read 16.5 MB.) An entry beyond such a gap can only be there if syncs were dropped, and the scrubber later writes over it.
 - A reader on another thread can race with a cut or a trim, and see damage that is not there. So it only reports a *suspect*. The node's
   own thread, where no write is under way, reads it again and decides. Passing read errors vanish in the same way.
 - Wrong guess: the scrubber's pass over the fill ended where the segments ended. Under load that end runs away, and the simulator found

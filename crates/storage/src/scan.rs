@@ -76,50 +76,56 @@ pub struct Scan {
 /// Checks part of what `record` lists, and searches everywhere else for entries that it does not.
 /// `short` are the parts of segments that their files do not reach.
 pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>], depth: Depth) -> Scan {
-    let mut holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
+    let holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
     let listed_to = holdings.runs().last().map_or(0, |run| run.last.end);
-    let mut doubted = short.to_vec();
-    doubted.extend(gaps(segments.all(), 0..listed_to));
-    doubted.push(listed_to.saturating_sub(depth.newest_bytes)..listed_to);
-    let mut findings = Findings::default();
-    for span in doubted {
-        let known = findings.holes.len();
-        holdings.runs().iter().for_each(|run| check(segments, run, span.clone(), &mut findings));
-        findings.holes[known..].iter().for_each(|hole| holdings.remove(hole));
-    }
+    let mut scan = Scan {
+        holdings,
+        findings: Findings::default(),
+        tail: Tail { head: Head::default(), rows: Vec::new() },
+        trim: Identity::GENESIS,
+        written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
+        unlisted: Vec::new(),
+    };
+    let owed_from = record.map_or(0, |record| record.trim.end);
+    scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
 
-    let written_to = short.iter().map(|span| span.end).fold(listed_to, Offset::max);
-    let tail = Tail { head: Head::default(), rows: Vec::new() };
-    let mut scan =
-        Scan { holdings, findings, tail, trim: Identity::GENESIS, written_to, unlisted: Vec::new() };
-    let owed = record.map_or(0, |record| record.trim.end)..segments.end();
-    for gap in gaps(scan.holdings.runs().iter().map(Run::span), owed) {
-        scan.search(&mut Cursor::new(segments), gap, depth);
+    // What was written since the metadata counts towards the newest bytes.
+    let newest =
+        scan.unlisted.last().map_or(listed_to, |run| run.last.end).saturating_sub(depth.newest_bytes);
+    let missing = gaps(segments.all(), 0..listed_to);
+    for span in short.iter().cloned().chain(missing).chain(std::iter::once(newest..listed_to)) {
+        let known = scan.findings.holes.len();
+        scan.holdings.runs().iter().for_each(|run| check(segments, run, span.clone(), &mut scan.findings));
+        scan.findings.holes[known..].iter().for_each(|hole| scan.holdings.remove(hole));
+    }
+    for gap in gaps(scan.holdings.runs().iter().map(Run::span), owed_from..listed_to) {
+        scan.search(segments, gap, depth);
     }
     scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
-
-    let mut cursor = Cursor::new(segments);
-    scan.tail = match record {
-        Some(record) => tail::read(&mut cursor, record.to_mark.end().end, record.promises.term),
-        // With no mark, any entry may have been acknowledged, in any term.
-        None => {
-            let lasts = || scan.holdings.runs().iter().map(|run| run.last);
-            let tail = tail::read(
-                &mut cursor,
-                lasts().next_back().map_or(0, |last| last.end),
-                Head::OPEN_ENDED.term,
-            );
-            Tail { head: lasts().map(Head::of).fold(tail.head, Head::max), ..tail }
-        }
-    };
+    scan.tail = scan.read_tail(segments, record);
     scan
 }
 
 impl Scan {
-    /// Collects every intact entry that lies wholly in `span`, of whatever history.
-    fn search(&mut self, cursor: &mut Cursor, span: Range<Offset>, depth: Depth) {
-        let mut at = span.start;
-        for segment in cursor.segments.within(span.clone()) {
+    fn read_tail(&self, segments: &Segments, record: Option<&Record>) -> Tail {
+        let lasts = self.holdings.runs().iter().map(|run| run.last);
+        let (known, term): (Vec<Identity>, _) = match record {
+            // Entries that lead on from the mark have been read once already.
+            Some(record) => {
+                let next = |&entry: &Identity| Some(self.holdings.after(entry)?.last);
+                (std::iter::successors(Some(record.to_mark.end()), next).collect(), record.promises.term)
+            }
+            // With no mark, any entry may have been acknowledged, in any term.
+            None => (lasts.collect(), Head::OPEN_ENDED.term),
+        };
+        let tail = tail::read(&mut Cursor::new(segments), known.last().map_or(0, |last| last.end), term);
+        Tail { head: known.into_iter().map(Head::of).fold(tail.head, Head::max), ..tail }
+    }
+
+    /// Collects every intact entry that begins in `span`, of whatever history.
+    fn search(&mut self, segments: &Segments, span: Range<Offset>, depth: Depth) {
+        let (cursor, mut at) = (&mut Cursor::new(segments), span.start);
+        for segment in segments.within(span.clone()) {
             at = at.max(segment.start);
             let mut fill_from = at;
             while at < segment.end.min(span.end) && at - fill_from < depth.fill_bytes {
@@ -127,7 +133,7 @@ impl Scan {
                     at += WORD as u64;
                     continue;
                 }
-                at = match cursor.intact(at, span.end) {
+                at = match cursor.intact(at, segments.end()) {
                     Some(entry) => self.collect(cursor, &entry),
                     None => at + WORD as u64,
                 };

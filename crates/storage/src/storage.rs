@@ -129,7 +129,7 @@ impl Storage {
         storage.log.replay_journal()?;
         storage.shorten_overlong_segments(files)?;
         let slice = storage.settings.slice_bytes;
-        let quick = Depth { newest_bytes: 8 * slice, fill_bytes: 2 * slice };
+        let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
         let depth = if storage.settings.thorough { Depth::FULL } else { quick };
         let scan = scan::scan(&segments, record, &scan::short_parts(&segments, files), depth);
         storage.log.found_written_to(scan.written_to);
