@@ -17,3 +17,6 @@ when it is found. It is the fourth limit in the README.
   own thread, where no write is under way, reads it again and decides. Passing read errors vanish in the same way.
 - Wrong guess: the scrubber's pass over the fill ended where the segments ended. Under load that end runs away, and the simulator found
   nodes that never finished a pass. It now stops where they ended when it began.
+- Wrong guess: that what the quick search misses cannot matter. About one simulated seed in 3,000 reported `lost` while the last copy
+  lay on a disk, beyond a longer gap, or behind a read error that had passed. Now no loss is reported until every node that lacks
+  something has opened its disk again and searched all of its gaps, and that is repeated while the loss lasts.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct Answer {
     /// The node's log, if it is serving.
     pub serving: Option<Chain>,
-    /// It is not serving, but repair is getting it there.
+    /// It is not serving, but repair is getting it there, or it has yet to search its own disk again.
     pub mending: bool,
     /// The highest entry that it surely finished writing.
     pub floor: Rank,
@@ -33,7 +33,9 @@ pub enum Verdict {
         grounds: Grounds,
     },
     Lost(Loss),
-    /// For those who have not answered, or may yet serve.
+    /// It would be a loss, but these nodes may yet change that.
+    Doubtful(Members),
+    /// For those who have not answered.
     Waiting(Members),
 }
 
@@ -95,7 +97,7 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Tri
         _ if !silent.is_empty() => Verdict::Waiting(silent),
         _ => match decide_from_everyone(config, answers) {
             // A report of loss ends clients' watches and wakes a person, so it waits for rows 1 and 2.
-            Verdict::Lost(_) if !mending.is_empty() => Verdict::Waiting(mending),
+            Verdict::Lost(_) if !mending.is_empty() => Verdict::Doubtful(mending),
             verdict => verdict,
         },
     }

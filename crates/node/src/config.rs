@@ -1,7 +1,7 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
 use caulk_consensus::{Member, Time};
-use caulk_storage::{Disk, Memory};
+use caulk_storage::{Disk, Effort, Memory};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,7 +65,7 @@ impl Config {
             segment_bytes: self.segment_bytes,
             slice_bytes: self.slice_bytes,
             may_lie: !self.fsync_window.is_zero(),
-            thorough: self.verify_on_start == VerifyOnStart::Full,
+            effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
         }
     }
 

@@ -22,8 +22,17 @@ pub struct Settings {
     pub slice_bytes: u64,
     /// The disk may forget its last writes.
     pub may_lie: bool,
-    /// Verify the whole log at boot.
-    pub thorough: bool,
+    pub effort: Effort,
+}
+
+/// How hard a boot looks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    Quick,
+    /// Also everywhere that an entry thought missing could be, and at every piece thought bad.
+    SecondLook,
+    /// Also at the whole log.
+    Full,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -130,7 +139,11 @@ impl Storage {
         storage.shorten_overlong_segments(files)?;
         let slice = storage.settings.slice_bytes;
         let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
-        let depth = if storage.settings.thorough { Depth::FULL } else { quick };
+        let depth = match storage.settings.effort {
+            Effort::Quick => quick,
+            Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
+            Effort::Full => Depth::FULL,
+        };
         let scan = scan::scan(&segments, record, &scan::short_parts(&segments, files), depth);
         storage.log.found_written_to(scan.written_to);
         scan.unlisted.iter().try_for_each(|run| storage.log.distrust(run.span()))?;
@@ -172,7 +185,7 @@ impl Storage {
         for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
             let known = listed.iter().find(|checkpoint| checkpoint::name(checkpoint.at) == *name);
             match (self.checkpoints.identify(name, *length), known) {
-                (Some(at), Some(known)) if at == known.at => found.push(known.clone()),
+                (Some(at), Some(known)) if at == known.at => found.push(self.reconsider(known)),
                 (Some(at), None) => found.push(Checkpoint { at, stage: Stage::Written }),
                 (None, None) => self.condemned.extend(self.log.condemn(name)),
                 (_, Some(_)) => {}
@@ -187,6 +200,20 @@ impl Storage {
         );
         found.sort_by_key(|checkpoint| checkpoint.at.end);
         found
+    }
+
+    fn reconsider(&self, known: &Checkpoint) -> Checkpoint {
+        let Some(lacking) = known.lacking().filter(|_| self.settings.effort != Effort::Quick) else {
+            return known.clone();
+        };
+        let mut bad = Pieces::default();
+        if lacking.contains(0) {
+            bad = self.checkpoints.verify(known.at, 0, u64::MAX, &mut |_| {}).0;
+        } else {
+            let doubted = lacking.ranges().iter().cloned().flatten();
+            doubted.filter(|&piece| self.checkpoints.is_bad(known.at, piece)).for_each(|piece| bad.insert(piece));
+        }
+        Checkpoint { at: known.at, stage: if bad.is_empty() { Stage::Written } else { Stage::Lacking(bad) } }
     }
 
     pub fn cluster(&self) -> ClusterId {

@@ -21,6 +21,8 @@ impl Consensus {
         let trim = if found.record.is_some() { record.trim } else { found.trim };
         let head = if displaced { Head::OPEN_ENDED } else { head(&config, &found, &record, &remembered) };
 
+        let saved_head = if own_record { record.head.unwrap_or_default() } else { head };
+
         let (memo, why) = match remembered {
             _ if displaced => (None, "its disk was last used at another address"),
             Remembered::ThisDisk(Some(memo)) => {
@@ -51,7 +53,7 @@ impl Consensus {
             seats: promises.seats,
             halted: promises.halted,
             ruling: promises.ruling,
-            standing: Standing::Unproven { mark: record.to_mark.end(), head },
+            standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
             log: Log::new(record.to_mark, found.holdings, trim, record.commit, found.checkpoints),
             role: Role::Follower(Following { leader: None, until: Time::MAX }),
             rounds: Default::default(),

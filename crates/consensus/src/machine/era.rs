@@ -73,10 +73,9 @@ impl Consensus {
             return;
         }
         let (mark, head) = self.mark_and_head();
-        self.standing = Standing::Unproven {
-            mark: if ruling.admits(mark) { mark } else { Identity::GENESIS },
-            head: if head.term < ruling.era.term { Head::default() } else { head },
-        };
+        let mark = if ruling.admits(mark) { mark } else { Identity::GENESIS };
+        let head = if head.term < ruling.era.term { Head::default() } else { head };
+        self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.follow_nobody("an operator has ruled on the history");
         (self.term, self.vote, self.halted) = (self.term.max(ruling.era.term), Vote::Spent, None);
         self.permits = Permits::new(Trios::ALL);

@@ -97,7 +97,7 @@ impl Consensus {
             self.halt(Halt::Diverged(self.log.commit().index));
             return false;
         }
-        if let Standing::Unproven { mark, head } = &mut self.standing {
+        if let Standing::Unproven { mark, head, saved_head } = &mut self.standing {
             if !chain.allows(*mark) {
                 let shared = self.log.chain().shared(&chain).filter(|shared| shared.end <= mark.end);
                 *mark = shared.unwrap_or(Identity::GENESIS);
@@ -105,6 +105,7 @@ impl Consensus {
             if *head != Head::OPEN_ENDED {
                 *head = (*head).min(Head::of(chain.end()));
             }
+            *saved_head = *head;
         }
         let strays = self.log.adopt(chain, trim);
         // The mark comes down first, or a crash during the cut would look like a loss.

@@ -60,8 +60,14 @@ pub struct Consensus {
 enum Standing {
     /// The node answers for its whole chain, and its mark is simply the chain's end.
     Proven,
-    /// It may have forgotten promises. These two are all that it can say of them.
-    Unproven { mark: Identity, head: Head },
+    /// It may have forgotten promises. Its mark and its head are all that it can say of them.
+    Unproven {
+        mark: Identity,
+        head: Head,
+        /// As much of the head as the log itself will not show at the next boot. The rest may have come from
+        /// a read error that passes.
+        saved_head: Head,
+    },
 }
 
 /// Only a serving node can be anything but a follower.

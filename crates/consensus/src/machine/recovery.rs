@@ -62,11 +62,34 @@ impl Recovery {
     }
 }
 
+/// For the node.
+impl Consensus {
+    /// A boot does not search everywhere, and a read that failed may work now. So before a loss is reported,
+    /// the node should open its disk afresh, search it thoroughly, and call `handle_second_look`.
+    pub fn wants_second_look(&self) -> bool {
+        self.repair.wants_second_look
+    }
+
+    /// The loss that this node's own survey has found.
+    pub fn own_loss(&self) -> Option<Loss> {
+        self.recovery.as_ref()?.loss.filter(|_| self.halted.is_none())
+    }
+
+    /// This boot searched the disk thoroughly. A `loss` from before it stands until there is a target.
+    pub fn handle_second_look(&mut self, loss: Option<Loss>) {
+        self.repair.has_looked_again = true;
+        if loss.is_some() && !self.is_serving() {
+            let (rng, now) = (&mut self.rng, self.now);
+            self.recovery.get_or_insert_with(|| Recovery::new(rng, now, now)).loss = loss;
+        }
+    }
+}
+
 impl Consensus {
     pub(super) fn mark_and_head(&self) -> (Identity, Head) {
         match self.standing {
             Standing::Proven => (self.log.end(), Head::of(self.log.end())),
-            Standing::Unproven { mark, head } => (mark, head),
+            Standing::Unproven { mark, head, .. } => (mark, head),
         }
     }
 
@@ -168,7 +191,8 @@ impl Consensus {
             }
             Verdict::Lost(_) => self.new_round(),
             // Replies get a moment to arrive before anyone is named.
-            Verdict::Waiting(members) => {
+            Verdict::Doubtful(_) if !self.repair.has_looked_again => self.repair.wants_second_look = true,
+            Verdict::Waiting(members) | Verdict::Doubtful(members) => {
                 let settled =
                     survey.began_at.is_some_and(|at| at + self.config.heartbeat_interval * 3 <= now);
                 if settled
@@ -187,7 +211,7 @@ impl Consensus {
         let Some(survey) = recovery.survey.take() else { return };
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
         let (mark, head) = self.mark_and_head();
-        self.standing = Standing::Unproven { mark, head };
+        self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);
         self.vote = Vote::Spent;
         self.out.tell(Event::Decided { target: target.end(), grounds });

@@ -25,6 +25,9 @@ pub struct Repair {
     active: bool,
     /// A damaged checkpoint was given up, and should be replaced from the state in memory.
     pub rebuild: bool,
+    /// The disk has been searched in full since the last damage was found.
+    pub has_looked_again: bool,
+    pub wants_second_look: bool,
     spoke_at: Option<Time>,
 }
 
@@ -37,7 +40,7 @@ impl Repair {
             progress_at: now,
             active: false,
             rebuild: false,
-            spoke_at: None,
+            has_looked_again: false, wants_second_look: false, spoke_at: None,
         }
     }
 
@@ -153,6 +156,7 @@ impl Consensus {
 
 impl Consensus {
     fn on_damage(&mut self) {
+        self.repair.has_looked_again = false;
         // Peers may be counting on the lost copy, even if this node does not need it (R4).
         self.new_stamp();
         self.out.save();
@@ -202,7 +206,7 @@ impl Consensus {
         // Its own state can replace any checkpoint.
         let self_sufficient = self.is_proven() && self.log.holes().is_empty() && self.fitness.loaded;
         let hopeful = !self.is_surveying() || self.is_proven() && progressing || self_sufficient;
-        hopeful && self.log.is_anchored() && self.halted.is_none() && !self.is_serving()
+        (hopeful && self.log.is_anchored() || !self.repair.has_looked_again) && self.halted.is_none() && !self.is_serving()
     }
 
     /// Prefers a peer that is awake, and spares the leader.

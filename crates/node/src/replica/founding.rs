@@ -2,7 +2,7 @@
 //! waits for `caulk init`.
 
 use super::packet::Packet;
-use super::{Joining, Life, Replica};
+use super::{Occasion, Life, Replica};
 use crate::api::{Founding, FoundingError, Level};
 use caulk_consensus::{Member, Members, PerMember, Time};
 use caulk_storage::ClusterId;
@@ -56,7 +56,7 @@ impl Replica {
             }
             (_, Founding::Found { addresses, .. }) => {
                 self.context.notice(Level::Info, format!("founding cluster {:x}", cluster.public()));
-                _ = self.open_disk(Joining::Founding(cluster, addresses));
+                _ = self.open_disk(Occasion::Founding(cluster, addresses));
                 match &self.life {
                     Life::Failed { error, .. } => Err(FoundingError::Disk(error.clone())),
                     _ => Ok(()),
@@ -96,7 +96,7 @@ impl Replica {
                 cluster.public()
             );
             self.context.notice(Level::Warning, text);
-            _ = self.open_disk(Joining::Wiped(cluster));
+            _ = self.open_disk(Occasion::Wiped(cluster));
         } else if blank.ask_at <= now {
             blank.ask_at = now + config.heartbeat_interval * 2;
             let hello = Packet::Hello { address: config.address.clone() };

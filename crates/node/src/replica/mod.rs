@@ -22,9 +22,9 @@ use crate::job::Pace;
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
-    self as consensus, Consensus, Head, Member, Message, PerMember, Record, Rng, Term, Time,
+    self as consensus, Consensus, Head, Loss, Member, Message, PerMember, Record, Rng, Term, Time,
 };
-use caulk_storage::{self as storage, Boot, ClusterId, Failure, Storage};
+use caulk_storage::{self as storage, Boot, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
 use packet::Packet;
 pub use packet::describe_message;
@@ -32,6 +32,8 @@ use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::time::Duration;
 use work::{Checkpointer, Room};
+
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -45,6 +47,8 @@ pub struct Replica {
     /// The cluster that `caulk init` has reserved this node for, and when.
     reserved: Option<(ClusterId, Time)>,
     links: PerMember<Option<bool>>,
+    /// Since when this node has reported a loss, and when it last searched its disk for what is missing.
+    lost: Option<(Time, Time)>,
 }
 
 /// What outlasts a failure of the disk.
@@ -85,9 +89,11 @@ struct Open {
     fenced_by: Option<u64>,
 }
 
-/// What to do with a disk that knows of no cluster, or of one that has never begun.
-enum Joining<'a> {
-    No,
+/// Why the disk is being opened.
+enum Occasion<'a> {
+    Start,
+    /// To search it thoroughly. The loss is the one reported so far.
+    SecondLook(Option<Loss>),
     /// It is a member's disk that has lost everything.
     Wiped(ClusterId),
     Founding(ClusterId, &'a [String]),
@@ -99,8 +105,8 @@ impl Replica {
         let (output, counters, loaded, term, era) = Default::default();
         let context = Context { config, machine, rng, output, counters, loaded, term, era };
         let life = Life::Blank(Blank::default());
-        let mut replica = Replica { context, life, reserved: None, links: PerMember::default() };
-        if let Err(storage::OpenError::OtherMember { owner }) = replica.open_disk(Joining::No) {
+        let mut replica = Replica { context, life, reserved: None, links: PerMember::default(), lost: None };
+        if let Err(storage::OpenError::OtherMember { owner }) = replica.open_disk(Occasion::Start) {
             return Err(OpenError::OtherMember { owner });
         }
         replica.with_open(|open, context| open.verify_on_start(context, pace));
@@ -134,10 +140,23 @@ impl Replica {
     pub fn step(&mut self) {
         match &self.life {
             Life::Blank(_) => self.step_blank(),
-            Life::Failed { retry_at, .. } if *retry_at <= self.now() => _ = self.open_disk(Joining::No),
+            Life::Failed { retry_at, .. } if *retry_at <= self.now() => _ = self.open_disk(Occasion::Start),
             Life::Failed { .. } | Life::Open(_) => {}
         }
         self.with_open(Open::step);
+        self.look_again();
+    }
+
+    /// Once before a loss is reported, and then ever more rarely while it lasts.
+    fn look_again(&mut self) {
+        let Some(consensus) = self.consensus() else { return };
+        let (now, wanted, loss) = (self.now(), consensus.wants_second_look(), consensus.own_loss());
+        self.lost = loss.and(self.lost.or(Some((now, now))));
+        let due = |(since, looked_at): (Time, Time)| now - looked_at >= (looked_at - since).max(LOOK_EVERY);
+        if wanted || self.lost.is_some_and(due) {
+            self.lost = self.lost.map(|(since, _)| (since, now));
+            _ = self.open_disk(Occasion::SecondLook(loss));
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -194,20 +213,28 @@ impl Replica {
     }
 
     /// On an error the replica is left failed, and tries again by itself.
-    fn open_disk(&mut self, joining: Joining) -> Result<(), storage::OpenError> {
+    fn open_disk(&mut self, occasion: Occasion) -> Result<(), storage::OpenError> {
         let Context { config, machine, rng, .. } = &mut self.context;
-        let join = match joining {
-            Joining::No => None,
-            Joining::Wiped(cluster) | Joining::Founding(cluster, _) => Some(cluster),
+        let join = match occasion {
+            Occasion::Start | Occasion::SecondLook(_) => None,
+            Occasion::Wiped(cluster) | Occasion::Founding(cluster, _) => Some(cluster),
         };
-        match Storage::open(machine.disk.clone(), &mut *machine.memory, config.storage(), rng.draw(), join) {
+        let mut settings = config.storage();
+        if let Occasion::SecondLook(_) = occasion {
+            settings.effort = Effort::SecondLook;
+        }
+        match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), join) {
             Ok(Some(mut boot)) => {
-                if let Joining::Founding(_, addresses) = joining {
+                if let Occasion::Founding(_, addresses) = occasion {
                     let record = Record::founding(addresses);
                     boot.remembered = Consensus::founding_memo(&record);
                     (boot.found.record, boot.found.moved) = (Some(record), false);
                 }
-                self.life = Life::Open(Box::new(Open::new(&mut self.context, boot, &self.links)));
+                let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
+                if let Occasion::SecondLook(loss) = occasion {
+                    open.consensus.handle_second_look(loss);
+                }
+                self.life = Life::Open(open);
                 self.with_open(Open::flush);
             }
             Ok(None) => self.life = Life::Blank(Blank::default()),

@@ -3,7 +3,7 @@
 //! It asks every member what it holds and makes a [`Plan`]. If a person accepts that, it fences them, asks
 //! again, and gives them the ruling. It can be interrupted anywhere, and run again.
 
-use super::{Joining, Life, Replica};
+use super::{Occasion, Life, Replica};
 use caulk_consensus::{
     Consensus, Identity, MAX_MEMBERS, Member, Members, PerMember, Ruling, Salvage, Testimony,
 };
@@ -107,7 +107,7 @@ impl Replica {
             RecoverStep::Ask => {}
             RecoverStep::Fence { token, cluster } => {
                 if let Life::Blank(_) = self.life {
-                    _ = self.open_disk(Joining::Wiped(cluster));
+                    _ = self.open_disk(Occasion::Wiped(cluster));
                 }
                 match self.opened() {
                     Some(open) if open.storage.cluster() != cluster => return Err(RecoverError::Mixed),
