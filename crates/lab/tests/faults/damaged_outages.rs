@@ -1,6 +1,6 @@
 //! Nodes come back from an outage with damaged, old or empty disks, and every write still has a copy.
 
-use crate::story::{Landmark, Story, WINDOW};
+use crate::story::{Landmark, Story, WINDOW, contents};
 use anyhow::{Context, Result};
 use caulk_lab::cluster::PROMISED_RECOVERY;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
@@ -165,6 +165,32 @@ fn older_copies_of_three_directories() -> Result<()> {
     story.power_loss(&[a, b, c])?;
     backups.iter().try_for_each(|(node, backup)| story[*node].restore(backup))?;
     all_five_are_needed(story, [a, b, c])
+}
+
+/// Written into the same files, an older image cannot be told from the disk itself. With commits on four nodes
+/// that does no harm.
+#[test]
+fn older_images_of_three_disks() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    story.crash(&[a, b, c]);
+    let images: Vec<_> =
+        [a, b, c].iter().map(|&node| contents(&story[node].data_dir)).collect::<Result<_>>()?;
+    story.start(&[a, b, c])?;
+    story.cast::<5>()?;
+    story.write_segments(2)?;
+    story.power_loss(&[a, b, c])?;
+    for (node, image) in [a, b, c].into_iter().zip(images) {
+        let mut newer = contents(&story[node].data_dir)?.into_keys().filter(|path| !image.contains_key(path));
+        newer.try_for_each(std::fs::remove_file)?;
+        image.iter().try_for_each(|(path, bytes)| std::fs::write(path, bytes))?;
+    }
+    story.cut_off(&[d, e]);
+    story.start(&[a, b, c])?;
+    story.expect_waiting(&[a, b, c], &[d, e])?;
+    story.heal();
+    story.expect_writes("the survivors were back")?;
+    story.finish()
 }
 
 #[test]

@@ -2,9 +2,11 @@
 
 use crate::story::{EVENTUALLY, LONG_ENOUGH, Landmark, Story, WINDOW};
 use anyhow::{Result, ensure};
-use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk};
+use caulk_lab::cluster::{BACKGROUND, Link, PROMISED_RECOVERY, caulk};
 use caulk_lab::disk::Remains;
 use caulk_node::{Loss, State, Status};
+use caulk_server::proto::etcdserverpb::PutRequest;
+use caulk_server::proto::etcdserverpb::kv_client::KvClient;
 use caulk_server::proto::log::AppendRequest;
 use caulk_server::proto::log::log_client::LogClient;
 use tonic::Code;
@@ -116,5 +118,35 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
     append(&story, old)??;
     let answer = append(&story, forgotten)?;
     ensure!(answer.as_ref().is_err_and(|error| error.code() == Code::FailedPrecondition), "{answer:?}");
+    story.finish()
+}
+
+/// Only a leader that was cut off had the entry, so it was never acknowledged. But its mark says that it was
+/// finished, and no one can know more until that disk is out of the way.
+#[test]
+fn a_loss_that_has_been_ruled_out_is_not_reported_again() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let all @ [leader, b, c, d, e] = story.cast()?;
+    story.cut_off(&[leader]);
+    story.crash(&[b, c, d, e]);
+    let put = PutRequest { key: "alone".into(), value: "never acknowledged".into(), ..Default::default() };
+    let mut kv = BACKGROUND.block_on(KvClient::connect(story[leader].endpoint()))?;
+    ensure!(BACKGROUND.block_on(kv.put(put.clone())).is_err());
+    story.power_loss(&all)?;
+    story.flip(&[leader], &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
+    story.heal();
+    story.start(&all)?;
+    story.expect_refusal(&all, "perhaps lost", |status| is_lost(status, |loss| !loss.certain))?;
+
+    story.power_loss(&[leader])?;
+    story[leader].wipe()?;
+    story.start(&[leader])?;
+    story.wait_until_whole()?;
+    story.clients.start();
+    story.expect_writes("that disk was wiped")?;
+    story.set_links(&all, &all, Link::Cut);
+    story.expect_refusal(&all, "no leader, and no loss", |status| {
+        status.leader.is_none() && status.loss.is_none()
+    })?;
     story.finish()
 }

@@ -1,0 +1,39 @@
+# Judging what real clients saw
+
+**Problem.** A chaos run kills a node several times a second, so many writes never get an answer. A linearizability
+checker must try each such write at every later point, or not at all, and a check that runs out of time proves nothing.
+
+**Options.** None of the rejected ones was built or measured.
+- *Leave them open-ended*, as Jepsen does. The search is exponential in their number.
+- *Drop those whose value no one saw.* That is sound for puts of unique values, but a delete has no value, and a dropped
+  put spoils the key's `version`.
+- *Settle them from a watch*, as etcd's robustness tests do. But here history ages out with the log, within seconds
+  at the retention that the runs use, and the watch is itself on trial.
+- *Make each write leave a trace.* Every write puts a key of its own, in the same transaction. Chosen.
+
+The ledger of those keys is read back from every node at the end. It says which writes happened, and at which revision.
+Porcupine then has no write to guess at, and a second check, which shares nothing with it, rebuilds the whole history and
+holds every read, old read and watch event against it. The price is that registers are written only by transactions.
+
+**Is the checker right?** `history/tests.rs` spoils a good record in each way that matters. Against five etcd 3.5.1 nodes,
+two of them killed twelve times, the same clients made 14,279 answered calls and the checker found nothing.
+
+**Knowing when a refusal is needless.** From outside no one can see which disk holds what. So each round starts from a
+cluster that is whole and holds no permit, and limits its harm so that the promises demand service: damage and forgetting
+on a minority, or on three whose two peers stay up, or sparing each segment on two nodes. Only the last round of a
+cluster's life is not limited, and there either outcome is accepted: every write back, or `lost`. The simulator, which
+does see the disks, judges whether such a `lost` was needed.
+
+**A wrong guess.** We first held that with harm on two nodes at most, any `lost` is needless. Seed 107 showed otherwise:
+all five lost power, and entries that only the two harmed nodes had were ruined below one's mark. They had never been
+acknowledged, but no one can know that, and R5's third row says `lost`. Such a report is now counted apart, only if it is
+not called certain and lies beyond the log of every unharmed node. The harmed disks are then wiped, and the cluster must
+go on with every acknowledged write. (Seeds have shifted since.)
+
+**What it found** is listed in [docs/promises.md](../docs/promises.md).
+
+**The harness.**
+- A port from the kernel is free only while it is held, and a crashed node holds nothing. So a cluster claims a loopback
+  subnet of its own, with ports below the ephemeral range.
+- `PR_SET_PDEATHSIG` would end children with their parent, but needs `unsafe` and follows the thread that spawned them. A
+  shell that waits on a pipe and then kills its own process group does the same with neither fault.
