@@ -41,7 +41,7 @@ pub struct Args {
     /// What each connection to the receiver of a transfer carries in a second
     #[arg(long, default_value = "12MB", value_parser = parse_size)]
     link: u64,
-    /// Where the nodes keep their data. The large state needs 30 GB there, the other trials 12 GB
+    /// Where the nodes keep their data. The large state needs about 45 GB there, the other trials 12 GB
     #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
     dir: PathBuf,
     /// Write the soak's plots as a page that needs nothing else
