@@ -125,6 +125,8 @@ pub struct Found {
     pub holdings: Holdings,
     /// How far past the mark the log may have been acknowledged.
     pub head: Head,
+    /// Up to here no intact entry can have been overlooked.
+    pub searched_to: Offset,
     /// The highest trim point that any entry read at boot names.
     pub trim: Identity,
     pub checkpoints: Vec<Checkpoint>,

@@ -4,7 +4,10 @@
 
 use crate::permits::Trios;
 use crate::seats::Moves;
-use crate::{Chain, Checkpoint, Config, Head, Holdings, Identity, Index, Members, PerMember, Pieces, Rank};
+use crate::{
+    Chain, Checkpoint, Config, Head, Holdings, Identity, Index, MAX_MEMBERS, Members, Offset, PerMember,
+    Pieces, Rank,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +21,8 @@ pub struct Answer {
     /// The highest that it may have acknowledged.
     pub head: Head,
     pub holdings: Holdings,
+    /// From here on it may hold more than it knows.
+    pub searched_to: Offset,
     pub checkpoints: Vec<Checkpoint>,
     /// Its state is in memory, so it can write a checkpoint afresh.
     pub loaded: bool,
@@ -33,7 +38,7 @@ pub enum Verdict {
         grounds: Grounds,
     },
     Lost(Loss),
-    /// It would be a loss, but these nodes may yet change that.
+    /// Everyone answered, but what these nodes are doing, or may find on their disks, could change the verdict.
     Doubtful(Members),
     /// For those who have not answered.
     Waiting(Members),
@@ -80,7 +85,8 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Tri
     let witnesses = everyone.filter(|member| chain_of(member).is_some());
     let silent = everyone.filter(|member| answers[member].is_none());
 
-    let mending = everyone.filter(|member| answers[member].as_ref().is_some_and(|answer| answer.mending));
+    let mending = who(answers, |answer| answer.mending);
+    let unsearched = |best: &Chain| who(answers, |answer| answer.searched_to <= best.end().end);
 
     // Row 1: every quorum has a member in any majority.
     let majority = witnesses.len() >= config.majority();
@@ -98,6 +104,9 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Tri
         _ => match decide_from_everyone(config, answers) {
             // A report of loss ends clients' watches and wakes a person, so it waits for rows 1 and 2.
             Verdict::Lost(_) if !mending.is_empty() => Verdict::Doubtful(mending),
+            Verdict::Target { chain, .. } if !unsearched(&chain).is_empty() => {
+                Verdict::Doubtful(unsearched(&chain))
+            }
             verdict => verdict,
         },
     }
@@ -107,14 +116,12 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Tri
 fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
     let all = || answers.0.iter().flatten();
     let runs = || all().flat_map(|answer| answer.holdings.runs()).copied();
-    let who =
-        |test: &dyn Fn(&Answer) -> bool| config.everyone().filter(|m| answers[m].as_ref().is_some_and(test));
 
     let trim = highest_trim(answers);
     let best = Chain::piece_together(trim, runs());
     let end = best.end();
-    let floors = who(&|answer| answer.floor > end.rank() || answer.commit.rank() > end.rank());
-    let heads = who(&|answer| answer.head > Head::of(end));
+    let floors = who(answers, |answer| answer.floor > end.rank() || answer.commit.rank() > end.rank());
+    let heads = who(answers, |answer| answer.head > Head::of(end));
     if !floors.is_empty() || heads.len() >= config.majority() {
         let resumes = runs().map(|run| run.after.index).filter(|&after| after > end.index).min();
         let finished = all().map(|answer| answer.floor.index).max().filter(|&floor| floor > end.index);
@@ -149,6 +156,10 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
             cause: LossCause::Checkpoints,
         }),
     }
+}
+
+fn who(answers: &PerMember<Option<Answer>>, test: impl Fn(&Answer) -> bool) -> Members {
+    Members::all(MAX_MEMBERS).filter(|member| answers[member].as_ref().is_some_and(&test))
 }
 
 pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {

@@ -69,6 +69,8 @@ pub struct Scan {
     pub trim: Identity,
     /// No byte from here on was seen to be anything but fill.
     pub written_to: Offset,
+    /// Where the search first gave up on a segment, if it did.
+    pub searched_to: Offset,
     /// Entries that the metadata does not list. They may never have been synced.
     pub unlisted: Vec<Run>,
 }
@@ -84,6 +86,7 @@ pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>
         tail: Tail { head: Head::default(), rows: Vec::new() },
         trim: Identity::GENESIS,
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
+        searched_to: Offset::MAX,
         unlisted: Vec::new(),
     };
     let owed_from = record.map_or(0, |record| record.trim.end);
@@ -139,6 +142,9 @@ impl Scan {
                 };
                 fill_from = at;
                 self.written_to = self.written_to.max(at);
+            }
+            if at < segment.end.min(span.end) {
+                self.searched_to = self.searched_to.min(at);
             }
         }
     }

@@ -160,6 +160,7 @@ impl Storage {
             moved: newest.as_ref().is_some_and(|copy| copy.metadata.machine != memory.machine()),
             holdings: scan.holdings,
             head: scan.tail.head,
+            searched_to: scan.searched_to,
             trim: scan.trim,
             checkpoints: storage.find_checkpoints(files, record.map_or(&[], |record| &record.checkpoints)),
             record: record.cloned(),
@@ -211,7 +212,9 @@ impl Storage {
             bad = self.checkpoints.verify(known.at, 0, u64::MAX, &mut |_| {}).0;
         } else {
             let doubted = lacking.ranges().iter().cloned().flatten();
-            doubted.filter(|&piece| self.checkpoints.is_bad(known.at, piece)).for_each(|piece| bad.insert(piece));
+            doubted
+                .filter(|&piece| self.checkpoints.is_bad(known.at, piece))
+                .for_each(|piece| bad.insert(piece));
         }
         Checkpoint { at: known.at, stage: if bad.is_empty() { Stage::Written } else { Stage::Lacking(bad) } }
     }
@@ -347,6 +350,15 @@ impl Storage {
         let mended = self.log.restore_fill(span)?;
         self.log.sync()?;
         Ok(mended)
+    }
+
+    /// The parts of the segments whose files have gone, or shrunk, under the running node.
+    pub fn absent_parts(&self) -> Result<Vec<Range<Offset>>, Failure> {
+        let segments = &self.log.segments;
+        let files = segments.disk.list()?;
+        let gone =
+            segments.all().filter(|segment| scan::file_length(&files, &segments.name(segment)).is_none());
+        Ok(gone.chain(scan::short_parts(segments, &files)).collect())
     }
 
     /// Rewrites the bad copies of the metadata. Returns whether there were any.

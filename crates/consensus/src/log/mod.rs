@@ -141,7 +141,10 @@ impl Log {
 
     /// Answers for `chain` from now on. It must allow `commit`. Returns the held entries that are not in it.
     pub(crate) fn adopt(&mut self, mut chain: Chain, trim: Identity) -> Vec<Run> {
-        // What this node holds before the chain's start may link an older checkpoint to it.
+        // What this node knows or holds before the chain's start may link an older checkpoint to it.
+        if self.anchored && self.chain.contains(chain.start()) {
+            self.chain.up_to(chain.start()).runs().rev().for_each(|run| chain.push_front(run));
+        }
         while let Some(last_byte) = chain.start().end.checked_sub(1)
             && let Some(run) = self.holdings.at(last_byte).filter(|run| run.contains(chain.start()))
         {

@@ -58,7 +58,7 @@ impl Consensus {
             role: Role::Follower(Following { leader: None, until: Time::MAX }),
             rounds: Default::default(),
             recovery: memo.is_none().then(|| Recovery::new(&mut rng, now, quiet_until)),
-            repair: Repair::new(&config, now),
+            repair: Repair::new(&config, now, found.searched_to),
             retention: Retention::new(now),
             peers: Default::default(),
             fitness: Default::default(),

@@ -114,7 +114,9 @@ impl Consensus {
         let chain = self.log.chain();
         let (to_mark, head) = match self.standing {
             Standing::Proven => (chain.clone(), None),
-            Standing::Unproven { mark, saved_head: head, .. } if chain.contains(mark) => (chain.up_to(mark), Some(head)),
+            Standing::Unproven { mark, saved_head: head, .. } if chain.contains(mark) => {
+                (chain.up_to(mark), Some(head))
+            }
             Standing::Unproven { mark, saved_head: head, .. } => (Chain::at(mark), Some(head)),
         };
         let durable = |checkpoint: &Checkpoint| match checkpoint.stage {

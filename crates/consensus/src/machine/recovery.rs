@@ -6,7 +6,7 @@ use crate::message::Request;
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
 use crate::{
-    Chain, Event, Grounds, Head, Identity, Loss, Member, Members, PerMember, Rng, Seats, Term, Time,
+    Chain, Event, Grounds, Head, Identity, Loss, Member, Members, Offset, PerMember, Rng, Seats, Term, Time,
 };
 
 pub struct Recovery {
@@ -101,6 +101,7 @@ impl Consensus {
             floor: floor.rank(),
             head,
             holdings: self.log.holdings().clone(),
+            searched_to: if self.log.is_anchored() { Offset::MAX } else { self.repair.searched_to },
             checkpoints: self.log.checkpoints().to_vec(),
             loaded: self.fitness.loaded,
             trim: self.log.trim(),
@@ -191,7 +192,11 @@ impl Consensus {
             }
             Verdict::Lost(_) => self.new_round(),
             // Replies get a moment to arrive before anyone is named.
-            Verdict::Doubtful(_) if !self.repair.has_looked_again => self.repair.wants_second_look = true,
+            Verdict::Doubtful(members)
+                if members.contains(self.config.me) && !self.repair.has_looked_again =>
+            {
+                self.repair.wants_second_look = true;
+            }
             Verdict::Waiting(members) | Verdict::Doubtful(members) => {
                 let settled =
                     survey.began_at.is_some_and(|at| at + self.config.heartbeat_interval * 3 <= now);

@@ -5,7 +5,7 @@ use crate::durable::Halt;
 use crate::fetch::Fetcher;
 use crate::message::{Note, Offer, Pin};
 use crate::{
-    Batch, Config, Event, Goods, Identity, Member, Pieces, Run, Stage, Task, Term, Time, Want, Write,
+    Batch, Config, Event, Goods, Identity, Member, Offset, Pieces, Run, Stage, Task, Term, Time, Want, Write,
 };
 use std::ops::Range;
 use std::time::Duration;
@@ -28,11 +28,13 @@ pub struct Repair {
     /// The disk has been searched in full since the last damage was found.
     pub has_looked_again: bool,
     pub wants_second_look: bool,
+    /// How far the boot searched the disk.
+    pub searched_to: Offset,
     spoke_at: Option<Time>,
 }
 
 impl Repair {
-    pub fn new(config: &Config, now: Time) -> Repair {
+    pub fn new(config: &Config, now: Time, searched_to: Offset) -> Repair {
         let fetcher = Fetcher::new(config.election_timeout / 2);
         Repair {
             fetcher,
@@ -40,14 +42,16 @@ impl Repair {
             progress_at: now,
             active: false,
             rebuild: false,
-            has_looked_again: false, wants_second_look: false, spoke_at: None,
+            has_looked_again: false,
+            wants_second_look: false,
+            searched_to,
+            spoke_at: None,
         }
     }
 
-    /// What is wanted has changed, so past failures say nothing.
+    /// What is wanted has changed, so past refusals say nothing.
     pub fn restart(&mut self, now: Time) {
         self.fetcher.forget_refusals(crate::Members::all(crate::MAX_MEMBERS));
-        self.hopeless.clear();
         self.progress_at = now;
     }
 
@@ -177,6 +181,7 @@ impl Consensus {
         }
         if !std::mem::replace(&mut self.repair.active, true) {
             self.repair.restart(self.now);
+            self.repair.hopeless.clear();
         }
         self.repair.fetcher.expire(self.config.peers(), self.now);
         let sources = self.reachable();
@@ -206,7 +211,9 @@ impl Consensus {
         // Its own state can replace any checkpoint.
         let self_sufficient = self.is_proven() && self.log.holes().is_empty() && self.fitness.loaded;
         let hopeful = !self.is_surveying() || self.is_proven() && progressing || self_sufficient;
-        (hopeful && self.log.is_anchored() || !self.repair.has_looked_again) && self.halted.is_none() && !self.is_serving()
+        (hopeful && self.log.is_anchored() || !self.repair.has_looked_again)
+            && self.halted.is_none()
+            && !self.is_serving()
     }
 
     /// Prefers a peer that is awake, and spares the leader.

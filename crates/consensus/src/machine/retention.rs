@@ -17,8 +17,8 @@ pub struct Retention {
     /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
     copies_behind: u8,
     refresh_at: Time,
-    /// Each with the time at which it lapses.
-    pins: PerMember<Option<(Pin, Time)>>,
+    /// What each peer last asked for and was last offered, and when each of those lapses.
+    pins: PerMember<[Option<(Pin, Time)>; 2]>,
     /// What each peer asked for, while it is being read.
     reads: PerMember<Option<Want>>,
     /// The log up to here has been handed over for deletion.
@@ -64,7 +64,11 @@ impl Retention {
     }
 
     pub fn pin(&mut self, peer: Member, pin: Pin, until: Time) {
-        self.pins[peer] = Some((pin, until));
+        self.pins[peer][0] = Some((pin, until));
+    }
+
+    pub fn pin_offer(&mut self, peer: Member, pin: Pin, until: Time) {
+        self.pins[peer][1] = Some((pin, until));
     }
 
     pub fn is_reading_for(&self, peer: Member) -> bool {
@@ -144,8 +148,16 @@ impl Consensus {
         }
         let free = if aged.end < trim.end { aged } else { trim };
         let in_bounds = |entry: &Identity| entry.end.saturating_add(self.config.pin_bytes) >= free.end;
-        let pins: Vec<Pin> =
-            self.retention.pins.0.iter().flatten().filter(|pin| now < pin.1).map(|pin| pin.0).collect();
+        let pins: Vec<Pin> = self
+            .retention
+            .pins
+            .0
+            .iter()
+            .flatten()
+            .flatten()
+            .filter(|pin| now < pin.1)
+            .map(|pin| pin.0)
+            .collect();
         let followers =
             self.leadership().into_iter().flat_map(|leadership| leadership.needs(self.alive(leadership)));
         let pinned = pins.iter().map(|pin| pin.log_after).chain(followers);

@@ -3,10 +3,11 @@
 use super::Consensus;
 use crate::message::{Note, Offer, Pin};
 use crate::{Goods, Member, Task, Time, Want};
+use std::time::Duration;
 
 impl Consensus {
     pub(super) fn on_fetch(&mut self, from: Member, want: Want, pin: Pin, urgent: bool) {
-        self.retention.pin(from, pin, self.now + self.config.election_timeout * 10);
+        self.retention.pin(from, pin, self.now + self.pin_time());
         match self.held_part(&want) {
             // One read at a time for each peer. The reply to the one under way answers this request too.
             Some(_) if self.retention.is_reading_for(from) => {}
@@ -26,6 +27,10 @@ impl Consensus {
             (Some(want), None) => self.refuse(peer, want),
             (None, None) => {}
         }
+    }
+
+    fn pin_time(&self) -> Duration {
+        self.config.election_timeout * 10
     }
 
     /// The first unbroken stretch of `want` that this node holds.
@@ -63,6 +68,11 @@ impl Consensus {
                 .map(|held| held.at)
                 .collect(),
         });
+        // The asker cannot pin what it is offered until a round trip later.
+        if let Some(&newest) = offer.as_ref().and_then(|offer| offer.checkpoints.last()) {
+            let pin = Pin { log_after: newest, checkpoint: Some(newest) };
+            self.retention.pin_offer(peer, pin, self.now + self.pin_time());
+        }
         self.note(peer, Note::Refused { want, offer });
     }
 }

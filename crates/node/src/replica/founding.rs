@@ -2,7 +2,7 @@
 //! waits for `caulk init`.
 
 use super::packet::Packet;
-use super::{Occasion, Life, Replica};
+use super::{Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
 use caulk_consensus::{Member, Members, PerMember, Time};
 use caulk_storage::ClusterId;

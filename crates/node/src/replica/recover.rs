@@ -3,7 +3,7 @@
 //! It asks every member what it holds and makes a [`Plan`]. If a person accepts that, it fences them, asks
 //! again, and gives them the ruling. It can be interrupted anywhere, and run again.
 
-use super::{Occasion, Life, Replica};
+use super::{Life, Occasion, Replica};
 use caulk_consensus::{
     Consensus, Identity, MAX_MEMBERS, Member, Members, PerMember, Ruling, Salvage, Testimony,
 };

@@ -4,7 +4,9 @@ use super::{Context, Life, Open, Replica};
 use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::status::{Damage, Loss, Role, State, Status};
-use caulk_consensus::{self as consensus, Condition, Event, Grounds, LossCause, Members, RoleName, Run};
+use caulk_consensus::{
+    self as consensus, Condition, Event, Grounds, LossCause, Members, RoleName, Run, Stage,
+};
 use caulk_storage::Boot;
 
 /// A status lists no more damage than this.
@@ -65,7 +67,8 @@ impl Open {
         status.commit_index = log.commit().index.0;
         status.checkpoint_index = log.rebuild_from().map_or(0, |at| at.index.0);
         (status.log_bytes, status.lacking_bytes) = (log.holdings().bytes(), consensus.lacking_bytes());
-        status.verified = self.scrubber.has_seen_everything();
+        let unread = log.checkpoints().iter().any(|held| held.stage == Stage::Written);
+        status.verified = self.scrubber.has_seen_everything() && !unread;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
 

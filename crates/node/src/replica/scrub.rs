@@ -19,22 +19,24 @@ const TRICKLE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(5);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
+const SLICES_PER_ROLL_CALL: u64 = 32;
 
 pub struct Scrubber {
     place: Place,
     /// `Time::MAX` while a slice is being read.
     due_at: Time,
     passes: u64,
+    /// Read so far in this pass.
+    slices: u64,
 }
 
 #[derive(Clone, Debug)]
 enum Place {
-    Start,
-    /// It stops where the log ended when the pass began, or it would chase the writes for ever.
-    Log(Range<Offset>),
+    /// The log before this offset. The newest goes first: that is where a power loss does its harm.
+    Log(Offset),
     /// The first checkpoint from this offset on, from this piece.
     Checkpoint(Offset, u32),
-    /// Likewise, it stops where the segments ended when it began.
+    /// It stops where the segments ended when it began, or it would chase the writes for ever.
     Fill(Range<Offset>),
 }
 
@@ -54,7 +56,7 @@ type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
     pub fn new(now: Time) -> Scrubber {
-        Scrubber { place: Place::Start, due_at: now, passes: 0 }
+        Scrubber { place: Place::Log(Offset::MAX), due_at: now, passes: 0, slices: 0 }
     }
 
     pub fn deadline(&self) -> Time {
@@ -106,11 +108,12 @@ impl Open {
         let (log, size) = (self.consensus.log(), context.config.slice_bytes);
         loop {
             self.scrubber.place = match self.scrubber.place.clone() {
-                Place::Start => Place::Log(0..log.holdings().runs().last().map_or(0, |run| run.last.end)),
-                Place::Log(rest) => {
-                    let run = log.holdings().runs().iter().find(|run| run.last.end > rest.start);
-                    match run.map(|run| run.after.end.max(rest.start)).filter(|&start| start < rest.end) {
-                        Some(start) => return Some(self.log_slice(start..rest.end, size)),
+                Place::Log(before) => {
+                    match log.holdings().runs().iter().rfind(|run| run.after.end < before) {
+                        Some(run) => {
+                            let end = run.last.end.min(before);
+                            return Some(self.log_slice(end.saturating_sub(size)..end));
+                        }
                         None => Place::Checkpoint(0, 0),
                     }
                 }
@@ -143,13 +146,13 @@ impl Open {
         }
     }
 
-    fn log_slice(&self, rest: Range<Offset>, size: u64) -> Slice {
-        let (reader, span) = (self.reader(), rest.start..rest.end.min(rest.start + size));
+    fn log_slice(&self, span: Range<Offset>) -> Slice {
+        let reader = self.reader();
         Box::new(move |pace| {
             let bytes = span.end - span.start;
             pace.spend(bytes);
             let doubt = (!reader.is_sound(span.clone())).then(|| Doubt::Log(span.clone()));
-            Scrubbed { next: Place::Log(span.end..rest.end), bytes, doubt }
+            Scrubbed { next: Place::Log(span.start), bytes, doubt }
         })
     }
 
@@ -177,15 +180,21 @@ impl Open {
         })
     }
 
+    /// The metadata, and that every segment is there at its size: too cheap to leave for once in a pass.
+    fn call_the_roll(&mut self, context: &mut Context) -> Result<(), Failure> {
+        context.report_blemish(self.storage.mend_metadata()?, "a copy of the metadata");
+        self.storage.absent_parts()?.into_iter().try_for_each(|span| self.examine_log(context, span))
+    }
+
     pub(super) fn on_scrubbed(&mut self, context: &mut Context, scrubbed: Scrubbed) -> Result<(), Failure> {
-        let first_slice = matches!(&self.scrubber.place, Place::Log(rest) if rest.start == 0);
         let pause = if self.scrubber.has_seen_everything() { TRICKLE } else { Duration::ZERO };
         (self.scrubber.place, self.scrubber.due_at) = (scrubbed.next, context.now() + pause);
         context.counters.bytes_scrubbed += scrubbed.bytes;
         self.flush(context)?;
-        if first_slice {
-            context.report_blemish(self.storage.mend_metadata()?, "a copy of the metadata");
+        if self.scrubber.slices.is_multiple_of(SLICES_PER_ROLL_CALL) {
+            self.call_the_roll(context)?;
         }
+        self.scrubber.slices += 1;
         match scrubbed.doubt {
             None => {}
             Some(Doubt::Log(span)) => self.examine_log(context, span)?,
