@@ -15,7 +15,7 @@ use caulk_node::Snapshot;
 use caulk_node::kv::Revision;
 use sha2::{Digest, Sha256};
 
-const MAGIC: &[u8; 16] = b"caulk backup v1\n";
+pub(crate) const MAGIC: &[u8; 16] = b"caulk backup v1\n";
 const NO_MORE_CHUNKS: u32 = u32::MAX;
 const ALIGNMENT: usize = 512;
 const DIGEST_BYTES: usize = 32;

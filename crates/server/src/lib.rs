@@ -10,6 +10,8 @@ pub mod client;
 pub mod dial;
 mod driver;
 mod front;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod handle;
 mod logging;
 mod machine;

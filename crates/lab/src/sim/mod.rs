@@ -8,12 +8,14 @@
 //! | `schedule`, `liveness` | when it does, and what the cluster owes once it has stopped |
 //! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
 //! | `clients` | what the answers must be |
-//! | `script` | stories that are written by hand instead |
+//! | `script`, `fuzz` | stories that are written by hand instead, and forged bytes |
 
 mod campaign;
 mod clients;
 mod dice;
 mod faults;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod host;
 mod liveness;
 mod network;
@@ -24,6 +26,8 @@ mod schedule;
 #[cfg(test)]
 mod script;
 mod setup;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod world;
 
@@ -49,8 +53,7 @@ pub struct Run {
 }
 
 pub fn run_seed(seed: u64, detail: Detail) -> Run {
-    let mut rng = Rng::with_seed(seed);
-    let mut world = World::new(Setup::draw(&mut rng), rng, detail);
+    let mut world = World::from_seed(seed, detail);
     note!(world, Story, "seed {seed}: {:?}", world.setup);
     let result = panics::capture(|| {
         world.found()?;
@@ -64,6 +67,11 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
 }
 
 impl World {
+    fn from_seed(seed: u64, detail: Detail) -> World {
+        let mut rng = Rng::with_seed(seed);
+        World::new(Setup::draw(&mut rng), rng, detail)
+    }
+
     fn conclude(mut self, stop: Option<Stop>) -> Run {
         note!(self, Story, "== {}", stop.as_ref().map_or("all is well".into(), Stop::to_string));
         self.setup.everyone().iter().for_each(|member| _ = self.end_process(member));

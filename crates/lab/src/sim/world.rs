@@ -13,7 +13,8 @@ use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{
-    ClusterId, Done, Founding, Job, Node, Output, Pace, Request, RequestId, Role, State, Status, StreamId,
+    ClusterId, Done, Founding, Job, Level, Node, Output, Pace, Request, RequestId, Role, State, Status,
+    StreamId,
 };
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -430,6 +431,15 @@ impl World {
                 let slowest = self.setup.timing.job * if self.rng.percent(3) { 10 } else { 1 };
                 let start = at + self.rng.up_to(slowest);
                 self.schedule(start, Event::Job { member, life: self[member].life, job });
+            }
+            Output::Notice { level: Level::Error, text }
+                if self.status(member).is_some_and(|status| status.loss.is_some()) =>
+            {
+                if text.contains(" lost: ") && self.oracle.why_refuse().is_none() {
+                    return Err(Stop::NeedlessRefusal(format!(
+                        "there is no loss, and {member:?} says: {text}"
+                    )));
+                }
             }
             Output::Moved { .. } | Output::Notice { .. } => {}
         }

@@ -5,7 +5,7 @@
 //! business; here requests are only converted, and checked for what is wrong with them as messages.
 
 mod api;
-mod calls;
+pub(crate) mod calls;
 mod metrics;
 mod probes;
 #[cfg(test)]

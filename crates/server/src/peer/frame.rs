@@ -34,7 +34,7 @@ pub(super) async fn write(stream: &mut (impl AsyncWrite + Unpin), messages: &[By
 }
 
 /// Each message gets an allocation of its own, so that one that the node keeps pins no shared buffer.
-pub(super) async fn read(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Bytes> {
+pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Bytes> {
     let garbled = || io::Error::new(io::ErrorKind::InvalidData, "it does not speak caulk's peer protocol");
     let found = stream.read_u128_le().await?;
     let length = found as u32 as usize;

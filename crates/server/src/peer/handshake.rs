@@ -126,6 +126,13 @@ impl Greeter {
         Ok(Some((stream, Caller { member: hello.from, lane: hello.lane, process: hello.process })))
     }
 
+    /// Decodes and checks a greeting, and does no more.
+    #[cfg(any(test, fuzzing))]
+    pub(crate) fn hear(&self, bytes: &[u8]) {
+        _ = postcard::from_bytes(bytes).map(|hello| self.check(&hello));
+        _ = postcard::from_bytes::<Result<Welcome, String>>(bytes);
+    }
+
     fn hello(&self, to: Member, lane: Lane) -> Hello {
         let roster = &self.roster;
         Hello {

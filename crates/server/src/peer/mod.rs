@@ -4,7 +4,7 @@
 //! So no rule is needed for who calls whom, and messages go only to the address that this node believes in.
 //! All of it runs on the node's own thread: a message is read and handled within one wake-up.
 
-mod frame;
+pub(crate) mod frame;
 mod handshake;
 mod inbound;
 mod outbound;

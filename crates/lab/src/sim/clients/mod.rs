@@ -277,7 +277,7 @@ impl Clients {
         let Request::Kv { command: Command::Op(op), .. } = &request else {
             return Err(Stop::Violation(format!("{request:?} changed a key")));
         };
-        let (outcome, next) = self.model.latest().execute(op);
+        let (outcome, next) = self.model.latest().execute(op, &self.model);
         let orphan = next
             .events
             .iter()

@@ -55,9 +55,9 @@ impl Model {
 
 impl Version {
     /// What `op` answers here, and what it leaves. That has no events if it changed nothing.
-    pub fn execute(&self, op: &Op) -> (Outcome, Version) {
+    pub fn execute(&self, op: &Op, past: &Model) -> (Outcome, Version) {
         let mut next = self.successor();
-        (next.apply(op), next)
+        (next.apply(op, past), next)
     }
 
     pub fn without_lease(&self, lease: LeaseId) -> Version {
@@ -82,9 +82,9 @@ impl Version {
         self.keys.values().filter(|kv| covers(keys, &kv.key))
     }
 
-    fn apply(&mut self, op: &Op) -> Outcome {
+    fn apply(&mut self, op: &Op, past: &Model) -> Outcome {
         match op {
-            Op::Range(range) => self.range(range),
+            Op::Range(range) => past.at(range.revision).unwrap_or(self).range(range),
             Op::Put(put) => {
                 let previous = self.keys.get(&put.key).cloned();
                 let kv = KeyValue {
@@ -110,7 +110,7 @@ impl Version {
             Op::Txn(txn) => {
                 let succeeded = txn.compares.iter().all(|compare| self.holds(compare));
                 let branch = if succeeded { &txn.success } else { &txn.failure };
-                let respond = |op| Response { revision: Revision(0), outcome: self.apply(op) };
+                let respond = |op| Response { revision: Revision(0), outcome: self.apply(op, past) };
                 Outcome::Txn { succeeded, responses: branch.iter().map(respond).collect() }
             }
         }

@@ -109,7 +109,7 @@ impl Clients {
                 Response { revision: response.revision, outcome: at(response.revision)?.range(range) }
             }
             _ => {
-                let (outcome, next) = at(response.revision)?.execute(op);
+                let (outcome, next) = at(response.revision)?.execute(op, &self.model);
                 expect(next.events.is_empty(), "it is acknowledged and not committed")?;
                 Response { revision: response.revision, outcome }
             }
@@ -136,6 +136,10 @@ impl Clients {
                 (range.revision, *serializable)
             }
             Request::Kv { command: Command::Compact(revision), .. } => (*revision, false),
+            Request::Kv { command: Command::Op(Op::Txn(txn)), .. } => match txn.success.last() {
+                Some(Op::Range(range)) => (range.revision, false),
+                _ => (Revision(0), false),
+            },
             _ => (Revision(0), false),
         };
         let is_possible = match (error, &call.request) {

@@ -106,7 +106,8 @@ impl Clients {
                 let mut success = vec![self.draw_put(key.clone(), LeaseId(0))];
                 if self.rng.percent(30) {
                     success.push(self.draw_put("guarded".into(), LeaseId(0)));
-                    success.push(Op::Range(Range { keys: self.draw_keys(), ..Range::default() }));
+                    let revision = if self.rng.percent(30) { self.draw_old_revision() } else { Revision(0) };
+                    success.push(Op::Range(Range { keys: self.draw_keys(), revision, ..Range::default() }));
                 }
                 guarded(key, guard, success)
             }

@@ -105,6 +105,9 @@ impl Oracle {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
             Cause::Injury(_) => is_silent && known.end_hidden_at.is_some(),
         };
+        if is_silent || is_damage {
+            known.confessed.clear();
+        }
         known.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });

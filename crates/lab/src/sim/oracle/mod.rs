@@ -24,6 +24,7 @@ use caulk_node::{ClusterId, Damage, Role, State, Status};
 use ledger::Ledger;
 pub use ledger::Written;
 pub use losses::Cause;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,6 +63,8 @@ struct Known {
     /// When that was last so. A disk that goes back in time brings it back.
     end_hidden_at: Option<Duration>,
     wiped: bool,
+    /// The entries that it has called damaged since it last served, and since the last fault to its disk.
+    confessed: Vec<RangeInclusive<u64>>,
 }
 
 /// What the world saw of one step.
@@ -164,6 +167,7 @@ impl Oracle {
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
+        self.check_repairs(member, seen, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
         {
             self.tally.add("elections won", 1);
@@ -180,6 +184,31 @@ impl Oracle {
         let decided = self.ledger.trim;
         require!(seen.trim.index <= decided.index, "{member:?} trims to {:?}, beyond {decided:?}", seen.trim);
         Ok(entries)
+    }
+
+    /// Known damage stays known until it is mended, also across a crash.
+    fn check_repairs(&mut self, member: Member, seen: &Sighting, status: &Status) -> Check {
+        let known = &mut self.nodes[member];
+        for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
+            if let Damage::Entries { first, last, .. } = *damage {
+                known.confessed.push(first..=last);
+            }
+        }
+        if status.state != State::Serving || known.confessed.is_empty() {
+            return Ok(());
+        }
+        let confessed = std::mem::take(&mut known.confessed);
+        let shared = self.ledger.branch(seen.end).last().map_or(seen.end, |entry| entry.parent);
+        let owed = self.ledger.committed_after(seen.trim.index).iter();
+        for entry in
+            owed.take_while(|entry| self.ledger.is_committed(shared) && entry.identity.index <= shared.index)
+        {
+            let was_damaged = confessed.iter().any(|entries| entries.contains(&entry.identity.index.0));
+            let is_sound =
+                !was_damaged || self.nodes[member].injured_while_running || self.holds(member, entry);
+            require!(is_sound, "{member:?} serves, and has not mended {:?}", entry.identity);
+        }
+        Ok(())
     }
 
     /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.

@@ -21,7 +21,7 @@ pub struct Call {
     /// `package.Service/Method`.
     pub name: &'static str,
     /// Below `/v3/`.
-    pub(super) paths: &'static [&'static str],
+    pub paths: &'static [&'static str],
     pub(super) function: Function,
     pub meters: Arc<CallMeters>,
 }

@@ -79,6 +79,7 @@ impl Transports {
                 }
             }
         })
+        .fuse()
         .boxed()
     }
 

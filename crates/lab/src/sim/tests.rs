@@ -1,0 +1,57 @@
+//! The share of the simulator that every test run makes. `docs/testing.md` has the long runs.
+
+use super::{Args, Detail, run, run_seed};
+use crate::Findings;
+use std::io::Write;
+
+fn simulate(first_seed: u64, seeds: u64) -> super::Report {
+    let report =
+        run(&Args { seeds, first_seed, crashes: None, fail_fast: true, trace: Detail::Off, threads: None });
+    assert!(report.held(), "{:?}\n{report}", report.failures);
+    report
+}
+
+#[test]
+fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
+    let report = simulate(0, 1500);
+    let marks = [
+        "ambushes",
+        "checks that a bare healthy majority resumes",
+        "checks that a follower recovers without an election",
+        "checks that a transfer outruns trimming",
+        "checks that two survivors and one more resume",
+        "crashes between two calls to the disk",
+        "disks moved",
+        "disks wiped",
+        "injuries to a running node",
+        "leases ended",
+        "older copies put back",
+        "power losses that tore a write",
+        "power losses that undid a sync",
+        "seeds with five members and no fsync window",
+        "seeds with five members and strict recovery",
+        "seeds with one member",
+        "seeds with three members",
+        "trims",
+        "watch events checked",
+    ];
+    marks.iter().for_each(|mark| assert!(report.tally.contains_key(mark), "there were no {mark}"));
+    assert!(report.correct_refusals > 0);
+}
+
+#[test]
+fn fresh_seeds_keep_the_promises() {
+    let first_seed = fastrand::u64(1 << 32..1 << 48);
+    // Past the harness's capture, so that it shows even if the run is cut short.
+    _ = writeln!(std::io::stderr(), "caulk-lab sim --first-seed {first_seed} --seeds 500");
+    simulate(first_seed, 500);
+}
+
+#[test]
+fn a_seed_replays_exactly_and_tracing_changes_nothing() {
+    for seed in 0..8 {
+        let traced = run_seed(seed, Detail::All);
+        assert!(traced == run_seed(seed, Detail::All), "seed {seed} went another way");
+        assert_eq!(traced.tally, run_seed(seed, Detail::Off).tally);
+    }
+}

@@ -1,0 +1,70 @@
+//! Fuzz targets for the bytes that reach the server from a socket or a backup. Each asks only that nothing
+//! panics. `fuzz/` runs these under libFuzzer.
+
+use crate::backup::{Backup, MAGIC};
+use crate::peer::Greeter;
+use crate::settings::Roster;
+use crate::{Handle, ServeArgs, client};
+use bytes::Bytes;
+use clap::{Args, FromArgMatches};
+use http_body_util::{BodyExt, Full};
+use sha2::{Digest, Sha256};
+use std::pin::pin;
+use std::sync::LazyLock;
+use std::task::{Context, Waker};
+
+static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
+    let matches = ServeArgs::augment_args(clap::Command::new("serve")).get_matches_from(["serve"]);
+    ServeArgs::from_arg_matches(&matches).expect("defaults parse").roster().expect("defaults agree")
+});
+
+/// A request to the client port. The first byte chooses the call, and the second gRPC or JSON.
+pub fn port(input: &[u8]) {
+    let Some((&[call, transport], body)) = input.split_first_chunk() else { return };
+    let calls = client::calls::all();
+    let call = &calls[usize::from(call) % calls.len()];
+    let grpc = || http::Request::post(format!("/{}", call.name)).header("content-type", "application/grpc");
+    let request = match (transport % 3, call.paths.first()) {
+        (0, Some(path)) => http::Request::post(format!("/v3/{path}")).body(body.to_vec()),
+        (1, _) => grpc().body([&[0], &(body.len() as u32).to_be_bytes()[..], body].concat()),
+        _ => grpc().body(body.to_vec()),
+    };
+    let service = client::service(Handle::new(&ROSTER), client::Settings::default());
+    until_it_waits(async {
+        let response =
+            service.call(request.expect("a valid request").map(|body| Full::new(Bytes::from(body)))).await;
+        _ = response.into_body().collect().await;
+    });
+}
+
+/// What a caller on the peer port sends first: as it comes, and as if its frame had checked.
+pub fn link(input: &[u8]) {
+    until_it_waits(async { _ = crate::peer::frame::read(&mut &input[..], 1 << 20).await });
+    Greeter::new(ROSTER.clone(), Handle::new(&ROSTER), None, Vec::new()).hear(input);
+}
+
+/// A backup whose digest is right.
+pub fn backup(input: &[u8]) {
+    let mut file = [MAGIC, input].concat();
+    file.extend(Sha256::digest(&file));
+    _ = Backup::read(file.into());
+}
+
+/// There is no node, so whatever gets as far as asking it goes no further.
+fn until_it_waits(work: impl Future<Output = ()>) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().expect("a runtime");
+    let _inside = runtime.enter();
+    _ = pin!(work).poll(&mut Context::from_waker(Waker::noop()));
+}
+
+#[test]
+fn random_inputs_cause_no_panic() {
+    use rand::{RngExt, SeedableRng};
+    let mut rng = rand::rngs::SmallRng::seed_from_u64(0);
+    for _ in 0..3000 {
+        // Small numbers make likely tags and lengths.
+        let mut input: Vec<u8> = (0..rng.random_range(2..24)).map(|_| rng.random_range(0..32)).collect();
+        input[0] = rng.random();
+        [port, link, backup].iter().for_each(|target| target(&input));
+    }
+}
