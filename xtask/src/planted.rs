@@ -5,7 +5,7 @@ use crate::{cargo, root, target_dir};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 #[derive(clap::Args)]
@@ -65,25 +65,22 @@ pub fn hunt_all(args: &Args) -> Result<()> {
     let mut bugs = catalogue()?;
     bugs.retain(|bug| args.names.is_empty() || args.names.contains(&bug.name));
     ensure!(bugs.len() >= args.names.len(), "planted-bugs.toml does not have all of {:?}", args.names);
-    let tree = target_dir().join("planted-bugs/tree");
-    let (mut hunts, mut seeds) = (Vec::new(), 0);
+    let workshop = target_dir().join("planted-bugs");
+    let control = build(&workshop, None)?;
+    let mut hunts = Vec::new();
     for bug in &bugs {
-        let mut report = simulate(&tree, Some(bug), args, u64::MAX)?;
-        let (crashes, caught) = (report.crashes, report.failures.pop());
-        match &caught {
+        let hunt = hunt(bug, &build(&workshop, Some(bug))?, &control, args)?;
+        let Hunt { name, crashes, caught } = &hunt;
+        match caught {
             Some(Failure { seed, what }) => {
-                println!("{:<28} caught after {crashes:>7} crashes, in seed {seed}: {what:.110}", bug.name);
-                seeds = seeds.max(report.seeds);
+                println!("{name:<32} caught after {crashes:>7} crashes, in seed {seed}: {what:.100}")
             }
-            None => println!("{:<28} NOT CAUGHT in {crashes} crashes", bug.name),
+            None => println!("{name:<32} NOT CAUGHT in {crashes} crashes"),
         }
-        hunts.push(Hunt { name: bug.name.clone(), crashes, caught });
+        hunts.push(hunt);
     }
-    // A seed that fails anyway has caught nothing.
-    let control = simulate(&tree, None, args, seeds)?;
-    ensure!(control.failures.is_empty(), "seed {} fails with no bug planted", control.failures[0].seed);
     let (planted, caught) = (hunts.len(), hunts.iter().filter(|hunt| hunt.caught.is_some()).count());
-    println!("Caught {caught} of {planted}. With no bug planted, the same {seeds} seeds pass.");
+    println!("Caught {caught} of {planted}.");
     if args.json {
         println!("{}", serde_json::json!({ "planted": planted, "caught": caught, "bugs": hunts }));
     }
@@ -95,20 +92,48 @@ fn catalogue() -> Result<Vec<Bug>> {
     Ok(toml::from_str::<Catalogue>(&fs::read_to_string(root().join("xtask/planted-bugs.toml"))?)?.bug)
 }
 
-fn simulate(tree: &Path, bug: Option<&Bug>, args: &Args, seeds: u64) -> Result<Report> {
-    for part in ["Cargo.toml", "Cargo.lock", "crates", "xtask"] {
-        copy(Path::new(part), tree, bug)?;
+/// A seed that also fails with no bug planted has caught nothing.
+fn hunt(bug: &Bug, simulator: &Path, control: &Path, args: &Args) -> Result<Hunt> {
+    let (mut hunt, mut next_seed) =
+        (Hunt { name: bug.name.clone(), crashes: 0, caught: None }, args.first_seed);
+    while hunt.caught.is_none() && hunt.crashes < args.crashes {
+        let mut report = simulate(simulator, next_seed, u64::MAX, args.crashes - hunt.crashes)?;
+        (hunt.crashes, next_seed) = (hunt.crashes + report.crashes, next_seed + report.seeds);
+        let Some(failure) = report.failures.pop() else { break };
+        if simulate(control, failure.seed, 1, u64::MAX)?.failures.is_empty() {
+            hunt.caught = Some(failure);
+        } else {
+            eprintln!("warning: seed {} fails with no bug planted", failure.seed);
+        }
     }
-    let target = tree.with_file_name("target");
+    Ok(hunt)
+}
+
+/// Returns the program. The tree is copied once, with no bug, so that later edits to it do not come in between.
+fn build(workshop: &Path, bug: Option<&Bug>) -> Result<PathBuf> {
+    let (original, tree, target) =
+        (workshop.join("original"), workshop.join("tree"), workshop.join("target"));
+    for part in ["Cargo.toml", "Cargo.lock", "crates", "xtask"].map(Path::new) {
+        if bug.is_none() {
+            copy(root(), &original, part, None)?;
+        }
+        copy(&original, &tree, part, bug)?;
+    }
     let mut build = cargo(["build", "--quiet", "--release", "--locked", "--package", "caulk-lab"]);
     build.current_dir(tree).env("CARGO_TARGET_DIR", &target).env("RUSTFLAGS", "--cap-lints allow");
     build.env("CARGO_PROFILE_RELEASE_INCREMENTAL", "true").env("CARGO_PROFILE_RELEASE_LTO", "off");
     build.env("CARGO_PROFILE_RELEASE_DEBUG", "false").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "256");
-    ensure!(build.status()?.success(), "{} does not build", bug.map_or("the tree", |bug| &bug.name));
-    let mut sim = Command::new(target.join("release/caulk-lab"));
+    let name = bug.map_or("no-bug", |bug| &bug.name);
+    ensure!(build.status()?.success(), "{name} does not build");
+    let program = workshop.join(format!("caulk-lab-{name}"));
+    fs::copy(target.join("release/caulk-lab"), &program)?;
+    Ok(program)
+}
+
+fn simulate(program: &Path, first_seed: u64, seeds: u64, crashes: u64) -> Result<Report> {
+    let mut sim = Command::new(program);
     sim.args(["sim", "--json", "--fail-fast"]).stderr(Stdio::null());
-    for (flag, number) in [("--seeds", seeds), ("--first-seed", args.first_seed), ("--crashes", args.crashes)]
-    {
+    for (flag, number) in [("--first-seed", first_seed), ("--seeds", seeds), ("--crashes", crashes)] {
         sim.arg(flag).arg(number.to_string());
     }
     let output = String::from_utf8(sim.output()?.stdout)?;
@@ -116,14 +141,15 @@ fn simulate(tree: &Path, bug: Option<&Bug>, args: &Args, seeds: u64) -> Result<R
 }
 
 /// Writes only what differs, so that cargo builds only that again.
-fn copy(path: &Path, tree: &Path, bug: Option<&Bug>) -> Result<()> {
-    let (from, to) = (root().join(path), tree.join(path));
+fn copy(source: &Path, tree: &Path, path: &Path, bug: Option<&Bug>) -> Result<()> {
+    let (from, to) = (source.join(path), tree.join(path));
     if from.is_dir() {
         fs::create_dir_all(&to)?;
         for stale in fs::read_dir(&to)?.flatten().filter(|entry| !from.join(entry.file_name()).exists()) {
             fs::remove_file(stale.path()).or_else(|_| fs::remove_dir_all(stale.path()))?;
         }
-        return fs::read_dir(from)?.try_for_each(|entry| copy(&path.join(entry?.file_name()), tree, bug));
+        return fs::read_dir(from)?
+            .try_for_each(|entry| copy(source, tree, &path.join(entry?.file_name()), bug));
     }
     let mut bytes = fs::read(from)?;
     for edit in bug.iter().flat_map(|bug| &bug.edit).filter(|edit| Path::new(&edit.file) == path) {

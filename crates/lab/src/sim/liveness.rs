@@ -7,7 +7,7 @@ use super::trace::{note, standing};
 use super::world::{Deed, World};
 use crate::disk::Remains;
 use caulk_consensus::{Member, Members};
-use caulk_node::{Index, Role, State};
+use caulk_node::{Role, State};
 use std::time::Duration;
 
 /// Promise 5.
@@ -205,10 +205,7 @@ impl World {
             }
             None if reports => {
                 let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
-                let truth = self.oracle.describe_copies(Index(loss.map_or(1, |loss| loss.first)));
-                Err(Stop::NeedlessRefusal(format!(
-                    "a loss is reported, and there is none ({truth}): {nodes}"
-                )))
+                Err(self.oracle.deny_loss(loss, &nodes))
             }
             None => Err(Stop::NeedlessRefusal(format!(
                 "no write, or some node did not {goal}, in {RESUME_WITHIN:?}: {nodes}"

@@ -432,13 +432,10 @@ impl World {
                 let start = at + self.rng.up_to(slowest);
                 self.schedule(start, Event::Job { member, life: self[member].life, job });
             }
-            Output::Notice { level: Level::Error, text }
-                if self.status(member).is_some_and(|status| status.loss.is_some()) =>
-            {
-                if text.contains(" lost: ") && self.oracle.why_refuse().is_none() {
-                    return Err(Stop::NeedlessRefusal(format!(
-                        "there is no loss, and {member:?} says: {text}"
-                    )));
+            // A node's own verdict, as opposed to a peer's that it repeats.
+            Output::Notice { level: Level::Error, text } if text.contains(" lost: ") => {
+                if let Some(loss) = self.status(member).and_then(|status| status.loss.as_ref()) {
+                    self.oracle.check_report(loss, &format!("{member:?} says: {text}"))?;
                 }
             }
             Output::Moved { .. } | Output::Notice { .. } => {}

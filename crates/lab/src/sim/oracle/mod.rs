@@ -20,7 +20,7 @@ use super::trace::standing;
 use crate::disk::Rng;
 use crate::disk::damage::Spot;
 use caulk_consensus::{Identity, Index, Member, Members, PerMember, Term};
-use caulk_node::{ClusterId, Damage, Role, State, Status};
+use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use ledger::Ledger;
 pub use ledger::Written;
 pub use losses::Cause;
@@ -63,6 +63,8 @@ struct Known {
     /// When that was last so. A disk that goes back in time brings it back.
     end_hidden_at: Option<Duration>,
     wiped: bool,
+    /// Since it last served, a read has failed that need not fail again.
+    misread: bool,
     /// The entries that it has called damaged since it last served, and since the last fault to its disk.
     confessed: Vec<RangeInclusive<u64>>,
 }
@@ -143,7 +145,7 @@ impl Oracle {
         }
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
-            self.nodes[member].end_hidden = true;
+            (self.nodes[member].end_hidden, self.nodes[member].misread) = (true, true);
         }
         if activity.memo_deleted {
             self.handle_memo_lost(member);
@@ -164,6 +166,7 @@ impl Oracle {
         if status.state == State::Serving {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
+            known.misread = false;
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
@@ -255,11 +258,23 @@ impl Oracle {
         Ok(())
     }
 
-    /// The entries with this index, and who holds each.
-    pub fn describe_copies(&self, index: Index) -> String {
-        let entries = self.ledger.ending_in(0..u64::MAX).filter(|entry| entry.identity.index == index);
-        let copies = entries.map(|entry| format!("{:?} is on {:?}", entry.identity, self.copies(entry)));
-        format!("{:?} is committed; {}", self.ledger.top(), copies.collect::<Vec<_>>().join(", "))
+    /// A node reports this loss, and by the oracle there is none.
+    pub fn deny_loss(&self, loss: Option<&Loss>, context: &str) -> Stop {
+        let first = Index(loss.map_or(1, |loss| loss.first));
+        let entries = self.ledger.ending_in(0..u64::MAX).filter(|entry| entry.identity.index == first);
+        let copies: String =
+            entries.map(|entry| format!(", {:?} is on {:?}", entry.identity, self.copies(entry))).collect();
+        let (top, hidden) =
+            (self.ledger.top(), self.setup.everyone().filter(|member| self.nodes[member].end_hidden));
+        Stop::NeedlessRefusal(format!(
+            "there is no loss ({top:?} is committed{copies}, {hidden:?} have lost their ends): {context}"
+        ))
+    }
+
+    /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
+    pub fn check_report(&self, loss: &Loss, context: &str) -> Check {
+        let is_founded = self.nodes.0.iter().any(|known| known.misread) || self.why_refuse().is_some();
+        if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
 
     /// A byte of one of the newest entries, or just past them.
