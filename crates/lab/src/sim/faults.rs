@@ -103,7 +103,12 @@ impl World {
             world.tally.add("power losses that undid a sync", (aftermath.broken_promises > 0).into());
             // The slowest clock takes a ninth longer over it.
             let since = world.now.saturating_sub(forget * 10 / 9);
-            Cause::PowerLoss { lied: aftermath.broken_promises > 0, garbled: aftermath.garbled > 0, since }
+            Cause::PowerLoss {
+                lied: aftermath.broken_promises > 0,
+                torn: aftermath.torn > 0,
+                garbled: aftermath.garbled > 0,
+                since,
+            }
         })
     }
 

@@ -37,7 +37,7 @@ impl Excuse {
                 "refused for an entry that was finished, never acknowledged, and is gone"
             }
             Excuse::TailsUnknown => {
-                "refused because a majority lost both their power and the end of their logs"
+                "refused because a majority lost both their memos and the ends of their logs"
             }
         }
     }

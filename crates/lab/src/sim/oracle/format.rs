@@ -47,11 +47,13 @@ pub fn entry(cluster: ClusterId, run: Run, header_and_payload: &[u8]) -> Option<
     caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
 }
 
-/// Where the first word of the fill shows in `bytes`, which lie at `start`.
-pub fn find_fill(cluster: ClusterId, start: Offset, bytes: &[u8]) -> Option<Offset> {
-    let mut words = (start..).step_by(8).zip(bytes.as_chunks().0);
-    words
-        .find(|&(at, word)| *word == Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes())
+/// Where the fill shows in `bytes`, which lie at `start`.
+pub fn fill_words(cluster: ClusterId, start: Offset, bytes: &[u8]) -> impl Iterator<Item = Offset> {
+    let fill = move |at| Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes();
+    (start..)
+        .step_by(8)
+        .zip(bytes.as_chunks().0)
+        .filter(move |&(at, word)| *word == fill(at))
         .map(|(at, _)| at)
 }
 

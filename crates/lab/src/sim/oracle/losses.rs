@@ -15,6 +15,7 @@ pub enum Cause {
     /// `since` is the earliest time, by the world's clock, of anything that it may have undone.
     PowerLoss {
         lied: bool,
+        torn: bool,
         garbled: bool,
         since: Duration,
     },
@@ -83,7 +84,11 @@ impl Oracle {
         let is_damage = matches!(cause, Cause::Injury(_)) && !is_silent;
         for entry in lost {
             let fate = entry.fate.get();
-            let (dropped, destroyed) = (fate.dropped || is_silent, fate.destroyed || is_damage);
+            // A tear can leave less than a word of the fill, and then looks just like damage.
+            let is_ambiguous =
+                matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_fill(member, &entry);
+            let (dropped, destroyed) =
+                (fate.dropped || is_silent, fate.destroyed || is_damage || is_ambiguous);
             let extinct = fate.extinct || (dropped || destroyed) && self.copies(&entry).is_empty();
             entry.fate.set(Fate { dropped, destroyed, extinct });
         }
@@ -108,6 +113,8 @@ impl Oracle {
         if is_silent || is_damage {
             known.confessed.clear();
         }
+        // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
+        known.memo_lost |= matches!(cause, Cause::Injury(Injury::OlderCopy));
         known.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
@@ -137,6 +144,11 @@ impl Oracle {
         }
     }
 
+    fn shows_fill(&self, member: Member, entry: &Written) -> bool {
+        let bytes = platter::read_log(self.host(member), entry.start()..entry.identity.end);
+        format::fill_words(self.cluster(), entry.start(), &bytes).next().is_some()
+    }
+
     /// Whether, past the mark, the last thing before the fill is an intact entry or a visibly unfinished one.
     fn shows_its_end(&self, member: Member) -> bool {
         let (host, intact) = (self.host(member), self.survey(member));
@@ -146,7 +158,10 @@ impl Oracle {
             None => intact.last().map_or(0, |entry| entry.identity.end),
         };
         let log = platter::read_log(host, start..platter::extent(host).end);
-        let Some(fill) = format::find_fill(self.cluster(), start, &log) else { return false };
+        let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.identity.end);
+        let Some(fill) = format::fill_words(self.cluster(), start, &log).find(|&at| !is_padding(at)) else {
+            return false;
+        };
         let ends = intact.iter().map(|entry| entry.identity.end).filter(|&end| end <= fill);
         let end = ends.fold(start, Offset::max);
         let is_torn = |entry: &Rc<Written>| {
@@ -222,7 +237,8 @@ impl Oracle {
         let top = self.ledger.top();
         let mut beyond =
             self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.identity.rank() > top.rank());
-        let was_finished_and_is_gone = |entry: &Rc<Written>| entry.fate.get().extinct && is_gone(entry);
+        let was_finished_and_is_gone =
+            |entry: &Rc<Written>| (entry.fate.get().dropped || entry.fate.get().destroyed) && is_gone(entry);
         if beyond.any(|entry| self.ledger.branch(entry.identity).any(was_finished_and_is_gone)) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }

@@ -53,7 +53,7 @@ struct Known {
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
-    /// It has begun to recover, so its memo no longer says where its log ended.
+    /// It has begun to recover, so its memo will not say where its log ended when it next opens its disk.
     recovering: bool,
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
@@ -128,13 +128,15 @@ impl Oracle {
     }
 
     pub fn handle_start(&mut self, member: Member) {
-        self.nodes[member].injured_while_running = false;
+        let known = &mut self.nodes[member];
+        known.injured_while_running = false;
+        known.memo_lost |= known.recovering;
+        known.recovering |= known.unproven;
         self.look_for_metadata(member);
     }
 
     fn look_for_metadata(&mut self, member: Member) {
         if self.nodes[member].injured && platter::mark(self.host(member)).is_none() {
-            self.nodes[member].memo_lost |= self.nodes[member].recovering;
             self.trim_without_metadata = self.ledger.written_trim;
         }
     }
@@ -161,7 +163,9 @@ impl Oracle {
     ) -> Check<Vec<Rc<Written>>> {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
-        known.recovering = !status.proven;
+        let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
+        known.memo_lost |= has_failed && known.recovering;
+        known.recovering = !status.proven && (known.recovering || !has_failed);
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
