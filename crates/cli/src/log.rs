@@ -3,19 +3,17 @@
 //! A receipt is written `index:hash`. A record is printed on one line after its receipt, with control
 //! characters and stray bytes escaped, or else exactly as it came.
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
 use caulk_server::proto::log::{self as pb, check_response::Verdict, log_client::LogClient};
-use hyper_util::rt::TokioIo;
 use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, stdin};
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Channel;
 use tonic::{Code, Status};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -167,27 +165,8 @@ impl Reader {
 
 /// Leaves the endpoint that answered at the front.
 async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url]) -> Result<Client> {
-    let mut failures = Vec::new();
-    for _ in 0..endpoints.len() {
-        match connect(dialer.clone(), endpoints[0].clone()).await {
-            Ok(client) => return Ok(client),
-            Err(error) => failures.push(format!("{}: {}", endpoints[0], error.root_cause())),
-        }
-        endpoints.rotate_left(1);
-    }
-    bail!("no endpoint answers\n{}", failures.join("\n"))
-}
-
-async fn connect(dialer: Dialer, url: Url) -> Result<Client> {
-    // The dialer does the TLS, so tonic is told of none.
-    let endpoint = Endpoint::try_from(format!("http://{}", url.authority()))?;
-    let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT).http2_keep_alive_interval(CONNECT_TIMEOUT);
-    let connector = tower::service_fn(move |_| {
-        let (dialer, url) = (dialer.clone(), url.clone());
-        async move { dialer.connect(&url).await.map(TokioIo::new) }
-    });
-    Ok(LogClient::new(endpoint.connect_with_connector(connector).await?)
-        .max_decoding_message_size(usize::MAX))
+    let channel = crate::grpc::connect_to_any(dialer, endpoints).await?;
+    Ok(LogClient::new(channel).max_decoding_message_size(usize::MAX))
 }
 
 /// The node or the connection failed, which says nothing about the request.

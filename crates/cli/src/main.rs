@@ -1,14 +1,18 @@
 //! The `caulk` program.
 
 mod dev;
+mod grpc;
+mod import;
 mod inspect;
 mod log;
+mod recover;
 mod status;
 
 use anyhow::Result;
+use caulk_node::kv::Store;
 use caulk_server::dial::DialArgs;
 use caulk_server::units::parse_duration;
-use caulk_server::{ServeArgs, admin};
+use caulk_server::{RestoreArgs, ServeArgs, admin};
 use clap::{CommandFactory, Parser};
 use std::io::Write;
 use std::process::ExitCode;
@@ -43,6 +47,12 @@ enum Command {
     Status(status::StatusArgs),
     /// Verify a stopped node's files, changing nothing. Exits 0 only if they are whole
     Inspect(inspect::Inspect),
+    /// The way out of a refusal. Without --accept-loss it only prints what would be given up
+    Recover(recover::Recover),
+    /// Make one member's data directory for a new cluster, from a backup
+    Restore(RestoreArgs),
+    /// Copy a running etcd into a backup, keeping its revisions and leases
+    Import(import::Import),
     /// Append to the replicated log, read it, and check receipts
     Log(log::Log),
     /// Print a shell's completions for this program
@@ -80,6 +90,14 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Dev(dev) => block_on(dev.run())?,
         Command::Status(status) => return block_on(status.run()),
         Command::Inspect(inspect) => return inspect.run(),
+        Command::Recover(recover) => block_on(recover.run())?,
+        Command::Restore(args) => {
+            let restored = caulk_server::restore(&args)?;
+            let (id, contents) = (restored.cluster.public(), contents(&restored.store));
+            let next = "Restore every member alike, then start them all. Do not run `caulk init`.";
+            writeln!(std::io::stdout(), "Restored {contents}, as cluster {id:x}.\n{next}")?;
+        }
+        Command::Import(import) => block_on(import.run())?,
         Command::Log(log) => return block_on(log.run()),
         Command::Completions { shell } => {
             let mut script = Vec::new();
@@ -96,6 +114,15 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     // A name lookup that hangs must not hold up the exit.
     runtime.shutdown_background();
     result
+}
+
+fn contents(store: &Store) -> String {
+    format!(
+        "{} keys and {} leases at revision {}",
+        store.key_count(),
+        store.lease_count(),
+        store.revision().0
+    )
 }
 
 fn exit_code(success: bool) -> ExitCode {

@@ -32,7 +32,7 @@ pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{Goods, Message, Want};
 pub use permits::Trios;
 pub use rng::Rng;
-pub use ruling::{Ruling, Salvage, Testimony, salvage};
+pub use ruling::{Ruling, Salvage, Testimony, next_era, salvage};
 pub use seats::Seats;
 pub use survey::{Grounds, Loss, LossCause};
 

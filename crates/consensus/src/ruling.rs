@@ -10,7 +10,9 @@ use crate::{Chain, Head, Identity, Index, Member, Members, PerMember, Reign, Run
 use serde::{Deserialize, Serialize};
 
 /// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
-const TERM_JUMP: u32 = 100_000;
+pub(crate) const TERM_JUMP: u32 = 100_000;
+/// Nor can they have written this many entries that no one else has heard of.
+const UNHEARD_OF: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ruling {
@@ -19,6 +21,8 @@ pub struct Ruling {
     /// What is kept of the old history.
     pub chain: Chain,
     pub trim: Identity,
+    /// More than all the entries of all earlier eras together, so a counter that goes on from here never falls.
+    pub ceiling: u64,
     pub(crate) seats: Moves,
 }
 
@@ -40,6 +44,16 @@ pub struct Testimony {
     pub(crate) answer: Answer,
     /// The state that it has in memory. It writes that out once it is fenced.
     pub applied: Option<Identity>,
+    pub fenced_for: Option<Reign>,
+}
+
+impl Testimony {
+    /// Whether this member knows that `member`'s seat is at another address.
+    pub fn seats_elsewhere(&self, member: Member, address: &str) -> bool {
+        let mut seats = Seats::default();
+        self.answer.seats.iter().for_each(|(member, seat)| _ = seats.raise(*member, seat.clone()));
+        seats.is_elsewhere(member, address)
+    }
 }
 
 /// A ruling, and what it gives up.
@@ -56,12 +70,18 @@ pub struct Salvage {
     pub awaits_checkpoint: bool,
 }
 
+/// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
+pub fn next_era(testimonies: &PerMember<Option<Testimony>>, nonce: u64) -> Reign {
+    let term = testimonies.0.iter().flatten().map(|testimony| testimony.term).max().unwrap_or_default();
+    Reign { term: Term(term.0.saturating_add(TERM_JUMP)), nonce }
+}
+
 /// Keeps the highest history that can be rebuilt from what the members testify. `addresses` are where
 /// those that answered are now; one that is blank has an address and no testimony.
 pub fn salvage(
     testimonies: &PerMember<Option<Testimony>>,
     addresses: &[(Member, String)],
-    nonce: u64,
+    era: Reign,
 ) -> Salvage {
     let all = || testimonies.0.iter().flatten();
     let before = all().filter_map(|testimony| testimony.ruling.as_ref()).max_by_key(|ruling| ruling.era);
@@ -92,18 +112,24 @@ pub fn salvage(
     let chain = starts.into_iter().map(from).find(leads_there).unwrap_or_else(|| from(base));
     let trim = if chain.contains(old_trim) { old_trim } else { chain.start() };
 
-    let named = all().flat_map(|t| [t.answer.floor.index, t.answer.commit.index]);
+    let named =
+        all().flat_map(|t| [t.answer.floor.index, t.answer.commit.index, t.applied.unwrap_or(end).index]);
     let strays = runs.iter().filter(|run| !chain.allows(run.last)).map(|run| run.last.index);
-    let term = all().map(|testimony| testimony.term).max().unwrap_or_default();
+    let discarded_to = named.filter(|&index| index > end.index).chain(strays).max();
+    let written = discarded_to.unwrap_or_default().max(end.index).0;
     let unbounded =
         |member: &Member| testimonies[*member].as_ref().is_none_or(|t| t.answer.head > Head::of(end));
     Salvage {
-        discarded_to: named.filter(|&index| index > end.index).chain(strays).max(),
+        discarded_to,
         open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
         ruling: Ruling {
-            era: Reign { term: Term(term.0.saturating_add(TERM_JUMP)), nonce },
+            era,
+            ceiling: before
+                .map_or(0, |ruling| ruling.ceiling)
+                .saturating_add(written)
+                .saturating_add(UNHEARD_OF),
             seats: Seats::as_found(all().flat_map(|testimony| testimony.answer.seats.clone()), addresses),
             chain,
             trim,

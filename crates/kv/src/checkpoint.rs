@@ -1,7 +1,7 @@
 //! The store as a sequence of chunks, byte for byte the same wherever the same entries were applied.
 //!
 //! ```text
-//! first chunk  1 revision compacted clock leases keys epochs
+//! first chunk  1 revision compacted era clock leases keys epochs
 //! then         2 (lease ttl deadline fresh?)*      in order of id
 //! then         3 (revision place body)*            in order of key
 //! ```
@@ -28,6 +28,7 @@ impl Store {
         let mut summary = vec![SUMMARY];
         summary.signed(self.revision.0);
         summary.signed(self.compacted.0 + 1);
+        summary.number(self.era.into());
         summary.number(self.clock);
         summary.number(self.lease_count());
         summary.number(self.key_count());
@@ -90,6 +91,7 @@ impl Loader {
             (SUMMARY, None) => {
                 store.revision = Revision(from.natural()?);
                 store.compacted = Revision(from.natural()? - 1);
+                store.era = from.number()?.try_into().map_err(|_| Malformed)?;
                 store.clock = from.number()?;
                 self.expected = Some((from.number()?, from.number()?));
                 store.epochs = Epochs::decode(from)?;

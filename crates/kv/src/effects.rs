@@ -3,7 +3,7 @@
 //! ```text
 //! payload  revision clock place deed change*
 //! deed     0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
-//!          | 5 checkpoint? anchor (epoch) | 6 bytes (a record of the log service)
+//!          | 5 checkpoint? anchor (epoch) | 6 bytes (a record of the log service) | 7 era
 //! change   body prior
 //! body     key 0 (a deletion) | key version created lease value
 //! prior    0 (none) | 1 place | 2 revision place body | 3 (forgotten)
@@ -30,12 +30,20 @@ pub struct Effects {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Deed {
     None,
-    Grant { lease: LeaseId, ttl_seconds: i64 },
+    Grant {
+        lease: LeaseId,
+        ttl_seconds: i64,
+    },
     Renew(LeaseId),
     Revoke(LeaseId),
     Compact(Revision),
-    Epoch { checkpoint: bool, anchor: Bytes },
+    Epoch {
+        checkpoint: bool,
+        anchor: Bytes,
+    },
     Opaque(Bytes),
+    /// An operator gave up whatever once followed the entry before. The revision jumps, and history ends.
+    Era(u32),
 }
 
 /// How the log tells what a change replaced.
@@ -114,6 +122,7 @@ impl Deed {
                 numbers(&[5, i64::from(*checkpoint)]);
                 out.bytes(anchor);
             }
+            Deed::Era(era) => numbers(&[7, i64::from(*era)]),
             Deed::Opaque(record) => {
                 numbers(&[6]);
                 out.bytes(record);
@@ -135,6 +144,7 @@ impl Deed {
                 Deed::Epoch { checkpoint: from.number()? != 0, anchor: Bytes::copy_from_slice(from.bytes()?) }
             }
             6 => Deed::Opaque(Bytes::copy_from_slice(from.bytes()?)),
+            7 => Deed::Era(from.number()?.try_into().map_err(|_| Malformed)?),
             _ => return Err(Malformed),
         })
     }

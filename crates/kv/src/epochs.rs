@@ -33,6 +33,11 @@ pub(crate) struct Epochs {
 }
 
 impl Epochs {
+    /// For a log that holds nothing up to revision `floor`.
+    pub fn after(floor: Revision) -> Epochs {
+        Epochs { floor, ..Epochs::default() }
+    }
+
     pub fn start(&self) -> Place {
         self.list.last().map_or(0, |epoch| epoch.start)
     }

@@ -16,6 +16,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The most replaced versions that one entry carries. A deletion of more gives up the history before it.
 const MAX_INLINE_BYTES: u64 = 64 << 20;
 
+/// The least by which a new era moves the revision.
+const ERA_JUMP: i64 = 1_000_000_000;
+
 /// All that execution depends on, apart from the store and the command.
 #[derive(Clone, Copy, Debug)]
 pub struct Moment {
@@ -64,6 +67,12 @@ impl Store {
     pub fn begin_epoch(&mut self, anchor: Bytes, moment: Moment) -> Effects {
         let checkpoint = moment.place.saturating_sub(self.epochs.checkpointed) >= self.bytes();
         self.note(Deed::Epoch { checkpoint, anchor }, moment)
+    }
+
+    /// The entry that begins an era, at revision `first` or later. Watchers and caches notice the jump.
+    pub fn begin_era(&mut self, era: u32, first: Revision, moment: Moment) -> Effects {
+        self.revision = first.max(Revision(self.revision.0 + ERA_JUMP));
+        self.note(Deed::Era(era), moment)
     }
 
     fn note(&mut self, deed: Deed, moment: Moment) -> Effects {

@@ -21,6 +21,7 @@ mod read;
 mod recent;
 mod record;
 mod store;
+mod transplant;
 mod tree;
 mod watch;
 

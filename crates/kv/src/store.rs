@@ -23,6 +23,8 @@ pub struct Store {
     /// What clients have compacted: -1 at first, as in etcd. The log's own limit is `epochs.floor`.
     pub(crate) compacted: Revision,
     pub(crate) epochs: Epochs,
+    /// The last that was begun, or zero.
+    pub(crate) era: u32,
 }
 
 impl Default for Store {
@@ -36,6 +38,7 @@ impl Default for Store {
             revision: Revision(1),
             compacted: Revision(-1),
             epochs: Epochs::default(),
+            era: 0,
         }
     }
 }
@@ -43,6 +46,10 @@ impl Default for Store {
 impl Store {
     pub fn revision(&self) -> Revision {
         self.revision
+    }
+
+    pub fn era(&self) -> u32 {
+        self.era
     }
 
     pub fn key_count(&self) -> u64 {
@@ -99,7 +106,11 @@ impl Store {
     /// Does what the copy that executed the command did. Effects that do not follow on from this state
     /// change nothing.
     pub fn apply(&mut self, effects: &Effects, mut observe: impl FnMut(Change)) -> Result<(), Malformed> {
-        if effects.revision.0 != self.revision.0 + i64::from(!effects.changes.is_empty()) {
+        let follows = match effects.deed {
+            Deed::Era(_) => effects.revision > self.revision && effects.changes.is_empty(),
+            _ => effects.revision.0 == self.revision.0 + i64::from(!effects.changes.is_empty()),
+        };
+        if !follows {
             return Err(Malformed);
         }
         for (record, _) in &effects.changes {
@@ -118,6 +129,12 @@ impl Store {
     /// The log before `to` is no longer kept.
     pub fn apply_trim(&mut self, to: Place) {
         self.epochs.trim(to, self.revision);
+    }
+
+    /// Compacts all, and forgets the log: no later entry will point at one before.
+    pub(crate) fn end_history(&mut self) {
+        self.compacted = self.revision;
+        self.epochs = Epochs::after(self.revision);
     }
 
     /// Puts or deletes one key, and returns the version that it had.
@@ -149,6 +166,10 @@ impl Store {
             Deed::Renew(lease) => self.leases.renew(*lease, self.clock),
             Deed::Revoke(lease) => self.leases.revoke(*lease),
             Deed::Compact(revision) => self.compacted = *revision,
+            Deed::Era(era) => {
+                self.era = *era;
+                self.end_history();
+            }
             Deed::Epoch { checkpoint, anchor } => {
                 let epoch = Epoch { start: effects.place, anchor: anchor.clone(), revision: self.revision };
                 self.epochs.begin(epoch, *checkpoint);

@@ -15,7 +15,7 @@ mod service;
 mod status;
 
 pub use api::*;
-pub use caulk_consensus::{Hash, Index, Member, Time};
+pub use caulk_consensus::{Hash, Index, Member, Members, Time};
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};

@@ -99,7 +99,7 @@ pub enum Damage {
 pub struct Loss {
     /// False if a loss only cannot be ruled out.
     pub certain: bool,
-    /// The first entry of which no intact copy is left.
+    /// The first entry of which no intact copy is left. Zero while `caulk recover` has halted the cluster.
     pub first: u64,
     /// The last one of that stretch, if anyone knows.
     pub last: Option<u64>,

@@ -12,13 +12,18 @@
 
 use bytes::{Buf, Bytes};
 use caulk_node::Snapshot;
-use caulk_node::kv::Revision;
+use caulk_node::kv::{Revision, Store};
 use sha2::{Digest, Sha256};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 
 pub(crate) const MAGIC: &[u8; 16] = b"caulk backup v1\n";
 const NO_MORE_CHUNKS: u32 = u32::MAX;
 const ALIGNMENT: usize = 512;
 const DIGEST_BYTES: usize = 32;
+const CHUNK_BYTES: u64 = 1 << 20;
 
 /// The file, piece by piece, so that it need never be in memory whole.
 pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -44,17 +49,30 @@ pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send 
     })
 }
 
+/// Writes the file whole or not at all, for its owner alone.
+pub fn save(store: &Store, path: &Path) -> io::Result<()> {
+    let part = path.with_added_extension("part");
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
+    let snapshot = Snapshot { revision: store.revision(), chunks: Box::new(store.chunks(CHUNK_BYTES)) };
+    write(snapshot).try_for_each(|piece| file.write_all(&piece))?;
+    file.sync_all()?;
+    fs::rename(part, path)
+}
+
 /// A file that has been verified whole.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Backup {
     pub revision: Revision,
     /// As in a checkpoint.
     pub chunks: Vec<Bytes>,
+    pub digest: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackupError {
-    #[error("this is not a backup of a caulk cluster (a snapshot of etcd itself cannot be restored)")]
+    #[error(
+        "this is not a backup of a caulk cluster (for a snapshot of etcd itself, start etcd on it and use `caulk import`)"
+    )]
     Foreign,
     #[error("the backup is damaged or incomplete; use another copy")]
     Damaged,
@@ -69,12 +87,13 @@ impl Backup {
         if Sha256::digest(&file)[..] != digest[..] {
             return Err(BackupError::Damaged);
         }
-        Backup::parse(file).ok_or(BackupError::Damaged)
+        Backup::parse(file, digest).ok_or(BackupError::Damaged)
     }
 
-    fn parse(mut file: Bytes) -> Option<Backup> {
+    fn parse(mut file: Bytes, digest: Bytes) -> Option<Backup> {
         file.try_copy_to_slice(&mut [0; MAGIC.len()]).ok()?;
-        let mut backup = Backup { revision: Revision(file.try_get_i64_le().ok()?), chunks: Vec::new() };
+        let mut backup =
+            Backup { revision: Revision(file.try_get_i64_le().ok()?), chunks: Vec::new(), digest };
         loop {
             match file.try_get_u32_le().ok()? {
                 NO_MORE_CHUNKS => return Some(backup),
@@ -99,8 +118,9 @@ mod tests {
             let chunks = vec![vec![1; length], vec![], vec![2; 3]];
             let file = file(chunks.clone());
             assert_eq!(file.len() % 512, 32);
-            let chunks = chunks.into_iter().map(Bytes::from).collect();
-            assert_eq!(Backup::read(file.into()), Ok(Backup { revision: Revision(7), chunks }));
+            let backup = Backup::read(file.into()).unwrap();
+            assert_eq!(backup.revision, Revision(7));
+            assert_eq!(backup.chunks, chunks);
         }
     }
 

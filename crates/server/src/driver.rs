@@ -119,6 +119,7 @@ impl Driver {
                 }
             }
             Input::Founding(founding, asker) => drop(asker.send(self.node.handle_founding(founding))),
+            Input::Recover(step, asker) => drop(asker.send(self.node.handle_recover(step))),
             Input::Done(done) => self.node.handle_done(done),
             Input::HandOver => self.node.hand_over(),
             // The stream has ended.

@@ -7,7 +7,10 @@ use crate::mailbox::Mailbox;
 use crate::meters::Meters;
 use crate::settings::{Roster, Url};
 use caulk_node::kv::{WatchRequest, WatchResponse};
-use caulk_node::{Done, Error, Founding, FoundingError, Reply, Request, State, Status, StreamId};
+use caulk_node::{
+    Done, Error, Founding, FoundingError, RecoverError, RecoverStep, Reply, Request, State, Statement,
+    Status, StreamId,
+};
 use parking_lot::Mutex;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -86,6 +89,7 @@ pub(crate) enum Input {
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
     Founding(Founding, oneshot::Sender<Result<(), FoundingError>>),
+    Recover(RecoverStep, oneshot::Sender<Result<Statement, RecoverError>>),
     Done(Done),
     HandOver,
     Stop,
@@ -182,6 +186,12 @@ impl Handle {
         let (asker, answer) = oneshot::channel();
         self.0.inbox.post(Input::Founding(founding, asker));
         answer.await.unwrap_or(Err(FoundingError::NotReserved))
+    }
+
+    pub(crate) async fn recover(&self, step: RecoverStep) -> Result<Statement, RecoverError> {
+        let (asker, answer) = oneshot::channel();
+        self.0.inbox.post(Input::Recover(step, asker));
+        answer.await.unwrap_or(Err(RecoverError::NotFenced))
     }
 
     pub(crate) fn publish(&self, status: Status, now: Instant) {

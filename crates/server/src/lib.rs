@@ -21,11 +21,13 @@ mod net;
 mod peer;
 pub mod process;
 pub mod proto;
+mod restore;
 mod serve;
 mod settings;
 mod tls;
 
 pub use handle::{Glance, Handle, MemberInfo, WatchReceiver, WatchSender};
 pub use net::Stream;
+pub use restore::{RestoreArgs, Restored, restore};
 pub use serve::{open_data_dir, serve};
 pub use settings::{ServeArgs, Url, units};

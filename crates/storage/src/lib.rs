@@ -34,4 +34,4 @@ pub use failure::Failure;
 pub use inspect::{Inspection, inspect};
 pub use reader::{ReadError, Reader, Suspect};
 pub use segments::Spare;
-pub use storage::{Boot, Effort, OpenError, Settings, Storage};
+pub use storage::{ANY_MEMBER, Boot, Effort, OpenError, Settings, Storage};

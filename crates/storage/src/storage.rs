@@ -14,6 +14,9 @@ use caulk_consensus::{
 use std::ops::Range;
 use std::sync::Arc;
 
+/// The owner of a restored directory that no member has run on yet.
+pub const ANY_MEMBER: &str = "";
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub member: String,
@@ -388,7 +391,7 @@ pub(crate) fn identify(
     member: &str,
 ) -> Result<(Option<ClusterId>, Vec<Copy>), OpenError> {
     let (mut own, others): (Vec<Copy>, Vec<Copy>) =
-        copies.into_iter().partition(|c| c.metadata.member == member);
+        copies.into_iter().partition(|c| [member, ANY_MEMBER].contains(&c.metadata.member.as_str()));
     if let [first, second, ..] = &others[..]
         && first.metadata.member == second.metadata.member
     {

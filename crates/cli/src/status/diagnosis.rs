@@ -212,6 +212,10 @@ impl Heard<'_> {
 }
 
 fn lost(loss: &Loss) -> Finding {
+    if loss.first == 0 {
+        let summary = "It has stopped, because `caulk recover` has halted it and has not finished.";
+        return (Condition::Lost, summary.into(), Some("Unless that is still running, run it again.".into()));
+    }
     let entries = match loss.last {
         Some(last) if last == loss.first => format!("entry {last}"),
         Some(last) => format!("entries {} to {last}", loss.first),
@@ -229,7 +233,7 @@ fn make_room(full: &[String]) -> String {
     format!("Make room on {}, but not by deleting caulk's files.", list(full))
 }
 
-fn list(names: &[String]) -> String {
+pub fn list(names: &[String]) -> String {
     match names {
         [most @ .., last] if !most.is_empty() => format!("{} and {last}", most.join(", ")),
         _ => names.concat(),

@@ -3,6 +3,8 @@
 mod diagnosis;
 mod render;
 
+pub use diagnosis::list;
+
 use anyhow::{Context, Result, ensure};
 use caulk_node::Status;
 use caulk_server::Url;

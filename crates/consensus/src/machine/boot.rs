@@ -52,6 +52,7 @@ impl Consensus {
             permits: Permits::new(promises.permits),
             seats: promises.seats,
             halted: promises.halted,
+            fenced_for: None,
             ruling: promises.ruling,
             standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
             log: Log::new(record.to_mark, found.holdings, trim, record.commit, found.checkpoints),

@@ -4,7 +4,8 @@ use super::{Consensus, Recovery, Retention, Standing};
 use crate::durable::{Halt, Vote};
 use crate::message::{Body, Note};
 use crate::permits::{Permits, Trios};
-use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Testimony, Time, Write};
+use crate::ruling::TERM_JUMP;
+use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Term, Testimony, Time, Write};
 
 /// For `caulk recover`.
 impl Consensus {
@@ -14,25 +15,42 @@ impl Consensus {
     }
 
     pub fn testimony(&self, applied: Option<Identity>) -> Testimony {
-        Testimony { term: self.term, ruling: self.ruling.clone(), answer: self.answer(), applied }
-    }
-
-    /// The first phase: this era commits nothing more, so a ruling cannot be overtaken by it.
-    pub fn fence(&mut self, now: Time) {
-        self.now = now;
-        self.halt(Halt::Fenced);
-    }
-
-    /// The second phase. The caller vouches that this node has run, fenced, since before the ruling was
-    /// made: it has then promised nothing in the new era, and may take the ruling's chain as its target.
-    pub fn rule(&mut self, now: Time, ruling: Ruling) {
-        self.now = now;
-        self.submit_to(ruling.clone());
-        if self.era() == ruling.era && !self.log.is_anchored() {
-            self.permits = Permits::new(Trios::default());
-            self.recovery = Some(Recovery::with_target(&mut self.rng, now));
-            self.adopt(ruling.chain, ruling.trim);
+        Testimony {
+            term: self.term,
+            ruling: self.ruling.clone(),
+            answer: self.answer(),
+            applied,
+            fenced_for: self.fenced_for,
         }
+    }
+
+    pub fn ruling(&self) -> Option<&Ruling> {
+        self.ruling.as_ref()
+    }
+
+    /// The first phase: this era commits nothing more, so a ruling that begins `next` cannot be overtaken by
+    /// it. Returns false, and does nothing, if another ruling has come since `next` was chosen.
+    pub fn fence(&mut self, now: Time, next: Reign) -> bool {
+        self.now = now;
+        let chosen_from = next.term.0.saturating_sub(TERM_JUMP);
+        if self.term.0 >= chosen_from + TERM_JUMP / 2 {
+            return false;
+        }
+        self.halt(Halt::Fenced);
+        self.fenced_for = Some(next);
+        // If that ruling reaches only members who then vanish, the next one must still outrank it.
+        self.raise_term(Term(chosen_from + 1));
+        true
+    }
+
+    /// The second phase. Returns whether this node is now in the ruling's era.
+    pub fn rule(&mut self, now: Time, ruling: Ruling) -> bool {
+        self.now = now;
+        let era = ruling.era;
+        if self.fenced_for == Some(era) {
+            self.submit_to(ruling);
+        }
+        self.era() == era
     }
 }
 
@@ -66,8 +84,8 @@ impl Consensus {
         false
     }
 
-    /// Gives up what a newer ruling leaves out, and recovers by R5: this node may have been in that era
-    /// before, and forgotten.
+    /// Gives up what a newer ruling leaves out. A node that has run, fenced, since before the ruling was made
+    /// has promised nothing in its era, and takes its chain. Any other may have, and forgotten: it recovers by R5.
     fn submit_to(&mut self, ruling: Ruling) {
         if ruling.era <= self.era() {
             return;
@@ -86,10 +104,15 @@ impl Consensus {
         self.new_stamp();
         self.out.tell(Event::Ruled { kept: ruling.chain.end() });
         let (strays, checkpoints) = self.log.overrule(&ruling);
-        self.ruling = Some(ruling);
+        self.ruling = Some(ruling.clone());
         self.save_now();
         self.out.write(Write::SetAside(strays));
         checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at)));
+        if self.fenced_for.take() == Some(ruling.era) {
+            self.permits = Permits::new(Trios::default());
+            self.recovery = Some(Recovery::with_target(&mut self.rng, self.now));
+            self.adopt(ruling.chain, ruling.trim);
+        }
     }
 
     /// A boot may find on the disk some of what the ruling gave up.

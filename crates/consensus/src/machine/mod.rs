@@ -39,6 +39,8 @@ pub struct Consensus {
     permits: Permits,
     seats: Seats,
     halted: Option<Halt>,
+    /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
+    fenced_for: Option<Reign>,
     ruling: Option<Ruling>,
     log: Log,
 

@@ -1,7 +1,6 @@
 //! R2: filling holes and mending checkpoints from whoever has an intact copy. No leader is needed.
 
 use super::Consensus;
-use crate::durable::Halt;
 use crate::fetch::Fetcher;
 use crate::message::{Note, Offer, Pin};
 use crate::{
@@ -147,7 +146,7 @@ impl Consensus {
     pub fn wants_checkpoint(&self) -> bool {
         let beyond_help = self.log.is_anchored() && self.log.rebuild_from().is_none() && !self.has_hope();
         // The state in memory may have entries that no disk has any more, and a ruling can keep it.
-        self.repair.rebuild || beyond_help || self.halted == Some(Halt::Fenced)
+        self.repair.rebuild || beyond_help || self.fenced_for.is_some()
     }
 
     /// About how much repair has yet to fetch.

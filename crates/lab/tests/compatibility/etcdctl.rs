@@ -2,11 +2,10 @@
 
 use crate::tools::{PATIENCE, Running, cluster, fail, installed, succeed};
 use caulk_lab::cluster::{Cluster, poll};
-use caulk_server::backup::Backup;
 use serde_json::Value;
 use std::process::Command;
 
-fn command(endpoints: &[String], words: &str) -> Command {
+pub fn command(endpoints: &[String], words: &str) -> Command {
     let mut command = installed("etcdctl");
     command.args(["--command-timeout=30s", "--dial-timeout=30s", "--endpoints", &endpoints.join(",")]);
     command.args(words.split(' '));
@@ -14,12 +13,12 @@ fn command(endpoints: &[String], words: &str) -> Command {
 }
 
 #[track_caller]
-fn etcdctl(cluster: &Cluster, words: &str) -> String {
+pub fn etcdctl(cluster: &Cluster, words: &str) -> String {
     succeed(&mut command(&cluster.endpoints(), words), "")
 }
 
 #[track_caller]
-fn json(cluster: &Cluster, words: &str) -> Value {
+pub fn json(cluster: &Cluster, words: &str) -> Value {
     serde_json::from_str(&etcdctl(cluster, &format!("-w json {words}"))).unwrap()
 }
 
@@ -139,17 +138,6 @@ fn members_endpoints_alarms_and_a_move_of_the_leader() {
     etcdctl(&cluster, &format!("move-leader {id:x}"));
     assert_eq!(cluster.wait_for_leader().unwrap(), successor);
     fail(&mut command(&cluster.endpoints(), &format!("member remove {id:x}")), "the members are fixed");
-}
-
-#[test]
-fn snapshot_save_writes_a_backup_that_reads_back() {
-    let cluster = cluster();
-    etcdctl(&cluster, "put a a-value-to-look-for");
-    let file = cluster.dir().join("backup");
-    succeed(&mut command(&cluster.endpoints()[..1], &format!("snapshot save {}", file.display())), "");
-    let backup = Backup::read(std::fs::read(file).unwrap().into()).unwrap();
-    assert_eq!(backup.revision.0, 2);
-    assert!(memchr::memmem::find(&backup.chunks.concat(), b"a-value-to-look-for").is_some());
 }
 
 /// Its verdicts on speed belong to the benchmarks. Here it has to run to its end without an error.

@@ -1,6 +1,6 @@
 //! What these tests share: a cluster, the installed programs, and ways to call the port.
 
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -24,6 +24,15 @@ pub fn start(mut cluster: Cluster) -> Cluster {
     let led = |status: &caulk_node::Status| status.leader.is_some() && status.loaded;
     cluster.wait_for(&cluster.all(), "a leader", PROMISED_RECOVERY, led).unwrap();
     cluster
+}
+
+pub fn etcd() -> Cluster {
+    let program = Program::Etcd(installed_folder().join("etcd"));
+    let mut etcd = Cluster::new(&Options { nodes: 1, program, ..Options::default() }).unwrap();
+    etcd.start(&[0]).unwrap();
+    let health = format!("{}/health", etcd[0].endpoint());
+    poll(PATIENCE, || http().get(&health).call().ok().filter(|it| it.status() == 200)).expect("no etcd");
+    etcd
 }
 
 pub fn installed_folder() -> PathBuf {

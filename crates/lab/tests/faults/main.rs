@@ -10,6 +10,7 @@ mod forgetting;
 mod loss;
 mod outages;
 mod replacement;
+mod rulings;
 mod running_damage;
 mod story;
 mod trimming;

@@ -80,6 +80,23 @@ fn only_an_administrator_founds_and_then_any_client_is_served() -> Result<()> {
 }
 
 #[test]
+fn only_an_administrator_recovers() -> Result<()> {
+    let mut secured = Secured::start_all("")?;
+    let (root, app) = (secured.client("root")?, secured.client("app")?);
+    succeeds(&format!("init {root}"))?;
+    secured.running.clear();
+    secured.cluster.power_loss(&[0, 1, 2])?;
+    (0..2).try_for_each(|node| secured.start(node, None, ""))?;
+    (0..2).try_for_each(|node| wait_for_words(&secured.cluster[node].log, "waiting for n3,").map(drop))?;
+
+    fails(&format!("recover {app} --accept-loss"), "administrator's certificate")?;
+    fails(&format!("recover {} --accept-loss", secured.anonymous()), "no member answers")?;
+    fails(&format!("status {app}"), "waits for n3")?;
+    succeeds(&format!("recover {root} --accept-loss"))?;
+    succeeds(&format!("status {app}")).map(drop)
+}
+
+#[test]
 fn clients_without_a_good_certificate_are_refused() -> Result<()> {
     let secured = Secured::start_all("")?;
     let stranger = Authority::new()?;

@@ -1,7 +1,7 @@
 //! The log as the service sees it. All of this works in every state: blank, recovering, or with a failed disk.
 
 use super::packet::Packet;
-use super::{Context, Life, Open, Replica};
+use super::{Context, Era, Life, Open, Replica};
 use bytes::Bytes;
 use caulk_consensus::{Batch, Condition, Consensus, Identity, Log, Member, Reign, Time};
 use caulk_storage::{Draft, Failure, Reader, Suspect};
@@ -11,10 +11,9 @@ impl Replica {
         self.context.now()
     }
 
-    /// Zero at first. It changes when an operator's `recover` replaces the history: all that was applied is
-    /// then void.
-    pub fn era(&self) -> u64 {
-        self.consensus().map_or(self.context.era, |consensus| consensus.era().nonce)
+    /// It changes when an operator's `recover` replaces the history: all that was applied is then void.
+    pub fn era(&self) -> Era {
+        self.consensus().map_or(self.context.era, Era::of)
     }
 
     /// The cluster has reported a loss.

@@ -13,7 +13,7 @@ mod restore;
 mod scrub;
 mod work;
 
-pub use recover::{Plan, RecoverError, RecoverStep, Statement};
+pub use recover::{Era, Plan, RecoverError, RecoverStep, Statement};
 pub use restore::{RestoreError, restore};
 
 use crate::api::{Level, Output};
@@ -62,7 +62,7 @@ struct Context {
     /// The highest term so far. Clients drop a node whose term falls.
     term: Term,
     /// As last known, so that a failed disk does not look like a change of history.
-    era: u64,
+    era: Era,
 }
 
 enum Life {
@@ -85,8 +85,6 @@ struct Open {
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
     damaged_after: Option<u64>,
-    /// The run of `caulk recover` that last fenced this node. It lapses with the opening, as a promise might.
-    fenced_by: Option<u64>,
 }
 
 /// Why the disk is being opened.
@@ -298,7 +296,6 @@ impl Open {
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now),
             damaged_after,
-            fenced_by: None,
         }
     }
 
@@ -351,7 +348,7 @@ impl Open {
             self.consensus.handle_synced(context.now());
         }
         context.term = context.term.max(self.consensus.term());
-        context.era = self.consensus.era().nonce;
+        context.era = Era::of(&self.consensus);
         while let Some(event) = self.consensus.poll_event() {
             context.report(event);
         }

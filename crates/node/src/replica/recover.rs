@@ -5,25 +5,46 @@
 
 use super::{Life, Occasion, Replica};
 use caulk_consensus::{
-    Consensus, Identity, MAX_MEMBERS, Member, Members, PerMember, Ruling, Salvage, Testimony,
+    self as consensus, Condition, Consensus, Identity, MAX_MEMBERS, Member, Members, PerMember, Reign,
+    Ruling, Salvage, Testimony,
 };
+use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
 
-/// Each step is answered with a [`Statement`]. `token` is random, and the same throughout one run.
+/// The history that a node is in. It is the default until there has been a ruling.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Era {
+    pub reign: Reign,
+    /// Above any revision that a client can have seen before.
+    pub first_revision: Revision,
+}
+
+impl Era {
+    pub(super) fn of(consensus: &Consensus) -> Era {
+        consensus.ruling().map_or(Era::default(), Era::begun_by)
+    }
+
+    fn begun_by(ruling: &Ruling) -> Era {
+        Era { reign: ruling.era, first_revision: Revision(ruling.ceiling.min(1 << 62).cast_signed()) }
+    }
+
+    pub fn is_news_to(&self, store: &Store) -> bool {
+        store.era() < self.reign.term.0
+    }
+}
+
+/// Each step is answered with a [`Statement`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoverStep {
     /// Changes nothing.
     Ask,
-    /// Halts the cluster until there is a ruling. Repeat `Ask` until the plan awaits no checkpoint.
+    /// Halts the cluster until there is a ruling.
     Fence {
-        token: u64,
         cluster: ClusterId,
+        era: Reign,
     },
-    Rule {
-        token: u64,
-        ruling: Ruling,
-    },
+    Rule(Ruling),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,24 +52,40 @@ pub struct Statement {
     pub member: Member,
     pub members: Vec<String>,
     address: String,
-    takes_writes: bool,
+    outlook: Outlook,
     /// `None` from a blank node.
     testimony: Option<(ClusterId, Testimony)>,
 }
 
+/// What would become of a member if it were left alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Outlook {
+    TakesWrites,
+    Led,
+    /// Healthy, and without a leader.
+    Serving,
+    Mending,
+    Waiting,
+    Lost,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RecoverError {
-    #[error("the cluster takes writes, so there is nothing to recover from; nothing was changed")]
+    #[error("the cluster takes writes, so there is nothing to recover from")]
     InService,
+    #[error(
+        "the cluster is recovering by itself, and need give up nothing; `caulk status` says how far it is"
+    )]
+    Mending,
     #[error(
         "only {answered} members answer, and {needed} are needed; start blank nodes in place of those that are gone"
     )]
     TooFew { answered: usize, needed: usize },
-    #[error("these nodes are not each a different member of one cluster; nothing was changed")]
+    #[error("these nodes are not each a different member of one cluster")]
     Mixed,
     #[error("every node is blank, so there is nothing to keep; use `caulk init` or `caulk restore`")]
     AllBlank,
-    #[error("another recover, or a restart, came in between; run recover again")]
+    #[error("another recover, or a restart, came in between")]
     NotFenced,
     #[error("the disk is failing: {0}")]
     Disk(String),
@@ -56,14 +93,54 @@ pub enum RecoverError {
 
 #[derive(Clone, Debug)]
 pub struct Plan {
-    pub cluster: ClusterId,
+    cluster: ClusterId,
     pub salvage: Salvage,
     /// Whatever only they hold is given up.
     pub absent: Members,
+    /// Those that answer at another address than their seat's, and will be seated there.
+    pub moved: Members,
 }
 
 impl Plan {
-    pub fn new(statements: &[Statement], token: u64) -> Result<Plan, RecoverError> {
+    /// From the answers to `Ask`. `nonce` should be the time: of two rulings that know nothing of each other,
+    /// the later then prevails.
+    pub fn new(statements: &[Statement], nonce: u64) -> Result<Plan, RecoverError> {
+        let plan = Plan::for_era(statements, consensus::next_era(&testimonies(statements), nonce))?;
+        let count = |outlook| statements.iter().filter(|statement| statement.outlook == outlook).count();
+        let has_blank = statements.iter().any(|statement| statement.testimony.is_none());
+        let lacks_someone = has_blank || !plan.absent.is_empty() || !plan.moved.is_empty();
+        let can_elect = count(Outlook::Serving) > statements[0].members.len() / 2;
+        let stuck = count(Outlook::Lost) > 0 || lacks_someone && !can_elect && count(Outlook::Mending) == 0;
+        if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Mending) }
+    }
+
+    pub fn fence(&self) -> RecoverStep {
+        RecoverStep::Fence { cluster: self.cluster, era: self.salvage.ruling.era }
+    }
+
+    /// From what the fenced members say now. Ask again while the result awaits a checkpoint; if that takes
+    /// too long, do without what is only `in_memory`.
+    pub fn revise(&self, statements: &[Statement], in_memory: bool) -> Result<Plan, RecoverError> {
+        let (era, mut statements) = (self.salvage.ruling.era, statements.to_vec());
+        for statement in &mut statements {
+            let fenced = statement.testimony.as_mut().filter(|(_, t)| t.fenced_for == Some(era));
+            let (_, testimony) = fenced.ok_or(RecoverError::NotFenced)?;
+            testimony.applied.take_if(|_| !in_memory);
+        }
+        Plan::for_era(&statements, era)
+    }
+
+    pub fn rule(&self) -> RecoverStep {
+        assert!(!self.salvage.awaits_checkpoint);
+        RecoverStep::Rule(self.salvage.ruling.clone())
+    }
+
+    /// The revision goes on from here, or from higher.
+    pub fn first_revision(&self) -> Revision {
+        Era::begun_by(&self.salvage.ruling).first_revision
+    }
+
+    fn for_era(statements: &[Statement], era: Reign) -> Result<Plan, RecoverError> {
         let testified = || statements.iter().filter_map(|statement| statement.testimony.as_ref());
         let members = statements.first().map_or(&[][..], |statement| &statement.members);
         let everyone = Members::all(members.len().min(MAX_MEMBERS));
@@ -75,7 +152,7 @@ impl Plan {
         {
             return Err(RecoverError::Mixed);
         }
-        if statements.iter().any(|statement| statement.takes_writes) {
+        if statements.iter().any(|statement| statement.outlook == Outlook::TakesWrites) {
             return Err(RecoverError::InService);
         }
         // The absent must be too few to carry the old history on.
@@ -83,17 +160,25 @@ impl Plan {
         if present.len() < needed {
             return Err(RecoverError::TooFew { answered: present.len(), needed });
         }
-        let mut testimonies = PerMember::<Option<Testimony>>::default();
-        for statement in statements {
-            testimonies[statement.member] = statement.testimony.clone().map(|(_, testimony)| testimony);
-        }
         let addresses: Vec<_> = statements.iter().map(|s| (s.member, s.address.clone())).collect();
+        let moved = addresses.iter().filter(|(member, address)| {
+            testified().any(|(_, testimony)| testimony.seats_elsewhere(*member, address))
+        });
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
-            salvage: caulk_consensus::salvage(&testimonies, &addresses, token),
+            salvage: consensus::salvage(&testimonies(statements), &addresses, era),
             absent: everyone.except(present),
+            moved: moved.map(|(member, _)| *member).collect(),
         })
     }
+}
+
+fn testimonies(statements: &[Statement]) -> PerMember<Option<Testimony>> {
+    let mut testimonies = PerMember::<Option<Testimony>>::default();
+    for statement in statements {
+        testimonies[statement.member] = statement.testimony.clone().map(|(_, testimony)| testimony);
+    }
+    testimonies
 }
 
 impl Replica {
@@ -103,46 +188,49 @@ impl Replica {
         step: RecoverStep,
         applied: Option<Identity>,
     ) -> Result<Statement, RecoverError> {
-        match step {
-            RecoverStep::Ask => {}
-            RecoverStep::Fence { token, cluster } => {
+        let obeyed = match step {
+            RecoverStep::Ask => Some(true),
+            RecoverStep::Fence { cluster, era } => {
                 if let Life::Blank(_) = self.life {
                     _ = self.open_disk(Occasion::Wiped(cluster));
                 }
-                match self.opened() {
-                    Some(open) if open.storage.cluster() != cluster => return Err(RecoverError::Mixed),
-                    Some(open) if open.consensus.takes_writes() => return Err(RecoverError::InService),
-                    _ => {}
+                if self.opened().is_some_and(|open| open.storage.cluster() != cluster) {
+                    return Err(RecoverError::Mixed);
                 }
                 self.with_open(|open, context| {
-                    open.consensus.fence(context.now());
-                    open.fenced_by = Some(token);
-                    open.flush(context)
-                });
-            }
-            RecoverStep::Rule { token, ruling } => {
-                let ruled = self.with_open(|open, context| {
-                    let fenced = open.fenced_by.take_if(|fenced_by| *fenced_by == token).is_some();
-                    if fenced {
-                        open.consensus.rule(context.now(), ruling);
-                    }
+                    let fenced = open.consensus.fence(context.now(), era);
                     open.flush(context).map(|()| fenced)
-                });
-                if ruled == Some(false) || matches!(self.life, Life::Blank(_)) {
-                    return Err(RecoverError::NotFenced);
-                }
+                })
             }
-        }
+            RecoverStep::Rule(ruling) => self.with_open(|open, context| {
+                let ruled = open.consensus.rule(context.now(), ruling);
+                open.flush(context).map(|()| ruled)
+            }),
+        };
         if let Life::Failed { error, .. } = &self.life {
             return Err(RecoverError::Disk(error.clone()));
+        }
+        if obeyed != Some(true) {
+            return Err(RecoverError::NotFenced);
         }
         let config = &self.context.config;
         Ok(Statement {
             member: config.me,
             members: config.names.clone(),
             address: config.address.clone(),
-            takes_writes: self.consensus().is_some_and(Consensus::takes_writes),
+            outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             testimony: self.opened().map(|open| (open.storage.cluster(), open.consensus.testimony(applied))),
         })
+    }
+}
+
+fn outlook(consensus: &Consensus) -> Outlook {
+    match consensus.condition() {
+        _ if consensus.takes_writes() => Outlook::TakesWrites,
+        _ if consensus.leader().is_some() => Outlook::Led,
+        Condition::Serving => Outlook::Serving,
+        Condition::Repairing | Condition::Recovering => Outlook::Mending,
+        Condition::Waiting(_) => Outlook::Waiting,
+        Condition::Lost(_) => Outlook::Lost,
     }
 }

@@ -1,7 +1,8 @@
 //! `caulk restore`: the first files of a new cluster that does not start empty.
 
 use crate::config::{Config, Machine};
-use caulk_consensus::{Chain, Checkpoint, Identity, Index, Record, Stage, Write};
+use caulk_consensus::{Chain, Checkpoint, Identity, Index, Member, Record, Stage, Write};
+use caulk_kv::Store;
 use caulk_storage::{self as storage, ClusterId, Failure, Storage};
 
 #[derive(Debug, thiserror::Error)]
@@ -12,18 +13,24 @@ pub enum RestoreError {
     Disk(#[from] Failure),
 }
 
-/// Gives an empty disk the state in `chunks`, as if a log that led to it had been trimmed. Every member needs
-/// the same `cluster` and chunks. They start unproven, so the cluster serves once all of them are up.
+/// Gives an empty disk this state, as if a log that led to it had been trimmed. Every member needs the same
+/// `cluster` and `store`. They start unproven, so the cluster serves once all of them are up.
+/// With no `member`, the disk belongs to the first that runs on it.
 pub fn restore(
-    config: &Config,
+    member: Option<&str>,
     mut machine: Machine,
     cluster: ClusterId,
-    chunks: impl Iterator<Item = Vec<u8>>,
+    store: &Store,
 ) -> Result<(), RestoreError> {
     if !machine.disk.list().map_err(Failure::Write)?.is_empty() {
         return Err(RestoreError::NotEmpty);
     }
-    let at = Identity { index: Index(1), end: machine.disk.block_bytes(), ..Identity::GENESIS };
+    let config =
+        Config::new(vec![member.unwrap_or(storage::ANY_MEMBER).into()], Member::new(0), String::new());
+    let chunks = store.chunks(config.chunk_bytes);
+    // A ruling finds a bound on the revision by counting entries, even if every checkpoint is gone (R10).
+    let index = Index(store.revision().0.cast_unsigned());
+    let at = Identity { index, end: machine.disk.block_bytes(), ..Identity::GENESIS };
     let memory = &mut *machine.memory;
     memory.delete().map_err(Failure::Write)?;
     let mut storage = match Storage::open(machine.disk, memory, config.storage(), machine.seed, Some(cluster))

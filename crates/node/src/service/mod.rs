@@ -21,7 +21,7 @@ mod watches;
 use crate::api::{Error, Output, Request, RequestId, StreamId};
 use crate::config::Config;
 use crate::job::Done;
-use crate::replica::Replica;
+use crate::replica::{Era, Replica};
 use crate::status::Status;
 use applier::{Applier, Progress};
 use bytes::Bytes;
@@ -33,12 +33,13 @@ use leader::Leader;
 use outbox::Outbox;
 use pasts::Pasts;
 use post::{Letter, Post, Question};
+use state::State;
 use watches::{CaughtUp, Watches};
 
 pub struct Service {
     config: Config,
     /// The replica's, as last seen.
-    era: Option<u64>,
+    era: Option<Era>,
     applier: Applier,
     calls: Calls,
     leader: Leader,
@@ -212,6 +213,14 @@ impl Service {
         self.applier = Applier::new();
         self.pasts = Pasts::default();
         replica.set_loaded(false);
+    }
+}
+
+impl<'a> Context<'a> {
+    /// The state, if clients may see it. After a ruling they may not until it has applied the era's first
+    /// entry, for until then its revision is lower than some have seen.
+    fn visible_state(&self) -> Option<&'a State> {
+        self.applier.state().filter(|state| !self.replica.era().is_news_to(&state.store))
     }
 }
 

@@ -100,7 +100,7 @@ impl Watches {
             return self.close_all(Error::Lost, cx);
         }
         if let Some(state) =
-            cx.applier.state().filter(|state| state.store.revision() >= self.watchers.revision())
+            cx.visible_state().filter(|state| state.store.revision() >= self.watchers.revision())
         {
             let (store, recent) = (&state.store, cx.applier.recent());
             self.watchers.advance(store, recent);
@@ -127,7 +127,7 @@ impl Watches {
 
     /// Streams do better on another node than on one that has stopped following the log.
     fn close_if_stuck(&mut self, cx: &mut Context) {
-        let state = cx.applier.state();
+        let state = cx.visible_state();
         let at = state.map_or(Index(0), |state| state.at.index);
         let current = at >= cx.replica.commit().index
             && state.is_some_and(|state| state.store.revision() >= cx.out.shown);

@@ -1,17 +1,16 @@
 //! `caulk init`: founds a cluster in two phases, so that it can be run again if it is interrupted (R7).
 
+use super::waiting::{Retry, wait_for_writes};
 use super::{FOUNDING, ask};
 use crate::dial::Dialer;
 use crate::settings::Url;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::{ClusterId, Founding, FoundingError, State, Status};
 use futures_util::future::{join_all, try_join_all};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A node that was started a moment ago gets this long to begin listening.
 const STARTING: Duration = Duration::from_secs(5);
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 /// Returns the leader's status once the cluster takes writes. `timeout` applies to each step.
 ///
@@ -34,7 +33,12 @@ pub async fn init(dialer: &Dialer, endpoints: &[Url], timeout: Duration) -> Resu
     let found = Founding::Found { cluster, addresses };
     let results = join_all(founder.members.iter().map(|member| founder.ask(member, &found))).await;
     results.into_iter().collect::<Result<()>>().context("the founding is unfinished; run init again")?;
-    founder.wait_for_writes().await
+    wait_for_writes(dialer, endpoints, timeout).await.with_context(|| {
+        format!(
+            "the cluster is founded, but takes no writes after {timeout:?}. Can its members reach each other's \
+             peer ports? Their logs and `caulk status` say more"
+        )
+    })
 }
 
 async fn meet<'a>(dialer: &Dialer, url: &'a Url, timeout: Duration) -> Result<(&'a Url, Status)> {
@@ -99,43 +103,5 @@ impl Founder<'_> {
         let answer: Result<(), FoundingError> =
             ask(self.dialer, url, FOUNDING, founding, self.timeout).await?;
         answer.map_err(|error| refusal(member, error))
-    }
-
-    /// Waits for the followers too, so that a script's next request succeeds on any of them.
-    async fn wait_for_writes(&self) -> Result<Status> {
-        let mut retry = Retry::within(self.timeout);
-        loop {
-            let asked =
-                join_all(self.members.iter().map(|(url, _)| self.dialer.status(url, self.timeout))).await;
-            let statuses: Vec<Status> = asked.into_iter().flatten().collect();
-            let settled = statuses.iter().all(|status| status.leader.is_some() && status.loaded);
-            match statuses.iter().find(|status| status.takes_writes) {
-                Some(leader) if settled => return Ok(leader.clone()),
-                _ if retry.again().await => {}
-                Some(leader) => return Ok(leader.clone()),
-                None => bail!(
-                    "the cluster is founded, but takes no writes after {:?}. Can its members reach each \
-                     other's peer ports? Their logs and `caulk status` say more",
-                    self.timeout
-                ),
-            }
-        }
-    }
-}
-
-struct Retry {
-    deadline: Instant,
-    pause: Duration,
-}
-
-impl Retry {
-    fn within(limit: Duration) -> Retry {
-        Retry { deadline: Instant::now() + limit, pause: FIRST_PAUSE }
-    }
-
-    async fn again(&mut self) -> bool {
-        tokio::time::sleep(self.pause).await;
-        self.pause = (2 * self.pause).min(LONGEST_PAUSE);
-        Instant::now() < self.deadline
     }
 }

@@ -1,8 +1,11 @@
 //! What only an administrator may ask of a node: both ends of the routes under `/admin/`.
 
 mod init;
+mod recover;
+mod waiting;
 
 pub use init::init;
+pub use recover::Inquiry;
 
 use crate::dial::Dialer;
 use crate::handle::Handle;
@@ -18,9 +21,16 @@ use std::time::Duration;
 
 pub(crate) const PREFIX: &str = "/admin/";
 const FOUNDING: &str = "/admin/founding";
-const MAX_REQUEST_BYTES: usize = 64 << 10;
+const RECOVER: &str = "/admin/recover";
+/// A ruling names every reign in the log.
+const MAX_REQUEST_BYTES: usize = 4 << 20;
 
 type Refusal = (StatusCode, String);
+
+/// The node is there, but does not take the asker for an administrator.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Forbidden(String);
 
 /// Whoever holds a connection may make these requests, or is told this.
 pub(crate) type Standing = Result<(), &'static str>;
@@ -43,6 +53,7 @@ async fn route(handle: &Handle, standing: Standing, request: Request<Incoming>) 
     standing.map_err(|reason| (StatusCode::FORBIDDEN, reason.into()))?;
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
+        (&Method::POST, RECOVER) => Ok(encode(&handle.recover(decode(request).await?).await)),
         _ => Err((StatusCode::NOT_FOUND, "no such route".into())),
     }
 }
@@ -72,6 +83,8 @@ async fn ask<T: DeserializeOwned>(
 ) -> Result<T> {
     let answer = dialer.exchange(url, Method::POST, path, encode(request).into(), timeout).await;
     let (status, body) = answer.with_context(|| format!("{url} does not answer"))?;
-    ensure!(status.is_success(), "{url} refuses: {}", String::from_utf8_lossy(&body));
+    let refusal = || format!("{url} refuses: {}", String::from_utf8_lossy(&body));
+    ensure!(status != StatusCode::FORBIDDEN, Forbidden(refusal()));
+    ensure!(status.is_success(), refusal());
     serde_json::from_slice(&body).with_context(|| format!("{url} gave an answer that makes no sense"))
 }

@@ -201,7 +201,7 @@ fn like_etcd(arg: Arg) -> Arg {
     arg.required(false).default_value("false").hide_default_value(true).hide_possible_values(true)
 }
 
-fn parse_member(text: &str) -> Result<(String, Url), String> {
+pub(crate) fn parse_member(text: &str) -> Result<(String, Url), String> {
     match text.split_once('=') {
         Some((name, url)) if !name.trim().is_empty() => Ok((name.trim().into(), url.parse()?)),
         _ => Err("expected NAME=URL, such as n1=http://127.0.0.1:2380".into()),

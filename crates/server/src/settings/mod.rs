@@ -5,7 +5,7 @@ pub mod units;
 mod url;
 
 pub use args::ServeArgs;
-pub(crate) use args::{LoggingArgs, SecurityArgs};
+pub(crate) use args::{LoggingArgs, SecurityArgs, parse_member};
 pub use url::Url;
 
 use anyhow::{Context, Result, ensure};

@@ -219,7 +219,7 @@ impl Clients {
                     changes.iter().find(|kv| kv.version > 0).map(|kv| self.execute(&kv.value)).transpose()?
             }
             Deed::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
-            Deed::Renew(_) => {}
+            Deed::Renew(_) | Deed::Era(_) => {}
             Deed::Revoke(lease) => {
                 self.tally.add("leases ended", 1);
                 self.leases.handle_ended(*lease, now)?;

@@ -1,7 +1,6 @@
 //! One script through both JSON gateways. It also covers the Lock and Election services.
 
-use super::etcd;
-use crate::tools::{cluster, post};
+use crate::tools::{cluster, etcd, post};
 use serde_json::Value;
 
 /// A path and a body on each line. In base64, `YQ==` is "a", `Yg==` "b", `YS83` "a/7" and `Yi83` "b/7".

@@ -4,8 +4,7 @@ mod gateway;
 mod requests;
 mod side;
 
-use crate::tools::{PATIENCE, cluster, http, installed_folder};
-use caulk_lab::cluster::{Cluster, Options, Program, poll};
+use crate::tools::{PATIENCE, cluster, etcd};
 use requests::{Request, Requests};
 use side::Side;
 use std::time::{Duration, Instant};
@@ -15,15 +14,6 @@ const WATCHES_A_ROUND: usize = 8;
 const REQUESTS_A_ROUND: usize = 100;
 /// etcd serves watches that start in the past every 100 ms.
 const SETTLE: Duration = Duration::from_millis(250);
-
-fn etcd() -> Cluster {
-    let program = Program::Etcd(installed_folder().join("etcd"));
-    let mut etcd = Cluster::new(&Options { nodes: 1, program, ..Options::default() }).unwrap();
-    etcd.start(&[0]).unwrap();
-    let health = format!("{}/health", etcd[0].endpoint());
-    poll(PATIENCE, || http().get(&health).call().ok().filter(|it| it.status() == 200)).expect("no etcd");
-    etcd
-}
 
 /// `CAULK_TEST_SEED` chooses other requests.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

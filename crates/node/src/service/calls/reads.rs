@@ -81,7 +81,7 @@ impl Reads {
 impl Calls {
     pub(super) fn route_read(&mut self, number: u64, leading: bool, cx: &mut Context) {
         let call = &self.calls[&number];
-        let state = cx.applier.state().filter(|_| !call.failed_here);
+        let state = cx.visible_state().filter(|_| !call.failed_here);
         let keeping_up =
             cx.applier.is_loaded() && state.is_some_and(|state| state.at.index >= self.reads.lagging);
         let serializable = matches!(*call.request, Request::Kv { serializable: true, .. });
@@ -138,7 +138,7 @@ impl Calls {
     }
 
     pub fn serve_reads(&mut self, cx: &mut Context) {
-        let (state, stirred) = (cx.applier.state(), std::mem::take(&mut self.reads.stirred));
+        let (state, stirred) = (cx.visible_state(), std::mem::take(&mut self.reads.stirred));
         let last_record = state.map_or(Index(0), |state| state.last_record);
         let mut numbers = std::mem::take(&mut self.reads.applying);
         if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || stirred {

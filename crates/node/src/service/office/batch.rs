@@ -122,6 +122,12 @@ impl Drafting {
 
     /// An epoch begins only with a batch, where the identity of the entry before is known. That is its anchor.
     fn keep_house(&mut self, cx: &Context) {
+        let era = cx.replica.era();
+        if era.is_news_to(&self.tip) {
+            let effects = self.tip.begin_era(era.reign.term.0, era.first_revision, self.moment());
+            self.push(effects);
+            return;
+        }
         let (end, trim) = (cx.replica.end(), trim_point(&self.tip, cx));
         // A batch that only trims begins no epoch, or with small epochs each would call for another.
         if trim.is_none() && end.end - self.tip.epoch_start() >= cx.config.retain_bytes / EPOCHS_RETAINED {

@@ -204,8 +204,8 @@ impl Office {
         {
             return Time::ZERO;
         }
-        let wanted =
-            if has_writes || batch::trim_point(tip, cx).is_some() { Time::ZERO } else { clock.due(tip) };
+        let has_chores = cx.replica.era().is_news_to(tip) || batch::trim_point(tip, cx).is_some();
+        let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
         wanted.max(self.next_batch_at)
     }
 }

@@ -1,0 +1,109 @@
+//! `caulk recover`: says what going on would cost, and goes on if a person accepts that.
+
+use crate::status::list;
+use anyhow::{Context, Result, anyhow};
+use caulk_node::Members;
+use caulk_server::admin::Inquiry;
+use caulk_server::dial::DialArgs;
+use caulk_server::units::parse_duration;
+use std::io::{Write, stdout};
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Recover {
+    #[command(flatten)]
+    dial: DialArgs,
+    /// Give up what cannot be kept, and go on with the rest
+    #[arg(long)]
+    accept_loss: bool,
+    /// How long to wait for each step
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
+    timeout: Duration,
+}
+
+impl Recover {
+    pub async fn run(self) -> Result<()> {
+        let opened = Inquiry::open(self.dial.dialer()?, &self.dial.endpoints).await;
+        let mut inquiry = opened.map_err(|error| anyhow!("{error:#}. Nothing was changed."))?;
+        for silence in &inquiry.silences {
+            writeln!(stdout(), "{silence:#}")?;
+        }
+        let foreseen = describe(&inquiry);
+        writeln!(stdout(), "{foreseen}\n")?;
+        if !self.accept_loss {
+            return Ok(writeln!(
+                stdout(),
+                "Nothing was changed. To go on, run this again with --accept-loss."
+            )?);
+        }
+
+        let unfinished = "recover did not finish, and the cluster may be halted; run it again";
+        if !inquiry.fence(self.timeout).await.context(unfinished)? {
+            tell("No member wrote out the state in its memory in time, so that is given up too.");
+        }
+        let decided = describe(&inquiry);
+        if decided != foreseen {
+            tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n"));
+        }
+        inquiry.rule(self.timeout).await.context(unfinished)?;
+        let leader = inquiry.wait_for_writes(self.timeout).await.context(
+            "the members have the ruling, but take no writes yet; `caulk status` says whether they are still \
+             fetching, or have found more damage and need another recover",
+        )?;
+        tell(&format!("Recovered. The cluster takes writes, and {} leads.", leader.name));
+        Ok(())
+    }
+}
+
+/// A terminal that has gone away is no reason to leave the cluster halted.
+fn tell(news: &str) {
+    _ = writeln!(stdout(), "{news}");
+}
+
+fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
+    let named = |members: Members| {
+        list(&members.iter().filter_map(|member| names.get(member.position()).cloned()).collect::<Vec<_>>())
+    };
+    let (salvage, mut lines) = (&plan.salvage, Vec::new());
+    let kept = salvage.ruling.chain.end().index.0;
+    let mut say = |label: &str, text: String| lines.push(format!("{label:<12} {text}"));
+    match kept {
+        0 => say(
+            "Kept",
+            "Nothing: the cluster would be empty. Prefer `caulk restore`, if there is a backup.".into(),
+        ),
+        _ => say("Kept", format!("Every write up to entry {kept}.")),
+    }
+    if let Some((first, last)) = salvage.history_lost {
+        let text = "can no longer be read from the log. Their effects on keys and leases are kept.";
+        say("Unreadable", format!("{} {text}", entries(first.0, last.0)));
+    }
+    match salvage.discarded_to {
+        Some(last) if last.0 > kept => {
+            say(
+                "Given up",
+                format!("{}. Clients may have been told of these writes.", entries(kept + 1, last.0)),
+            );
+        }
+        Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
+        None => say("Given up", "No entry that any of these members knows of.".into()),
+    }
+    if !salvage.open_ended.is_empty() {
+        let who = named(salvage.open_ended);
+        say("Maybe lost", format!("Later writes that {who} may have acknowledged, and can no longer show."));
+    }
+    if !plan.absent.is_empty() {
+        let text = "Whoever of them returns sets those aside, and follows the rest.";
+        say("Maybe lost", format!("Later writes that only {} may hold. {text}", named(plan.absent)));
+    }
+    if !plan.moved.is_empty() {
+        say("Moved", format!("{}: the old machine is never counted again.", named(plan.moved)));
+    }
+    let text = "and all before it is compacted, so watchers and caches start afresh.";
+    say("Revision", format!("Jumps to {} or more, {text}", plan.first_revision().0));
+    lines.join("\n")
+}
+
+fn entries(first: u64, last: u64) -> String {
+    if first == last { format!("Entry {first}") } else { format!("Entries {first} to {last}") }
+}

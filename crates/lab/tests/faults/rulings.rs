@@ -1,0 +1,240 @@
+//! R10: `caulk recover` gives up what it says that it will, and nothing else, and the cluster goes on.
+
+use crate::story::{EVENTUALLY, Landmark, Story};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::clients::Clients;
+use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
+use caulk_node::{Plan, RecoverError, RecoverStep, State, Statement};
+use caulk_server::proto::etcdserverpb::{RangeRequest, RangeResponse, kv_client::KvClient};
+use std::time::Duration;
+use tonic::Code;
+
+/// Whether it succeeded, and all that it printed.
+fn recover(story: &Story, flags: &[&str]) -> Result<(bool, String)> {
+    let output = caulk(["recover", "--endpoints", &story.endpoints().join(",")].iter().chain(flags))?;
+    Ok((output.status.success(), String::from_utf8([output.stdout, output.stderr].concat())?))
+}
+
+fn accept_loss(story: &Story) -> Result<String> {
+    let (succeeded, printed) = recover(story, &["--accept-loss"])?;
+    ensure!(succeeded, "{printed}");
+    println!("{printed}");
+    Ok(printed)
+}
+
+fn wait_for_state(story: &Story, nodes: &[usize], state: State) -> Result<()> {
+    story.wait_for(nodes, &format!("{state:?}"), EVENTUALLY, |status| status.state == state).map(drop)
+}
+
+/// Every key, as that node has them at `revision`.
+fn read(story: &Story, node: usize, revision: i64) -> Result<RangeResponse> {
+    let (key, range_end) = (vec![0].into(), vec![0].into());
+    let request = RangeRequest { key, range_end, revision, serializable: true, ..Default::default() };
+    BACKGROUND.block_on(async {
+        let mut client =
+            KvClient::connect(story[node].endpoint()).await?.max_decoding_message_size(usize::MAX);
+        Ok(client.range(request).await?.into_inner())
+    })
+}
+
+/// Each of these nodes has the `kept` writes and not the `gone` ones, far ahead, with nothing before.
+fn expect_history(story: &Story, nodes: &[usize], kept: &[&Landmark], gone: &[&Landmark]) -> Result<()> {
+    story.wait_until_serving(nodes)?;
+    for &node in nodes {
+        let answer = poll(PROMISED_RECOVERY, || read(story, node, 0).ok()).context("no answer")?;
+        let has = |landmark: &&Landmark| answer.kvs.iter().any(|kv| kv.value == landmark.value);
+        ensure!(kept.iter().all(has) && !gone.iter().any(has), "node {node} has the wrong writes");
+        let header = answer.header.context("no header")?;
+        ensure!(header.revision > 1_000_000_000 && header.raft_term >= 100_000, "{header:?}");
+        let old = read(story, node, 2).err().and_then(|error| error.downcast::<tonic::Status>().ok());
+        ensure!(old.is_some_and(|status| status.code() == Code::OutOfRange), "old revisions can be read");
+    }
+    Ok(())
+}
+
+/// The new era is an ordinary cluster: it takes writes, and keeps them through a power loss of all.
+fn live_on(mut story: Story) -> Result<()> {
+    story.clients = Clients::idle(&story, Duration::ZERO)?;
+    let all = story.cast::<5>()?;
+    let landmark = story.landmark(&all)?;
+    story.power_loss(&all)?;
+    story.start(&all)?;
+    expect_history(&story, &all, &[&landmark], &[])?;
+    story.wait_until_whole()?;
+    story.stop_and_inspect()?;
+    story.end()
+}
+
+/// A story that has stopped for an entry with no copy, and the writes before, at and after that.
+fn lost() -> Result<(Story, [Landmark; 3])> {
+    let mut story = Story::begin()?;
+    let all = story.cast::<5>()?;
+    let landmarks = [story.landmark(&all)?, story.landmark(&all)?, story.landmark(&all)?];
+    story.power_loss(&all)?;
+    story.flip(&all, &landmarks[1])?;
+    story.start(&all)?;
+    wait_for_state(&story, &all, State::Lost)?;
+    Ok((story, landmarks))
+}
+
+#[test]
+fn a_proven_loss_keeps_all_before_it_and_only_when_a_person_accepts() -> Result<()> {
+    let (story, [before, ruined, after]) = lost()?;
+    let loss = story[0].status()?.loss.context("no loss")?;
+    let (succeeded, printed) = recover(&story, &[])?;
+    ensure!(succeeded && printed.contains(&format!("up to entry {}.", loss.first - 1)), "{printed}");
+    ensure!(printed.contains(&format!("Entries {} to", loss.first)), "{printed}");
+    story.expect_refusal(&story.all(), "the same loss", |status| {
+        status.loss.as_ref().is_some_and(|now| now.first == loss.first)
+    })?;
+
+    accept_loss(&story)?;
+    story.expect_writes("recover")?;
+    expect_history(&story, &story.all(), &[&before], &[&ruined, &after])?;
+    live_on(story)
+}
+
+#[test]
+fn a_cluster_that_serves_or_has_too_few_members_is_left_alone() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, _, _] = story.cast()?;
+    for (down, words) in [(&[][..], "takes writes"), (&[a, b, c], "only 2 members answer")] {
+        story.crash(down);
+        let (succeeded, printed) = recover(&story, &["--accept-loss"])?;
+        ensure!(!succeeded && printed.contains(words), "{printed}");
+    }
+    // Three are healthy again, and only have to wait for their permits to age.
+    story.start(&[a])?;
+    story.wait_for(&[a], "an answer", PROMISED_RECOVERY, |status| status.proven)?;
+    let (succeeded, printed) = recover(&story, &["--accept-loss"])?;
+    ensure!(!succeeded && printed.contains("Nothing was changed"), "{printed}");
+    story.finish()
+}
+
+#[test]
+fn a_loss_that_cannot_be_ruled_out_keeps_all_that_the_survivors_have() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [a, b, c, _, _] = story.cast()?;
+    let landmark = story.landmark(&all)?;
+    story.power_loss(&[a, b, c])?;
+    [a, b, c].iter().try_for_each(|&node| story[node].wipe())?;
+    story.start(&[a, b, c])?;
+    wait_for_state(&story, &all, State::Lost)?;
+    let printed = accept_loss(&story)?;
+    ensure!(printed.contains("No entry that any") && printed.contains("Maybe lost"), "{printed}");
+    expect_history(&story, &all, &[&landmark], &[])?;
+    live_on(story)
+}
+
+#[test]
+fn three_members_that_never_return_are_replaced_at_new_addresses() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [a, b, c, d, e] = story.cast()?;
+    let landmark = story.landmark(&all)?;
+    story.power_loss(&[a, b, c])?;
+    let mut old = [story.replace(a)?, story.replace(b)?, story.replace(c)?];
+    story.start(&[a, b, c])?;
+    story.expect_refusal(&[d, e], "no leader", |status| status.leader.is_none())?;
+    ensure!(accept_loss(&story)?.contains("Moved"));
+    expect_history(&story, &all, &[&landmark], &[])?;
+
+    // An old machine turns up after all, and is not let in.
+    old[0].start()?;
+    story.clients.write(d)?;
+    std::thread::sleep(crate::story::LONG_ENOUGH);
+    ensure!(old[0].status()?.state != State::Serving);
+    drop(old);
+    live_on(story)
+}
+
+#[test]
+fn a_member_that_returns_with_more_of_the_old_history_sets_it_aside() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [a, b, c, d, e] = story.cast()?;
+    let kept = story.landmark(&all)?;
+    story.crash(&[d, e]);
+    story.expect_writes("two crashed")?;
+    let gone = story.landmark(&[a, b, c])?;
+    story.power_loss(&[c])?;
+    story.crash(&[a, b]);
+    story[c].wipe()?;
+    story.start(&[c, d, e])?;
+    wait_for_state(&story, &[c], State::Waiting)?;
+    let absent = format!("only {} and {} may hold", story[a.min(b)].name, story[a.max(b)].name);
+    ensure!(accept_loss(&story)?.contains(&absent));
+    story.expect_writes("recover")?;
+
+    story.start(&[a, b])?;
+    story.wait_for(&[a, b], "entries set aside", PROMISED_RECOVERY, |s| s.counters.bytes_set_aside > 0)?;
+    expect_history(&story, &all, &[&kept], &[&gone])?;
+    live_on(story)
+}
+
+#[test]
+fn rot_on_five_running_nodes_costs_no_write_for_the_state_is_kept_from_memory() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all = story.cast::<5>()?;
+    let (ruined, after) = (story.landmark(&all)?, story.landmark(&all)?);
+    all.iter().for_each(|&node| story[node].pause());
+    story.flip(&all, &ruined)?;
+    all.iter().for_each(|&node| story[node].resume());
+    wait_for_state(&story, &all, State::Lost)?;
+    let printed = accept_loss(&story)?;
+    ensure!(printed.contains("Unreadable") && printed.contains("No entry that any"), "{printed}");
+    expect_history(&story, &all, &[&ruined, &after], &[])?;
+    live_on(story)
+}
+
+/// One step of a recover that is never finished.
+fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<Statement>> {
+    let ask = |&node: &usize| {
+        let request = ureq::post(format!("{}/admin/recover", story[node].endpoint()));
+        let answer = request.content_type("application/json").send(serde_json::to_string(step)?)?;
+        let answer: Result<_, RecoverError> = serde_json::from_reader(answer.into_body().into_reader())?;
+        Ok(answer?)
+    };
+    nodes.iter().map(ask).collect()
+}
+
+/// The first `fenced` members are fenced and the first `ruled` get the ruling. Then the power fails.
+fn interrupted(fenced: usize, ruled: usize) -> Result<()> {
+    let (mut story, [before, ruined, after]) = lost()?;
+    let all = story.all();
+    let plan = Plan::new(&take_step(&story, &all, &RecoverStep::Ask)?, 1)?;
+    let statements = take_step(&story, &all[..fenced], &plan.fence())?;
+    if ruled > 0 {
+        // Paused, or they would hear of the ruling from the others.
+        all[ruled..].iter().for_each(|&node| story[node].pause());
+        take_step(&story, &all[..ruled], &plan.revise(&statements, false)?.rule())?;
+    }
+    story.power_loss(&all)?;
+    story.start(&all)?;
+    // A ruling that reached anyone is carried out with no more help.
+    if ruled == 0 {
+        story.expect_refusal(&all, "halted", |status| status.detail.contains("run it again"))?;
+        accept_loss(&story)?;
+    }
+    story.expect_writes("an interrupted recover")?;
+    expect_history(&story, &all, &[&before], &[&ruined, &after])?;
+    live_on(story)
+}
+
+#[test]
+fn interrupted_after_one_is_fenced() -> Result<()> {
+    interrupted(1, 0)
+}
+
+#[test]
+fn interrupted_after_all_are_fenced() -> Result<()> {
+    interrupted(5, 0)
+}
+
+#[test]
+fn interrupted_after_one_has_the_ruling() -> Result<()> {
+    interrupted(5, 1)
+}
+
+#[test]
+fn interrupted_after_all_have_the_ruling() -> Result<()> {
+    interrupted(5, 5)
+}

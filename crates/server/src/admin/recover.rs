@@ -1,0 +1,94 @@
+//! `caulk recover`: takes the steps of R10 to the members. What is kept is decided by [`Plan`].
+
+use super::waiting::{Retry, wait_for_writes};
+use super::{Forbidden, RECOVER, ask};
+use crate::dial::Dialer;
+use crate::settings::Url;
+use anyhow::{Context, Result, bail};
+use caulk_node::{Plan, RecoverError, RecoverStep, Statement, Status};
+use futures_util::future::join_all;
+use std::time::{Duration, SystemTime};
+
+/// For a member to say what it holds. One that is slower counts as absent.
+const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// A cluster that refuses only for a moment, as its members start, has moved on after this.
+const SECOND_LOOK: Duration = Duration::from_secs(1);
+
+/// One run of `caulk recover`.
+pub struct Inquiry {
+    dialer: Dialer,
+    /// The members that answered.
+    present: Vec<Url>,
+    /// Why each of the others did not.
+    pub silences: Vec<anyhow::Error>,
+    pub names: Vec<String>,
+    pub plan: Plan,
+}
+
+impl Inquiry {
+    /// Asks the members, and changes nothing. Fails unless the cluster cannot go on by itself.
+    pub async fn open(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
+        Inquiry::look(dialer.clone(), endpoints).await?;
+        tokio::time::sleep(SECOND_LOOK).await;
+        Inquiry::look(dialer, endpoints).await
+    }
+
+    async fn look(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
+        let asked = endpoints.iter().map(|url| take_step(&dialer, url, &RecoverStep::Ask, ANSWER_TIME));
+        let (mut present, mut statements, mut silences) = (Vec::new(), Vec::new(), Vec::new());
+        for (url, answer) in endpoints.iter().zip(join_all(asked).await) {
+            match answer {
+                Ok(statement) => {
+                    present.push(url.clone());
+                    statements.push(statement);
+                }
+                // It is there, so what it holds must not be given up.
+                Err(error) if error.is::<Forbidden>() => return Err(error),
+                Err(error) => silences.push(error),
+            }
+        }
+        if let ([], [first, ..]) = (&statements[..], &silences[..]) {
+            bail!("no member answers: {first:#}");
+        }
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let plan = Plan::new(&statements, now.as_nanos() as u64)?;
+        Ok(Inquiry { dialer, present, silences, names: statements.swap_remove(0).members, plan })
+    }
+
+    /// Halts the cluster, and revises the plan. Returns false if some state was only in memory and was not
+    /// written out in time, so that the plan does without it.
+    pub async fn fence(&mut self, timeout: Duration) -> Result<bool> {
+        let mut statements = self.tell_all(&self.plan.fence(), timeout).await?;
+        let mut retry = Retry::within(timeout);
+        loop {
+            self.plan = self.plan.revise(&statements, true)?;
+            if !self.plan.salvage.awaits_checkpoint {
+                return Ok(true);
+            }
+            if !retry.again().await {
+                self.plan = self.plan.revise(&statements, false)?;
+                return Ok(false);
+            }
+            statements = self.tell_all(&RecoverStep::Ask, timeout).await?;
+        }
+    }
+
+    pub async fn rule(&self, timeout: Duration) -> Result<()> {
+        self.tell_all(&self.plan.rule(), timeout).await.map(drop)
+    }
+
+    /// Returns the leader's status.
+    pub async fn wait_for_writes(&self, timeout: Duration) -> Option<Status> {
+        wait_for_writes(&self.dialer, &self.present, timeout).await
+    }
+
+    async fn tell_all(&self, step: &RecoverStep, timeout: Duration) -> Result<Vec<Statement>> {
+        let told = self.present.iter().map(|url| take_step(&self.dialer, url, step, timeout));
+        join_all(told).await.into_iter().collect()
+    }
+}
+
+async fn take_step(dialer: &Dialer, url: &Url, step: &RecoverStep, timeout: Duration) -> Result<Statement> {
+    let answer: Result<Statement, RecoverError> = ask(dialer, url, RECOVER, step, timeout).await?;
+    answer.with_context(|| format!("{url} cannot take part"))
+}
