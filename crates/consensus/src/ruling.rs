@@ -42,6 +42,8 @@ pub struct Testimony {
     pub(crate) term: Term,
     pub(crate) ruling: Option<Ruling>,
     pub(crate) answer: Answer,
+    /// The history that it can name, whether or not it holds it.
+    pub(crate) chain: Chain,
     /// The state that it has in memory. It writes that out once it is fenced.
     pub applied: Option<Identity>,
     pub fenced_for: Option<Reign>,
@@ -84,41 +86,23 @@ pub fn salvage(
     era: Reign,
 ) -> Salvage {
     let all = || testimonies.0.iter().flatten();
-    let before = all().filter_map(|testimony| testimony.ruling.as_ref()).max_by_key(|ruling| ruling.era);
-    let admits = |entry: &Identity| before.is_none_or(|ruling| ruling.admits(*entry));
-    let held = all().flat_map(|testimony| testimony.answer.holdings.runs());
-    let runs: Vec<Run> = held.filter_map(|run| before.map_or(Some(*run), |r| r.admitted_part(run))).collect();
-    let from = |start: Identity| Chain::piece_together(start, runs.iter().copied());
-
-    let checkpoints = || all().flat_map(|testimony| &testimony.answer.checkpoints);
-    let on_disk =
-        checkpoints().map(|held| held.at).filter(|&at| lacking_everywhere(checkpoints(), at).is_empty());
-    let on_disk = on_disk.filter(admits).chain([Identity::GENESIS]).map(|base| (base, true));
-    let in_memory = all().filter_map(|testimony| testimony.applied).filter(admits).map(|base| (base, false));
-    let (base, is_on_disk) = on_disk
-        .chain(in_memory)
-        .max_by_key(|&(base, is_on_disk)| (from(base).end().rank(), is_on_disk, base.end))
-        .expect("there is always the empty state");
-    let end = from(base).end();
-
-    // As much of the log before the base is kept as leads to it without a gap.
-    let trims = all().map(|testimony| testimony.answer.trim).filter(admits);
+    let mut remains = Remains::new(all().collect());
+    let held = remains.runs.clone();
+    remains.drop_dead_branches();
+    let (base, is_on_disk) = remains.best_base();
+    let trims = all().map(|testimony| testimony.answer.trim).filter(|trim| remains.admits(*trim));
     let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS);
-    let mut starts: Vec<Identity> =
-        runs.iter().map(|run| run.after).filter(|s| s.end > old_trim.end).collect();
-    starts.push(old_trim);
-    starts.sort_by_key(|start| start.end);
-    let leads_there = |chain: &Chain| chain.end() == end && chain.contains(base);
-    let chain = starts.into_iter().map(from).find(leads_there).unwrap_or_else(|| from(base));
-    let trim = if chain.contains(old_trim) { old_trim } else { chain.start() };
+    let chain = remains.longest_chain_through(base, old_trim);
+    let (end, trim) = (chain.end(), if chain.contains(old_trim) { old_trim } else { chain.start() });
 
     let named =
         all().flat_map(|t| [t.answer.floor.index, t.answer.commit.index, t.applied.unwrap_or(end).index]);
-    let strays = runs.iter().filter(|run| !chain.allows(run.last)).map(|run| run.last.index);
+    let strays = held.iter().filter(|run| !chain.allows(run.last)).map(|run| run.last.index);
     let discarded_to = named.filter(|&index| index > end.index).chain(strays).max();
     let written = discarded_to.unwrap_or_default().max(end.index).0;
-    let unbounded =
-        |member: &Member| testimonies[*member].as_ref().is_none_or(|t| t.answer.head > Head::of(end));
+    let known = held.iter().map(|run| Head::of(run.last)).fold(Head::of(end), Head::max);
+    let unbounded = |member: &Member| testimonies[*member].as_ref().is_none_or(|t| t.answer.head > known);
+    let earlier = remains.before.map_or(0, |ruling| ruling.ceiling);
     Salvage {
         discarded_to,
         open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
@@ -126,13 +110,76 @@ pub fn salvage(
         awaits_checkpoint: !is_on_disk,
         ruling: Ruling {
             era,
-            ceiling: before
-                .map_or(0, |ruling| ruling.ceiling)
-                .saturating_add(written)
-                .saturating_add(UNHEARD_OF),
+            ceiling: earlier.saturating_add(written).saturating_add(UNHEARD_OF),
             seats: Seats::as_found(all().flat_map(|testimony| testimony.answer.seats.clone()), addresses),
             chain,
             trim,
         },
+    }
+}
+
+/// What the members hold between them, less what an earlier ruling gave up.
+struct Remains<'a> {
+    testimonies: Vec<&'a Testimony>,
+    before: Option<&'a Ruling>,
+    runs: Vec<Run>,
+}
+
+impl<'a> Remains<'a> {
+    fn new(testimonies: Vec<&'a Testimony>) -> Remains<'a> {
+        let before = testimonies.iter().filter_map(|t| t.ruling.as_ref()).max_by_key(|ruling| ruling.era);
+        let held = testimonies.iter().flat_map(|testimony| testimony.answer.holdings.runs());
+        let runs = held.filter_map(|run| before.map_or(Some(*run), |r| r.admitted_part(run))).collect();
+        Remains { testimonies, before, runs }
+    }
+
+    fn admits(&self, entry: Identity) -> bool {
+        self.before.is_none_or(|ruling| ruling.admits(entry))
+    }
+
+    fn chain_from(&self, start: Identity) -> Chain {
+        Chain::piece_together(start, self.runs.iter().copied())
+    }
+
+    /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
+    /// told that they failed, so they must not take the place of what was lost.
+    fn drop_dead_branches(&mut self) {
+        let chains = self.testimonies.iter().map(|testimony| &testimony.chain);
+        let named = chains.filter(|chain| self.admits(chain.end())).max_by_key(|chain| chain.end().rank());
+        let end = self.chain_from(self.best_base().0).end();
+        if let Some(named) = named.filter(|named| named.end().rank() > end.rank()) {
+            let living = |run: &Run| {
+                let before_it = (run.last.end <= named.start().end).then_some(*run);
+                let leading_to_it =
+                    Run::between(run.after, named.start()).filter(|_| run.contains(named.start()));
+                [before_it.or(leading_to_it), named.overlap(run)]
+            };
+            self.runs = self.runs.iter().flat_map(living).flatten().collect();
+        }
+    }
+
+    /// The state from which the log leads highest, and whether it is on a disk.
+    fn best_base(&self) -> (Identity, bool) {
+        let checkpoints = || self.testimonies.iter().flat_map(|testimony| &testimony.answer.checkpoints);
+        let whole =
+            checkpoints().map(|held| held.at).filter(|&at| lacking_everywhere(checkpoints(), at).is_empty());
+        let in_memory = self.testimonies.iter().filter_map(|testimony| testimony.applied);
+        let bases = whole.map(|base| (base, true)).chain(in_memory.map(|base| (base, false)));
+        bases
+            .filter(|&(base, _)| self.admits(base))
+            .chain([(Identity::GENESIS, true)])
+            .max_by_key(|&(base, is_on_disk)| (self.chain_from(base).end().rank(), is_on_disk, base.end))
+            .expect("there is always the empty state")
+    }
+
+    /// As much of the log before `base` is kept as leads to it without a gap, back to `trim`.
+    fn longest_chain_through(&self, base: Identity, trim: Identity) -> Chain {
+        let shortest = self.chain_from(base);
+        let mut starts: Vec<Identity> =
+            self.runs.iter().map(|run| run.after).filter(|s| s.end > trim.end).collect();
+        starts.push(trim);
+        starts.sort_by_key(|start| start.end);
+        let leads_there = |chain: &Chain| chain.end() == shortest.end() && chain.contains(base);
+        starts.into_iter().map(|start| self.chain_from(start)).find(leads_there).unwrap_or(shortest)
     }
 }

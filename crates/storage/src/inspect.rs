@@ -37,7 +37,9 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     let files = disk.list()?;
     let mut report = Inspection::default();
     let copies = report.read_metadata(&*disk, &files);
-    let member = copies.first().map(|copy| copy.metadata.member.clone()).unwrap_or_default();
+    let member =
+        copies.iter().map(|copy| copy.metadata.member.clone()).find(|member| member != crate::ANY_MEMBER);
+    let member = member.unwrap_or_default();
     let (cluster, copies) = identify(&files, copies, &member).unwrap_or_default();
     let Some(cluster) = cluster else {
         report.damage = vec!["the directory holds no cluster's data".into()];

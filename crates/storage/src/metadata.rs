@@ -41,7 +41,7 @@ pub struct Copy {
 
 impl Copy {
     fn is_sound(&self) -> bool {
-        !self.copied && !self.overlong
+        !self.copied && !self.overlong && self.metadata.member != crate::ANY_MEMBER
     }
 }
 

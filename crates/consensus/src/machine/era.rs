@@ -19,6 +19,7 @@ impl Consensus {
             term: self.term,
             ruling: self.ruling.clone(),
             answer: self.answer(),
+            chain: self.log.chain().clone(),
             applied,
             fenced_for: self.fenced_for,
         }

@@ -28,7 +28,13 @@ pub struct Inquiry {
 impl Inquiry {
     /// Asks the members, and changes nothing. Fails unless the cluster cannot go on by itself.
     pub async fn open(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
-        Inquiry::look(dialer.clone(), endpoints).await?;
+        let mut retry = Retry::within(2 * SECOND_LOOK);
+        while let Err(error) = Inquiry::look(dialer.clone(), endpoints).await {
+            // A node that has just started takes a moment to find out whom it must wait for.
+            if error.downcast_ref() != Some(&RecoverError::Mending) || !retry.again().await {
+                return Err(error);
+            }
+        }
         tokio::time::sleep(SECOND_LOOK).await;
         Inquiry::look(dialer, endpoints).await
     }
