@@ -8,11 +8,12 @@ use crate::cluster::Link;
 use crate::disk::damage::{Files, Harm, Spot};
 use anyhow::Result;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 type Play = fn(&mut Life, &[usize]) -> Result<(), Failure>;
 
 pub fn play_one(life: &mut Life) -> Result<(), Failure> {
-    let rounds: [(&str, Play); 8] = [
+    let rounds: [(&str, Play); 9] = [
         ("round: minority", minority),
         ("round: all crash", all_crash),
         ("round: blackout", blackout),
@@ -21,6 +22,7 @@ pub fn play_one(life: &mut Life) -> Result<(), Failure> {
         ("round: rack outage", rack_outage),
         ("round: rack outage", rack_outage),
         ("round: rot", rot),
+        ("round: laggards", laggards),
     ];
     let mut cast = life.cluster.all();
     let (name, round) = pick(&mut life.rng, if cast.len() == 5 { &rounds } else { &rounds[..5] });
@@ -88,6 +90,10 @@ fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
         // Three empty disks are a loss that cannot be ruled out.
         left.push(if life.rng.u8(..3) > 0 { life.harm(node, node != rack[2])? } else { Left::Metadata });
     }
+    if life.rng.u8(..4) == 0 {
+        life.cluster.cut_off(&cast[3..]);
+        return tempt(life, rack);
+    }
     let returning = life.rng.usize(1..=3);
     for &node in &rack[..returning] {
         life.cure(node)?;
@@ -97,6 +103,27 @@ fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
         life.demand_writes("a node of the rack returned")?;
     }
     Ok(())
+}
+
+/// Two lag while three take writes. One of the three forgets or is harmed, and meets only the laggards.
+fn laggards(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
+    life.cluster.cut_off(&cast[3..]);
+    life.demand_writes("two were cut off")?;
+    life.linger(300)?;
+    life.crash(&cast[..3])?;
+    life.cut_power(&cast[..1], &cast[..1])?;
+    if life.rng.bool() {
+        life.harm(cast[0], true)?;
+    }
+    life.cluster.heal();
+    tempt(life, &cast[..1])
+}
+
+/// Brings back nodes that complete a majority which may lack writes, for long enough that it could go on.
+fn tempt(life: &mut Life, returning: &[usize]) -> Result<(), Failure> {
+    returning.iter().try_for_each(|&node| life.cure(node))?;
+    std::thread::sleep(life.window + Duration::from_millis(500));
+    life.linger(1500)
 }
 
 /// Every node's log is damaged all over, so that none is whole and the history must be pieced together. Each

@@ -25,6 +25,20 @@ fn three_that_forgot_their_newest_writes_do_not_elect_among_themselves() -> Resu
     story.finish()
 }
 
+/// In plain Raft the three would have acknowledged writes that then exist nowhere.
+#[test]
+fn three_that_are_left_alone_for_less_than_the_window_may_forget_it_all() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    story.cut_off(&[d, e]);
+    std::thread::sleep(WINDOW / 2);
+    story.forgetful_power_loss(&[a, b, c], WINDOW, Remains::Nothing)?;
+    story.heal();
+    story.start(&[a, b, c])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
 /// Two lag while three take writes. Two of those three crash, and `spoil` ends the third, which then returns
 /// with only the laggards. It is given a write that they lack, and a copy from before it.
 fn returns_with_only_the_laggards(
