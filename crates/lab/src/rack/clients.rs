@@ -7,7 +7,7 @@ use super::site::Site;
 use crate::load::{self, Checks, Endpoint, Keys, Load, Pace, Threads, Window};
 use anyhow::{Context, Result};
 use caulk_server::{Url, admin, dial::Dialer};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl<'a> Clients<'a> {
     }
 
     /// Loads every cluster through an outage at `cut`, and watches until `ended`. The loads go on after that.
-    pub async fn drive(&self, outage: u32, cut: Instant, ended: &watch::Receiver<bool>) -> Result<Vec<Load>> {
+    pub async fn drive(&self, outage: u32, cut: Instant, ended: &watch::Receiver<bool>) -> Vec<Load> {
         let drive = async |client: &Client| {
             let rate = self.plan.rate_of(outage, client.cluster);
             *client.record.lock() = ClientRecord { cluster: client.cluster, rate, ..ClientRecord::default() };
@@ -92,7 +92,8 @@ impl<'a> Clients<'a> {
             let usual_p99_ms = load.measure(USUAL_WINDOW).await.p99_ms;
             client.record.lock().usual_p99_ms = usual_p99_ms;
             if self.plan.is_doomed(outage, client.cluster) {
-                load::put_once(&client.endpoints, self.plan.doomed_value(client.cluster)).await?;
+                let put = load::put_once(&client.endpoints, self.plan.doomed_value(client.cluster)).await;
+                client.record.lock().doom_failed = put.is_err();
             }
             sleep_until((cut + self.plan.dark).into()).await;
             load.take_window();
@@ -106,9 +107,9 @@ impl<'a> Clients<'a> {
                     _ = ended.wait_for(|&ended| ended) => {}
                 }
             }
-            Ok(load)
+            load
         };
-        try_join_all(self.clients.iter().map(drive)).await
+        join_all(self.clients.iter().map(drive)).await
     }
 
     /// Stops the loads, and reads every key back from every node. Returns what prevented that.
@@ -148,8 +149,8 @@ impl Client {
         loop {
             sleep(WINDOW).await;
             let (window, mut record) = (load.take_window(), self.record.lock());
-            // Acknowledgements that were on their way at the cut have long arrived by the middle of the dark.
-            let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark / 2);
+            // Acknowledgements that were on their way at the cut have long arrived by late in the dark.
+            let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark * 3 / 4);
             record.first_write = record.first_write.or(resumed.map(|gap| (gap.until - cut).as_secs_f64()));
             let full = record.first_write.is_some() && is_full(&window, &record);
             if full && full_since.is_some() {

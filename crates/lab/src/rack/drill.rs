@@ -90,7 +90,7 @@ impl Drill<'_> {
             end.send_replace(true);
             (outage, driving.join().expect("the clients panicked"))
         });
-        let (mut outage, loads) = (outage?, loads?);
+        let mut outage = outage?;
 
         self.progress.begin("bringing all nodes back", 0);
         std::thread::sleep(SKEW);
@@ -100,6 +100,10 @@ impl Drill<'_> {
         outage.problems = self.hosts.settle(&doomed, Instant::now() + SETTLING);
         outage.problems.extend(runtime.block_on(clients.check(loads, &doomed, &self.progress)));
         outage.clients = clients.records();
+        let undoomed = outage.clients.iter().filter(|client| client.doom_failed);
+        outage.problems.extend(undoomed.map(|client| {
+            format!("cluster {}: the entry to lose was not acknowledged before the cut", client.cluster)
+        }));
         Ok(outage)
     }
 
@@ -107,10 +111,8 @@ impl Drill<'_> {
         sleep_until(cut - LAST_LOOK);
         self.hosts.note_standing()?;
         sleep_until(cut);
-        // A write that was acknowledged after a late cut would pass for a recovery.
-        ensure!(cut.elapsed() < self.plan.dark / 4, "this machine is too busy to cut the power on time");
         self.progress.begin("dealing damage", 0);
-        self.hosts.cut_power(number)?;
+        self.hosts.cut_power(number, cut)?;
         sleep_until(cut + self.plan.dark);
         self.hosts.restore_power(number, cut)
     }

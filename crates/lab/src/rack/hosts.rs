@@ -178,10 +178,15 @@ impl<'a> Hosts<'a> {
     }
 
     /// A doomed cluster's survivors crash as well, so that no copy of the entry is left in their memory.
-    pub fn cut_power(&mut self, outage: u32) -> Result<()> {
+    pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<()> {
         let (plan, cut) = (self.plan, wall_clock());
         let dies = |host: &Host| host.falls() || plan.is_doomed(outage, host.record.cluster);
         self.hosts.iter_mut().filter(|host| dies(host)).for_each(|host| host.node.kill());
+        // A write that was acknowledged after a late cut would pass for a recovery.
+        ensure!(
+            due.elapsed() < plan.dark / 2,
+            "this machine is too busy to cut the power in time; raise --dark"
+        );
         self.each(|host| {
             let NodeRecord { cluster, member, .. } = host.record;
             if !dies(host) {

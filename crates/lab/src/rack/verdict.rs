@@ -60,6 +60,8 @@ fn judge(outage: u32, client: &ClientRecord, nodes: &[&NodeRecord], doomed: bool
     let possible_at =
         starts(Permit::Perhaps).reduce(f64::min).or(starts(Permit::Yes).reduce(f64::max)).unwrap_or(0.0);
     let outcome = match client.first_write {
+        Some(_) if client.doom_failed => Outcome::Recovered,
+        None if client.doom_failed => Outcome::CorrectRefusal,
         Some(_) if doomed || (best == Permit::Yes && !all_five) => Outcome::ShouldHaveRefused,
         Some(_) => Outcome::Recovered,
         None if doomed && returned.iter().all(|node| node.state != State::Lost) => Outcome::UnreportedLoss,
