@@ -22,3 +22,8 @@ follows it: losing old history to a trim is progress.
 **Wrong guess.** With every copy of the metadata gone, nobody knows the trim point, and the trimmed log looks lost. The first fix took
 the highest trim entry seen at *any* boot. The simulator's oracle failed a quarter of its seeds on that, since the entry may be
 uncommitted. It is now taken only when there is no metadata, where it is safe for the reason given in R9.
+
+**Three livelocks**, all found by one simulated stage: a wiped node behind a link whose round trip is longer than the time between trims.
+An offered checkpoint was gone before the first fetch could pin it, so an offer now pins. Each jump forgot which checkpoints were
+hopeless, and then which peers had refused, so a dead transfer was never given up; only a new target forgets now. And a jump replaced the
+chain with one that began after the checkpoint in transit; chains are now joined where they meet.

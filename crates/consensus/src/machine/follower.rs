@@ -112,7 +112,6 @@ impl Consensus {
         self.save_now();
         self.out.write(Write::SetAside(strays));
         self.out.write(Write::Cut(self.log.end().end));
-        self.repair.restart(self.now);
         true
     }
 }

@@ -222,6 +222,7 @@ impl Consensus {
         self.out.tell(Event::Decided { target: target.end(), grounds });
         if self.adopt(target, survey::highest_trim(&survey.answers)) {
             survey.answers.0.iter().flatten().for_each(|answer| self.learn_commit(answer.commit));
+            self.repair.restart(self.now);
             self.advance_repair();
             self.advance_recovery();
         }

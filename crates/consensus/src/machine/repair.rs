@@ -48,7 +48,7 @@ impl Repair {
         }
     }
 
-    /// What is wanted has changed, so past refusals say nothing.
+    /// Peers have just said that they hold what is wanted, or nobody has been asked for it yet.
     pub fn restart(&mut self, now: Time) {
         self.fetcher.forget_refusals(crate::Members::all(crate::MAX_MEMBERS));
         self.progress_at = now;
