@@ -1,6 +1,6 @@
 //! The settings that the protocol depends on.
 
-use crate::{Member, Members};
+use crate::{Member, Members, Seats};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -33,6 +33,11 @@ impl Config {
 
     pub fn peers(&self) -> Members {
         self.everyone().without(self.me)
+    }
+
+    /// Whether another machine may be speaking for this member (R7).
+    pub(crate) fn is_displaced(&self, seats: &Seats) -> bool {
+        self.size > 1 && seats.is_elsewhere(self.me, &self.address)
     }
 
     pub fn majority(&self) -> usize {

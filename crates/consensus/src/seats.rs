@@ -88,6 +88,11 @@ impl Seats {
         self.is_known(member) && self.0[member].address != address
     }
 
+    /// Whether `seat` is news of a move, and not merely the first that is heard of `member`.
+    pub fn changes_hands(&self, member: Member, seat: &Seat) -> bool {
+        self.is_known(member) && seat.moves > self.0[member].moves
+    }
+
     /// Where `member` is now, if it has ever moved.
     pub fn moved_to(&self, member: Member) -> Option<&str> {
         let seat = &self.0[member];

@@ -62,6 +62,7 @@ impl Config {
     pub(crate) fn storage(&self) -> caulk_storage::Settings {
         caulk_storage::Settings {
             member: self.name(self.me).into(),
+            members: self.names.clone(),
             segment_bytes: self.segment_bytes,
             slice_bytes: self.slice_bytes,
             may_lie: !self.fsync_window.is_zero(),

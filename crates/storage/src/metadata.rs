@@ -19,6 +19,7 @@ const BUSY: usize = 3;
 pub struct Metadata {
     pub cluster: ClusterId,
     pub member: String,
+    pub members: Vec<String>,
     /// Of the copies that can be read, the one with the highest counts.
     pub sequence: u64,
     /// Drawn at each start, and kept in the memo too (R6).

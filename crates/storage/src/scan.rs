@@ -113,6 +113,10 @@ impl Scan {
     fn read_tail(&self, segments: &Segments, record: Option<&Record>) -> Tail {
         let lasts = self.holdings.runs().iter().map(|run| run.last);
         let (known, term): (Vec<Identity>, _) = match record {
+            // Nothing can raise it, and the mark may lie a whole refilled log away.
+            Some(Record { head: Some(Head::OPEN_ENDED), .. }) => {
+                return Tail { head: Head::OPEN_ENDED, rows: Vec::new() };
+            }
             // Entries that lead on from the mark have been read once already.
             Some(record) => {
                 let next = |&entry: &Identity| Some(self.holdings.after(entry)?.last);
@@ -136,7 +140,7 @@ impl Scan {
                     at += WORD as u64;
                     continue;
                 }
-                at = match cursor.intact(at, segments.end()) {
+                at = match cursor.intact(at, segments.end()).filter(|entry| !is_built_over(cursor, entry)) {
                     Some(entry) => self.collect(cursor, &entry),
                     None => at + WORD as u64,
                 };
@@ -164,6 +168,14 @@ impl Scan {
         self.findings.look_at_padding(cursor, entry);
         identity.end
     }
+}
+
+/// A repair can put another history's entries where a stray has only padding. Taking the stray for an entry
+/// would hide them, and mending its padding would destroy them.
+fn is_built_over(cursor: &mut Cursor, Intact { header, .. }: &Intact) -> bool {
+    let padding = header.start + header.padding_from() as u64..header.identity.end;
+    !header.has_clean_padding(cursor.entry(header))
+        && cursor.starts(padding).any(|start| cursor.header(start).is_some())
 }
 
 /// The parts of `within` that none of `covered`, which are in order, has.

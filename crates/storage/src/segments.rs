@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Stands in for bytes that cannot be read. It is neither fill nor padding, so every check fails on it.
-const UNREADABLE: u8 = 0xEE;
+pub const UNREADABLE: u8 = 0xEE;
 /// The size of one write while a segment is filled: small enough not to hold up the log's own.
 const FILL_WRITE_BYTES: u64 = 256 << 10;
 /// Files with this prefix are unfinished or condemned, and are removed at boot.

@@ -11,6 +11,7 @@ use crate::{ClusterId, Disk, Draft, HEADER_BYTES, Memory, Reader, aside};
 use caulk_consensus::{
     Checkpoint, Found, Holdings, Identity, Offset, Pieces, Record, Reign, Remembered, Rng, Run, Stage, Write,
 };
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +21,8 @@ pub const ANY_MEMBER: &str = "";
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub member: String,
+    /// Every member's name. Quorums and permits mean nothing under another list.
+    pub members: Vec<String>,
     pub segment_bytes: u64,
     /// The newest eight slices are verified at boot.
     pub slice_bytes: u64,
@@ -42,6 +45,8 @@ pub enum Effort {
 pub enum OpenError {
     #[error("this data directory belongs to member {owner}; nothing was changed")]
     OtherMember { owner: String },
+    #[error("this data directory belongs to a cluster of {}; nothing was changed", members.join(", "))]
+    OtherMembers { members: Vec<String> },
     #[error(transparent)]
     Disk(#[from] Failure),
 }
@@ -83,6 +88,9 @@ impl Storage {
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
         let note = Note::load(memory, &settings.member);
         let (cluster, copies) = identify(&files, copies, &settings.member)?;
+        if let Some(copy) = copies.iter().find(|copy| copy.metadata.members != settings.members) {
+            return Err(OpenError::OtherMembers { members: copy.metadata.members.clone() });
+        }
         let Some(cluster) = cluster.or(note.as_ref().map(|note| note.cluster)).or(join) else {
             return Ok(None);
         };
@@ -117,6 +125,7 @@ impl Storage {
                 Metadata {
                     cluster,
                     member: member.clone(),
+                    members: settings.members.clone(),
                     sequence: newest.as_ref().map_or(0, |copy| copy.metadata.sequence),
                     run,
                     machine: memory.machine(),
@@ -150,12 +159,7 @@ impl Storage {
         let scan = scan::scan(&segments, record, &scan::short_parts(&segments, files), depth);
         storage.log.found_written_to(scan.written_to);
         scan.unlisted.iter().try_for_each(|run| storage.log.distrust(run.span()))?;
-        // Padding that lies in a missing segment is left to the scrubber, for when the log's end is known.
-        for smudge in
-            scan.findings.smudges.iter().filter(|smudge| segments.unbroken_to(smudge.start) >= smudge.end)
-        {
-            storage.log.restore_padding(smudge.clone())?;
-        }
+        scan.findings.smudges.iter().try_for_each(|smudge| storage.log.restore_padding(smudge.clone()))?;
         storage.log.sync()?;
 
         let found = Found {
@@ -399,9 +403,11 @@ pub(crate) fn identify(
     }
     let in_names =
         files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|(_, cluster)| cluster);
-    let votes: Vec<ClusterId> = in_names.chain(own.iter().map(|copy| copy.metadata.cluster)).collect();
-    let cluster =
-        votes.iter().copied().max_by_key(|cluster| votes.iter().filter(|&other| other == cluster).count());
+    let mut votes = BTreeMap::<ClusterId, usize>::new();
+    for cluster in in_names.chain(own.iter().map(|copy| copy.metadata.cluster)) {
+        *votes.entry(cluster).or_default() += 1;
+    }
+    let cluster = votes.into_iter().max_by_key(|&(_, votes)| votes).map(|(cluster, _)| cluster);
     own.retain(|copy| Some(copy.metadata.cluster) == cluster);
     Ok((cluster, own))
 }

@@ -8,12 +8,16 @@ use crate::File;
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
-use crate::segments::{Segments, Spare, TEMPORARY};
+use crate::segments::{Segments, Spare, TEMPORARY, UNREADABLE};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
 use std::ops::Range;
 
 pub const MEND: &str = "mend";
+/// Segments may be small, and a process may open only so many files.
+const MAX_OPEN_FILES: usize = 32;
+/// How often a block that is about to be rewritten is read before it is given up.
+const READ_ATTEMPTS: usize = 3;
 
 pub struct Writer {
     pub segments: Segments,
@@ -85,6 +89,10 @@ impl Writer {
     }
 
     pub fn restore_padding(&mut self, span: Range<Offset>) -> Result<(), Failure> {
+        // Until the log's end is known, a missing segment is evidence, and a new one's fill would belie it.
+        if span.end > self.end && self.segments.unbroken_to(span.start) < span.end {
+            return Ok(());
+        }
         self.flush()?;
         self.provide(span.clone())?;
         self.write(span.start, &vec![0; (span.end - span.start) as usize])
@@ -149,6 +157,10 @@ impl Writer {
 
     pub fn sync(&mut self) -> Result<(), Failure> {
         self.flush()?;
+        self.sync_files()
+    }
+
+    fn sync_files(&mut self) -> Result<(), Failure> {
         for (_, file, unsynced) in &mut self.open {
             if std::mem::take(unsynced) {
                 sync_file(&**file)?;
@@ -215,9 +227,7 @@ impl Writer {
             |offset: Offset, length: u64| (offset - first) as usize..(offset - first + length) as usize;
         let mut image = vec![0; (end.next_multiple_of(block) - first) as usize];
         for &at in &shared {
-            let mut old = Vec::new();
-            self.segments.read(at..at + block, &mut old);
-            image[place(at, block)].copy_from_slice(&old);
+            self.read_to_rewrite(at, &mut image[place(at, block)])?;
         }
         image[place(start, end - start)].copy_from_slice(bytes);
 
@@ -228,6 +238,16 @@ impl Writer {
         sync_file(&*journal)?;
         self.write_blocks(first, &image)?;
         self.clear_journal(&*journal)
+    }
+
+    /// A passing error must not cost the block's other entries. One that lasts has cost them already, and only
+    /// writing the block can mend it.
+    fn read_to_rewrite(&mut self, at: Offset, block: &mut [u8]) -> Result<(), Failure> {
+        let Some(segment) = self.segments.at(at) else { return Ok(()) };
+        let file = self.file_to_write(&segment)?;
+        let read = (0..READ_ATTEMPTS).find_map(|_| file.read(at - segment.start, block).ok());
+        block[read.unwrap_or(0)..].fill(UNREADABLE);
+        Ok(())
     }
 
     fn write_blocks(&mut self, start: Offset, blocks: &[u8]) -> Result<(), Failure> {
@@ -244,6 +264,9 @@ impl Writer {
         let position = match self.open.iter().position(|(start, ..)| *start == segment.start) {
             Some(position) => position,
             None => {
+                if self.open.len() >= MAX_OPEN_FILES {
+                    self.sync_files()?;
+                }
                 self.open.push((
                     segment.start,
                     self.segments.disk.open(&self.segments.name(segment))?,

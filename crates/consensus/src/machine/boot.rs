@@ -10,8 +10,13 @@ use crate::{
 impl Consensus {
     pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: Remembered) -> Consensus {
         let record = found.record.clone().unwrap_or_else(|| Record::founding(&[]));
-        // Another machine may have spoken for this member since this disk did.
-        let displaced = config.size > 1 && record.promises.seats.is_elsewhere(config.me, &config.address);
+        let remembered = match remembered {
+            Remembered::ThisDisk(Some(memo)) if !accounts_for(&memo, &found) => {
+                Remembered::AnotherDisk(Some(memo))
+            }
+            remembered => remembered,
+        };
+        let displaced = config.is_displaced(&record.promises.seats);
         let own_record = found.record.is_some()
             && !found.copied
             && !displaced
@@ -19,7 +24,7 @@ impl Consensus {
         // With no record, the log that was trimmed would look lost. An entry that names a trim point may
         // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
         let trim = if found.record.is_some() { record.trim } else { found.trim };
-        let head = if displaced { Head::OPEN_ENDED } else { head(&config, &found, &record, &remembered) };
+        let head = head(&config, &found, &record, &remembered);
 
         let saved_head = if own_record { record.head.unwrap_or_default() } else { head };
 
@@ -31,7 +36,9 @@ impl Consensus {
             Remembered::ThisDisk(None) => (None, "it had not finished recovering"),
             _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
             _ if !own_record => (None, "this is not the disk that it last ran on"),
-            _ => match honest_memo(&config, &found, &record, trim, head) {
+            _ => match honest_memo(&config, &found, &record, trim, head)
+                .filter(|memo| accounts_for(memo, &found))
+            {
                 Some(memo) => (Some(memo), "its disk is whole and is declared honest"),
                 None => (None, "it may have lost power"),
             },
@@ -133,6 +140,15 @@ fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered
         _ if config.fsync_window.is_zero() && config.size > 1 && found.record.is_none() => Head::OPEN_ENDED,
         _ => on_disk,
     }
+}
+
+/// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a
+/// recovery, not for R7's halt.
+fn accounts_for(memo: &Memo, found: &Found) -> bool {
+    let checkpoints = found.checkpoints.iter().map(|checkpoint| checkpoint.at);
+    let ruled_out = |entry| memo.promises.ruling.as_ref().is_some_and(|ruling| !ruling.admits(entry));
+    let mut commits = checkpoints.chain(found.record.as_ref().map(|record| record.commit));
+    commits.all(|commit| memo.chain.allows(commit) || ruled_out(commit))
 }
 
 /// With W = 0, a disk that is whole and reaches its mark and its head is as good as a memo.

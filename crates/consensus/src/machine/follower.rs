@@ -22,10 +22,10 @@ impl Consensus {
         }
         let leader = Some((from, append.reign, self.now));
         self.role = Role::Follower(Following { leader, until: self.election_deadline() });
+        self.raise_seats(append.moves);
         if !self.is_acknowledging() {
             return None;
         }
-        self.raise_seats(append.moves);
 
         if let Cargo::Jump(chain) = &append.cargo
             && chain.end() == append.after

@@ -330,10 +330,14 @@ impl Consensus {
     fn raise_seats(&mut self, seats: Moves) {
         for (member, seat) in seats {
             let moved_before = self.seats.moved_to(member).map(String::from);
+            let changes_hands = self.seats.changes_hands(member, &seat);
             if !self.config.everyone().contains(member) || !self.seats.raise(member, seat) {
                 continue;
             }
             self.out.save();
+            if member == self.config.me && changes_hands {
+                self.on_own_seat_moved();
+            }
             let Some(address) = self.seats.moved_to(member) else { continue };
             if moved_before.as_deref() != Some(address) {
                 self.out.tell(Event::Moved { member, address: address.into() });

@@ -3,6 +3,7 @@
 use super::{Condition, Consensus, Standing};
 use crate::durable::Vote;
 use crate::message::Request;
+use crate::permits::{Permits, Trios};
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
 use crate::{
@@ -99,7 +100,8 @@ impl Consensus {
             serving: self.is_serving().then(|| self.log.chain().clone()),
             mending: self.is_mending(),
             floor: floor.rank(),
-            head,
+            // This is not saved until the seat moves, so that a start at a wrong address can be undone.
+            head: if self.config.is_displaced(&self.seats) { Head::OPEN_ENDED } else { head },
             holdings: self.log.holdings().clone(),
             searched_to: if self.log.is_anchored() { Offset::MAX } else { self.repair.searched_to },
             checkpoints: self.log.checkpoints().to_vec(),
@@ -120,6 +122,16 @@ impl Consensus {
         }
         self.out.tell(Event::Surveying);
         self.new_round();
+    }
+
+    /// R7: another machine may have made any promise for this member since this disk last spoke for it.
+    pub(super) fn on_own_seat_moved(&mut self) {
+        let (mark, head) = (self.mark_and_head().0, Head::OPEN_ENDED);
+        self.standing = Standing::Unproven { mark, head, saved_head: head };
+        self.permits = Permits::new(Trios::ALL);
+        self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now + self.config.fsync_window));
+        self.resign("its seat has moved");
+        self.new_stamp();
     }
 
     pub(super) fn is_surveying(&self) -> bool {
@@ -248,6 +260,7 @@ impl Consensus {
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);
         }
         self.owe_everything();
+        self.repair.fetcher.rest();
         self.out.save();
         self.out.tell(Event::Recovered(self.log.end()));
         self.stand_soon();

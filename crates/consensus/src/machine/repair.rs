@@ -115,7 +115,10 @@ impl Consensus {
     /// Answers `Task::Allowance`.
     pub fn handle_allowance(&mut self, now: Time, peer: Member) {
         self.now = now;
-        if let Some(want) = self.repair.fetcher.send(peer, now) {
+        if !self.log.is_anchored() {
+            // A ruling has come in between.
+            self.repair.fetcher.delivered(peer);
+        } else if let Some(want) = self.repair.fetcher.send(peer, now) {
             self.note(peer, Note::Fetch { want, pin: self.pin(), urgent: self.leader().is_none() });
         }
     }

@@ -39,6 +39,11 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 pub enum OpenError {
     #[error("this data directory belongs to member {owner}; nothing was changed")]
     OtherMember { owner: String },
+    #[error(
+        "this data directory belongs to a cluster of {}, and --initial-cluster must name just those; nothing was changed",
+        members.join(", ")
+    )]
+    OtherMembers { members: Vec<String> },
 }
 
 pub struct Replica {
@@ -104,8 +109,12 @@ impl Replica {
         let context = Context { config, machine, rng, output, counters, loaded, term, era };
         let life = Life::Blank(Blank::default());
         let mut replica = Replica { context, life, reserved: None, links: PerMember::default(), lost: None };
-        if let Err(storage::OpenError::OtherMember { owner }) = replica.open_disk(Occasion::Start) {
-            return Err(OpenError::OtherMember { owner });
+        match replica.open_disk(Occasion::Start) {
+            Err(storage::OpenError::OtherMember { owner }) => return Err(OpenError::OtherMember { owner }),
+            Err(storage::OpenError::OtherMembers { members }) => {
+                return Err(OpenError::OtherMembers { members });
+            }
+            Ok(()) | Err(storage::OpenError::Disk(_)) => {}
         }
         replica.with_open(|open, context| open.verify_on_start(context, pace));
         Ok(replica)

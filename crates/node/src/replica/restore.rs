@@ -37,7 +37,7 @@ pub fn restore(
     {
         Ok(Some(boot)) => boot.storage,
         Err(storage::OpenError::Disk(failure)) => return Err(failure.into()),
-        Ok(None) | Err(storage::OpenError::OtherMember { .. }) => return Err(RestoreError::NotEmpty),
+        Ok(None) | Err(_) => return Err(RestoreError::NotEmpty),
     };
     let temporary = storage.temporary_name();
     storage.checkpoints().write(at, &temporary, chunks, &mut |_| {})?;

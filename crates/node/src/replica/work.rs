@@ -172,10 +172,11 @@ impl Open {
             Room::Preparing { .. } => false,
             Room::Failed { retry_at, .. } => retry_at <= context.now(),
         };
-        if !due || !self.consensus.log().is_anchored() {
+        if !due {
             return;
         }
-        let Some(spare) = self.storage.spare_wanted() else { return self.room = Room::Enough };
+        let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted());
+        let Some(spare) = wanted.flatten() else { return self.room = Room::Enough };
         self.room = Room::Preparing { full: !self.room.is_left() };
         self.start(context, "prepare", Priority::Client, |pace| {
             Outcome::Prepared(spare.prepare(&mut |bytes| pace.spend(bytes)))
