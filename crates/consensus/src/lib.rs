@@ -21,6 +21,8 @@ mod rounds;
 mod ruling;
 mod seats;
 mod survey;
+#[cfg(test)]
+mod tests;
 
 pub use config::Config;
 pub use durable::{Found, Head, Memo, Promises, Record, Remembered, Write};

@@ -22,6 +22,8 @@ mod scan;
 mod segments;
 mod storage;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub use checkpoint::Checkpoints;

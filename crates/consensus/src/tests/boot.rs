@@ -1,0 +1,135 @@
+//! R1, R6 and R7: what n1 believes when it starts, and what it leaves for its next start.
+
+use super::{chain, config, e, holdings, members};
+use crate::message::{Body, Note};
+use crate::permits::Trios;
+use crate::{
+    Checkpoint, Condition, Config, Consensus, Found, Head, Member, Memo, Message, Record, Remembered, Seats,
+    Stage, Term, Time, Write,
+};
+
+/// A disk with three entries and nothing wrong.
+fn disk() -> Found {
+    let mut record = Record::founding(&["n1", "n2", "n3", "n4", "n5"].map(String::from));
+    (record.promises.term, record.to_mark, record.holdings) = (Term(1), chain(3), holdings(&[1, 2, 3]));
+    Found {
+        holdings: record.holdings.clone(),
+        record: Some(record),
+        copied: false,
+        moved: false,
+        head: Head::default(),
+        searched_to: u64::MAX,
+        trim: e(0),
+        checkpoints: Vec::new(),
+    }
+}
+
+fn memo(last: u64) -> Option<Memo> {
+    Some(Memo { promises: disk().record?.promises, chain: chain(last), trim: e(0) })
+}
+
+fn boot_with(config: Config, found: Found, remembered: Remembered) -> Consensus {
+    Consensus::boot(config, Time::ZERO, 1, found, remembered)
+}
+
+fn boot(found: Found, remembered: Remembered) -> Consensus {
+    boot_with(config(5), found, remembered)
+}
+
+fn head(node: &Consensus) -> Head {
+    node.testimony(None).answer.head
+}
+
+/// Carries out the node's writes, and returns the metadata that they leave.
+fn saved(node: &mut Consensus) -> Record {
+    let writes: Vec<Write> = std::iter::from_fn(|| node.poll_write()).collect();
+    node.handle_synced(Time::ZERO);
+    let record = |write| if let Write::Save(record) = write { Some(*record) } else { None };
+    writes.into_iter().rev().find_map(record).expect("it saves")
+}
+
+/// n2 says that n1's seat has moved to each of these addresses in turn.
+fn tell_of_moves(node: &mut Consensus, addresses: &[&str]) {
+    let (n1, n2, mut seats): (_, _, Seats) = (Member::new(0), Member::new(1), node.seats().clone());
+    for address in addresses {
+        assert!(seats.raise(n1, seats.barred_for(n1, address)) && seats.raise(n1, seats.opened(n1)));
+    }
+    let body = Body::Note(Note::Seats(seats.all(members(&[1]))));
+    let message = Message { claim: seats.claim(n2, "n2"), era: node.era(), term: Term(1), body };
+    node.handle_message(Time::ZERO, n2, message);
+}
+
+#[test]
+fn a_crash_keeps_a_nodes_standing_and_a_power_loss_does_not() {
+    assert_eq!(boot(disk(), Remembered::ThisDisk(memo(3))).condition(), Condition::Serving);
+    assert_eq!(boot(disk(), Remembered::Nothing).condition(), Condition::Recovering);
+}
+
+#[test]
+fn what_the_disk_lacks_against_the_memo_is_a_hole() {
+    let node = boot(disk(), Remembered::ThisDisk(memo(5)));
+    assert_eq!((node.condition(), node.log().holes()), (Condition::Repairing, holdings(&[4, 5]).runs()));
+}
+
+#[test]
+fn an_entry_written_just_before_a_crash_is_kept() {
+    let node = boot(Found { holdings: holdings(&[1, 2, 3, 4]), ..disk() }, Remembered::ThisDisk(memo(3)));
+    assert_eq!((node.condition(), node.log().end()), (Condition::Serving, e(4)));
+}
+
+#[test]
+fn metadata_that_is_not_this_nodes_last_word_means_all_permits() {
+    let permits = |found, remembered| saved(&mut boot(found, remembered)).promises.permits;
+    assert_eq!(permits(disk(), Remembered::Nothing), Trios::default());
+    assert_eq!(permits(Found { record: None, ..disk() }, Remembered::Nothing), Trios::ALL);
+    assert_eq!(permits(Found { copied: true, ..disk() }, Remembered::Nothing), Trios::ALL);
+    assert_eq!(permits(disk(), Remembered::AnotherDisk(memo(3))), Trios::ALL);
+}
+
+#[test]
+fn a_wiped_disk_is_open_ended_unless_the_memo_says_where_its_log_ended() {
+    let wiped = || Found { record: None, holdings: holdings(&[]), head: Head::OPEN_ENDED, ..disk() };
+    assert_eq!(saved(&mut boot(wiped(), Remembered::Nothing)).head, Some(Head::OPEN_ENDED));
+    assert_eq!(head(&boot(wiped(), Remembered::AnotherDisk(memo(3)))), Head::of(e(3)));
+}
+
+#[test]
+fn an_honest_disk_is_proven_only_if_it_reaches_its_mark_and_its_head() {
+    let honest = Config { fsync_window: Time::ZERO, ..config(5) };
+    let is_proven = |found| boot_with(honest.clone(), found, Remembered::Nothing).is_proven();
+    assert!(is_proven(disk()));
+    assert!(!is_proven(Found { holdings: holdings(&[1, 3]), ..disk() }));
+    assert!(!is_proven(Found { head: Head::of(e(4)), ..disk() }));
+    assert!(!is_proven(Found { copied: true, ..disk() }));
+}
+
+#[test]
+fn a_checkpoint_copied_from_a_peer_that_is_ahead_halts_nobody() {
+    let found = Found { checkpoints: vec![Checkpoint { at: e(9), stage: Stage::Written }], ..disk() };
+    assert_eq!(boot(found, Remembered::ThisDisk(memo(3))).condition(), Condition::Recovering);
+}
+
+#[test]
+fn a_start_at_a_wrong_address_can_be_undone() {
+    let mistaken = Config { address: "elsewhere".into(), ..config(5) };
+    let mut node = boot_with(mistaken, disk(), Remembered::ThisDisk(memo(3)));
+    assert_eq!((node.is_proven(), head(&node)), (false, Head::OPEN_ENDED));
+
+    let node = boot(Found { record: Some(saved(&mut node)), ..disk() }, Remembered::ThisDisk(None));
+    assert_eq!(head(&node), Head::of(e(3)));
+}
+
+#[test]
+fn a_disk_that_is_seated_at_a_new_address_is_open_ended() {
+    let mut node = boot_with(Config { address: "new".into(), ..config(5) }, disk(), Remembered::Nothing);
+    tell_of_moves(&mut node, &["new"]);
+    assert_eq!((head(&node), saved(&mut node).head), (Head::OPEN_ENDED, Some(Head::OPEN_ENDED)));
+}
+
+#[test]
+fn an_old_holder_whose_seat_comes_back_answers_for_what_was_promised_meanwhile() {
+    let mut node = boot(disk(), Remembered::ThisDisk(memo(3)));
+    tell_of_moves(&mut node, &["replacement", "n1"]);
+    assert_eq!((node.condition(), head(&node)), (Condition::Recovering, Head::OPEN_ENDED));
+    assert_eq!(saved(&mut node).promises.permits, Trios::ALL);
+}

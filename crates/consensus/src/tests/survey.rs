@@ -1,0 +1,201 @@
+//! R5's table, row by row. The asker is n1.
+
+use super::{chain, config, e, holdings, members};
+use crate::permits::{Permits, Trios};
+use crate::survey::{Answer, Verdict, decide};
+use crate::{Chain, Checkpoint, Config, Grounds, Head, Index, Loss, LossCause, PerMember, Pieces, Stage};
+
+/// A node that lost power, holds these entries intact, and whose tail shows that it wrote no more.
+fn holding(intact: &[u64]) -> Answer {
+    let unbroken = (1..).take_while(|index| intact.contains(index)).last().unwrap_or(0);
+    Answer {
+        serving: None,
+        mending: false,
+        floor: e(0).rank(),
+        head: Head::of(e(unbroken)),
+        holdings: holdings(intact),
+        searched_to: u64::MAX,
+        checkpoints: Vec::new(),
+        loaded: false,
+        trim: e(0),
+        commit: e(0),
+        seats: Vec::new(),
+    }
+}
+
+fn whole(last: u64) -> Answer {
+    holding(&Vec::from_iter(1..=last))
+}
+
+fn serving(last: u64) -> Answer {
+    Answer { serving: Some(chain(last)), floor: e(last).rank(), ..whole(last) }
+}
+
+/// Its entry after `last` is corrupt, and lies beyond its mark.
+fn corrupt_after(last: u64) -> Answer {
+    Answer { head: Head::of(e(last + 1)), ..whole(last) }
+}
+
+fn wiped() -> Answer {
+    Answer { head: Head::OPEN_ENDED, ..whole(0) }
+}
+
+/// Holds entries 3 and 4, and a checkpoint for the trimmed ones that lacks these pieces.
+fn trimmed(bad_pieces: &[u32]) -> Answer {
+    let mut lacking = Pieces::default();
+    bad_pieces.iter().for_each(|&piece| lacking.insert(piece));
+    let stage = if lacking.is_empty() { Stage::Aged } else { Stage::Lacking(lacking) };
+    Answer { trim: e(2), checkpoints: vec![Checkpoint { at: e(2), stage }], ..holding(&[3, 4]) }
+}
+
+/// The members after those who answer are silent.
+fn verdict_with<const N: usize>(config: Config, permits: Trios, answered: [Answer; N]) -> Verdict {
+    let mut answers = PerMember::<Option<Answer>>::default();
+    answers.0.iter_mut().zip(answered).for_each(|(place, answer)| *place = Some(answer));
+    decide(&config, &answers, permits)
+}
+
+fn verdict<const N: usize>(answered: [Answer; N]) -> Verdict {
+    verdict_with(config(5), Trios::default(), answered)
+}
+
+fn permit_for(trio: &[usize]) -> Trios {
+    let mut permits = Permits::new(Trios::default());
+    assert!(permits.record(members(trio)));
+    permits.held()
+}
+
+fn by_witnesses(last: u64, witnesses: &[usize]) -> Verdict {
+    Verdict::Target { chain: chain(last), grounds: Grounds::Witnesses(members(witnesses)) }
+}
+
+fn by_everyone(chain: Chain) -> Verdict {
+    Verdict::Target { chain, grounds: Grounds::Everyone }
+}
+
+fn lost(first: u64, last: Option<u64>, certain: bool, cause: LossCause) -> Verdict {
+    Verdict::Lost(Loss { first: Index(first), last: last.map(Index), certain, cause })
+}
+
+#[test]
+fn row_1_three_serving_nodes_vouch_even_for_a_wiped_one() {
+    let answers = [wiped(), serving(2), serving(4), serving(3)];
+    assert_eq!(verdict_with(config(5), Trios::ALL, answers), by_witnesses(4, &[2, 3, 4]));
+}
+
+#[test]
+fn row_2_two_survivors_vouch_for_a_node_with_no_permit_that_excludes_them() {
+    let answers = [whole(9), serving(3), serving(2)];
+    assert_eq!(verdict_with(config(5), permit_for(&[1, 2, 4]), answers), by_witnesses(3, &[2, 3]));
+}
+
+#[test]
+fn row_2_is_barred_by_a_permit_for_the_other_three_or_by_strict_recovery() {
+    let (answers, waiting) = (|| [whole(1), serving(3), serving(2)], Verdict::Waiting(members(&[4, 5])));
+    assert_eq!(verdict_with(config(5), permit_for(&[1, 4, 5]), answers()), waiting);
+    let strict = Config { strict_recovery: true, ..config(5) };
+    assert_eq!(verdict_with(strict, Trios::default(), answers()), waiting);
+}
+
+#[test]
+fn row_3_one_floor_above_the_best_chain_may_be_a_loss() {
+    let finished = Answer { floor: e(3).rank(), ..corrupt_after(2) };
+    assert_eq!(
+        verdict([whole(2), whole(2), whole(2), whole(2), finished]),
+        lost(3, Some(3), false, LossCause::Floors(members(&[5])))
+    );
+}
+
+#[test]
+fn row_3_a_known_commit_or_four_floors_make_the_loss_certain() {
+    let knows = Answer { commit: e(3), ..whole(2) };
+    assert_eq!(
+        verdict([knows, whole(2), whole(2), whole(2), whole(2)]),
+        lost(3, None, true, LossCause::Floors(members(&[1])))
+    );
+    let holed = || Answer { floor: e(5).rank(), ..holding(&[1, 4, 5]) };
+    assert_eq!(
+        verdict([whole(1), holed(), holed(), holed(), holed()]),
+        lost(2, Some(3), true, LossCause::Floors(members(&[2, 3, 4, 5])))
+    );
+}
+
+#[test]
+fn row_3_three_heads_may_have_been_a_quorum() {
+    assert_eq!(
+        verdict([corrupt_after(2), wiped(), corrupt_after(2), whole(2), whole(2)]),
+        lost(3, None, false, LossCause::Heads(members(&[1, 2, 3])))
+    );
+}
+
+#[test]
+fn row_3_trimmed_entries_are_lost_with_a_piece_that_nobody_has() {
+    assert_eq!(
+        verdict([trimmed(&[1]), trimmed(&[1, 2]), trimmed(&[1]), trimmed(&[0]), trimmed(&[1])]),
+        lost(1, Some(2), true, LossCause::Checkpoints)
+    );
+}
+
+#[test]
+fn row_3_waits_for_a_node_that_is_mending() {
+    let mending = Answer { mending: true, ..whole(2) };
+    assert_eq!(verdict([wiped(), wiped(), wiped(), mending, serving(2)]), Verdict::Doubtful(members(&[4])));
+}
+
+#[test]
+fn row_4_two_heads_were_never_a_quorum() {
+    assert_eq!(verdict([corrupt_after(2), wiped(), whole(2), whole(1), whole(2)]), by_everyone(chain(2)));
+}
+
+#[test]
+fn row_4_uses_copies_past_a_gap() {
+    let answers = [holding(&[1]), holding(&[2, 5]), holding(&[3]), holding(&[4, 7]), holding(&[])];
+    assert_eq!(verdict(answers), by_everyone(chain(5)));
+}
+
+#[test]
+fn row_4_waits_for_a_node_that_has_not_searched_as_far_as_the_best_chain() {
+    let hasty = Answer { searched_to: e(2).end, ..whole(1) };
+    assert_eq!(verdict([whole(2), hasty, whole(2), whole(2), whole(2)]), Verdict::Doubtful(members(&[2])));
+}
+
+#[test]
+fn row_4_takes_a_checkpoint_in_pieces_or_a_state_in_memory_for_the_trimmed_log() {
+    let target = by_everyone(chain(4).starting_at(e(2)));
+    assert_eq!(verdict([trimmed(&[1]), trimmed(&[2]), trimmed(&[1, 2]), trimmed(&[0]), wiped()]), target);
+    let loaded = Answer { loaded: true, ..trimmed(&[1]) };
+    assert_eq!(verdict([trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), loaded]), target);
+}
+
+#[test]
+fn row_4_needs_no_checkpoint_while_someone_has_the_trimmed_entries() {
+    let answers = [trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), whole(2)];
+    assert_eq!(verdict(answers), by_everyone(chain(4)));
+}
+
+#[test]
+fn row_5_the_silent_node_may_have_the_only_copy() {
+    assert_eq!(verdict([whole(2), whole(2), whole(2), serving(2)]), Verdict::Waiting(members(&[5])));
+}
+
+#[test]
+fn of_three_members_both_peers_must_answer_and_two_heads_are_a_loss() {
+    let none = Trios::default();
+    assert_eq!(verdict_with(config(3), none, [whole(1), serving(2)]), Verdict::Waiting(members(&[3])));
+    assert_eq!(verdict_with(config(3), none, [wiped(), serving(2), serving(1)]), by_witnesses(2, &[2, 3]));
+    assert_eq!(verdict_with(config(3), none, [wiped(), whole(2), whole(1)]), by_everyone(chain(2)));
+    assert_eq!(
+        verdict_with(config(3), none, [wiped(), wiped(), serving(2)]),
+        lost(3, None, false, LossCause::Heads(members(&[1, 2])))
+    );
+}
+
+#[test]
+fn one_member_trusts_its_disk_but_not_a_corrupt_tail() {
+    let none = Trios::default();
+    assert_eq!(verdict_with(config(1), none, [whole(2)]), by_everyone(chain(2)));
+    assert_eq!(
+        verdict_with(config(1), none, [corrupt_after(2)]),
+        lost(3, None, false, LossCause::Heads(members(&[1])))
+    );
+}

@@ -1,0 +1,182 @@
+//! What a start makes of files that are missing, short, ruined or someone else's.
+
+use super::disk::TestDisk;
+use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, open, reopen, settings};
+use crate::entry::Header;
+use crate::metadata::{self, COPIES};
+use crate::{Disk, Effort, OpenError, Settings, Storage, verify};
+use caulk_consensus::{Batch, Head, Identity, Remembered, Run, Trios, Write};
+use proptest::prelude::*;
+use proptest::sample::Index as Pick;
+use std::sync::Arc;
+
+/// A log of so many segments, with its mark at its end.
+fn filled(segments: u64) -> Node {
+    let mut node = Node::new();
+    while node.append(&[900]).run.last.end < segments * SEGMENT {}
+    node.save();
+    node
+}
+
+fn remove_metadata(disk: &TestDisk, but: Option<usize>) {
+    (0..COPIES)
+        .filter(|&copy| Some(copy) != but)
+        .for_each(|copy| disk.remove(&metadata::name(copy)).unwrap());
+}
+
+#[test]
+fn a_quick_boot_reads_little_and_still_finds_a_missing_and_a_short_segment() {
+    let node = filled(100);
+    node.disk.remove(&node.segment(3 * SEGMENT)).unwrap();
+    node.disk.change(&node.segment(7 * SEGMENT), Vec::clear);
+    let boot = open(node.disk.clone(), Settings { effort: Effort::Quick, ..settings() }).unwrap();
+    let mut holes: Vec<_> = boot.damage.iter().map(Run::span).collect();
+    holes.sort_by_key(|hole| hole.start);
+    assert_eq!(holes, [3 * SEGMENT..4 * SEGMENT, 7 * SEGMENT..8 * SEGMENT]);
+    assert!(boot.bytes_read < 25 * SEGMENT, "{} bytes", boot.bytes_read);
+}
+
+#[test]
+fn with_no_metadata_the_segments_speak_for_themselves_and_few_are_open_at_once() {
+    let node = filled(100);
+    remove_metadata(&node.disk, None);
+    let found = reopen(&node.disk).found;
+    let head = Head::of(node.record.to_mark.end());
+    assert_eq!((found.record, &found.holdings, found.head), (None, &node.record.holdings, head));
+    assert!(node.disk.state().most_open_files < 50);
+}
+
+#[test]
+fn any_one_copy_of_the_metadata_has_a_new_permit() {
+    let mut node = Node::new();
+    node.record.promises.permits = Trios::ALL;
+    node.save();
+    for survivor in 0..COPIES {
+        let disk = node.disk.copy();
+        remove_metadata(&disk, Some(survivor));
+        assert_eq!(reopen(&disk).found.record.unwrap().promises.permits, Trios::ALL);
+    }
+}
+
+#[test]
+fn a_torn_save_leaves_the_old_metadata_or_the_new() {
+    for writes in 0..COPIES - 1 {
+        let mut node = filled(1);
+        let old = node.record.clone();
+        node.record.commit = old.to_mark.end();
+        node.disk.state().tears_after = Some(writes);
+        assert!(node.write(Write::Save(Box::new(node.record.clone()))).is_err());
+        assert!([old, node.record].contains(&reopen(&node.disk).found.record.unwrap()));
+    }
+}
+
+#[test]
+fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
+    let mut node = Node::new();
+    let backup = node.disk.copy();
+    let mut start = |disk: &TestDisk, seed| {
+        let opened = Storage::open(Arc::new(disk.clone()), &mut node.memory, settings(), seed, None);
+        let mut boot = opened.unwrap().unwrap();
+        for write in [Write::Remember(None), Write::Save(Box::new(node.record.clone()))] {
+            boot.storage.write(write, &mut node.memory).unwrap();
+        }
+        boot.remembered
+    };
+    assert!(matches!(start(&node.disk, 2), Remembered::Nothing));
+    assert!(matches!(start(&node.disk, 3), Remembered::ThisDisk(_)));
+    assert!(matches!(start(&backup, 4), Remembered::AnotherDisk(_)));
+}
+
+#[test]
+fn a_directory_is_refused_to_another_member_and_under_another_list_of_members() {
+    let node = filled(1);
+    let before = node.disk.copy();
+    let other = open(node.disk.clone(), Settings { member: "n2".into(), ..settings() });
+    assert!(matches!(other, Err(OpenError::OtherMember { owner }) if owner == "n1"));
+    let alone = open(node.disk.clone(), Settings { members: vec!["n1".into()], ..settings() });
+    assert!(matches!(alone, Err(OpenError::OtherMembers { members }) if members.len() == 3));
+    assert_eq!(node.disk.state().files, before.state().files);
+}
+
+/// What is done to a stretch of the log.
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Flip,
+    Zero,
+    Unwrite,
+    Truncate,
+    Remove,
+}
+
+fn do_harm(node: &Node, (harm, place, words): (Harm, Pick, u64)) {
+    let start = place.index(node.record.to_mark.end().end as usize / 8) as u64 * 8;
+    let segments = node.segments();
+    let Some(segment) = segments.at(start) else { return };
+    let (name, at) = (segments.name(&segment), (start - segment.start) as usize);
+    node.disk.change(&name, |file| {
+        let end = file.len().min(at + words as usize * 8);
+        match (harm, file.get_mut(at..end).unwrap_or_default()) {
+            (Harm::Flip, bytes) => bytes.iter_mut().take(1).for_each(|byte| *byte ^= 4),
+            (Harm::Zero, bytes) => bytes.fill(0),
+            (Harm::Unwrite, bytes) => CLUSTER.fill(start, bytes),
+            (Harm::Truncate | Harm::Remove, _) => file.truncate(at),
+        }
+    });
+    if let Harm::Remove = harm {
+        node.disk.remove(&name).unwrap();
+    }
+}
+
+/// The entries whose header or payload differs from what was written.
+fn changed(node: &Node, batches: &[Batch]) -> Vec<Run> {
+    let mut log = Vec::new();
+    node.segments().read(0..node.record.to_mark.end().end, &mut log);
+    let differs = |entry: &Batch| {
+        let start = entry.run.after.end;
+        let length = Header::read(CLUSTER, start, &entry.bytes).unwrap().padding_from();
+        log[start as usize..][..length] != entry.bytes[..length]
+    };
+    let entries =
+        batches.iter().flat_map(|batch| each(batch).into_iter().filter_map(|run| batch.within(&run)));
+    entries.filter(differs).map(|entry| entry.run).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 500, failure_persistence: None, ..Default::default() })]
+
+    /// Some entries are larger than a segment, and the segment size changes at the restart.
+    #[test]
+    fn after_any_damage_a_boot_holds_exactly_the_unchanged_entries_and_a_repair_restores_the_rest(
+        sizes in prop::collection::vec(prop::collection::vec(prop_oneof![9 => 0..400usize, 1 => 0..5000usize], 0..5), 1..8),
+        marked: Pick,
+        harms in prop::collection::vec(
+            (prop::sample::select(&[Harm::Flip, Harm::Zero, Harm::Unwrite, Harm::Truncate, Harm::Remove]), any::<Pick>(), 1..40u64),
+            0..4,
+        ),
+        segment_blocks in 1..40u64,
+    ) {
+        let (mut node, mut batches) = (Node::new(), Vec::new());
+        for (number, batch) in sizes.iter().enumerate() {
+            batches.push(node.append(batch));
+            if number == marked.index(sizes.len() + 1) {
+                node.save();
+            }
+        }
+        harms.into_iter().for_each(|harm| do_harm(&node, harm));
+        let (holes, end) = (changed(&node, &batches), node.record.to_mark.end());
+        let settings = Settings { segment_bytes: segment_blocks * BLOCK, ..settings() };
+        let boot = open(node.disk.clone(), settings).unwrap();
+        assert_eq!(boot.found.holdings, node.holdings_without(&holes));
+
+        node.storage = boot.storage;
+        node.write(Write::Cut(end.end)).unwrap();
+        for hole in holes.iter().rev() {
+            node.write(Write::Put(batches.iter().find_map(|batch| batch.within(hole)).unwrap())).unwrap();
+        }
+        let found = reopen(&node.disk).found;
+        assert_eq!(found.holdings, node.record.holdings);
+        assert!(found.head <= Head { term: REIGN.term, end: end.end });
+        let read = node.storage.reader(&found.holdings).batch(Identity::GENESIS, end.end, u64::MAX).unwrap();
+        assert!(read.run.last == end && verify(CLUSTER, &read));
+    }
+}

@@ -1,0 +1,69 @@
+//! The real disk.
+
+use super::{Node, open, settings};
+use crate::{Directory, Disk, Settings};
+use std::{fs, io};
+
+const BLOCK: usize = 4096;
+
+#[test]
+fn a_directory_is_made_and_is_held_by_one_node_at_a_time() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("not/yet");
+    let first = Directory::open(&path).unwrap();
+    assert_eq!(Directory::open(&path).err().map(|error| error.kind()), Some(io::ErrorKind::WouldBlock));
+    drop(first);
+    assert_eq!(Directory::open(&path).unwrap().list().unwrap(), []);
+}
+
+#[test]
+fn a_read_may_begin_anywhere_and_is_short_only_at_the_end_of_the_file() {
+    let root = tempfile::tempdir().unwrap();
+    let file = Directory::open(root.path()).unwrap().create("file").unwrap();
+    let bytes: Vec<u8> = (0..251).cycle().take(3 * BLOCK).collect();
+    file.write(0, &bytes).unwrap();
+    let length = 2 * BLOCK + 100;
+    file.set_len(length as u64).unwrap();
+    file.sync().unwrap();
+    for offset in [0, 1, BLOCK - 1, BLOCK + 200, length - 1, length, length + 1, 9 * BLOCK] {
+        let mut into = vec![0; BLOCK];
+        let read = file.read(offset as u64, &mut into).unwrap();
+        assert_eq!(into[..read], bytes[offset.min(length)..(offset + BLOCK).min(length)], "at {offset}");
+    }
+}
+
+#[test]
+fn only_files_are_listed_and_creating_one_again_keeps_its_bytes() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = Directory::open(root.path()).unwrap();
+    fs::create_dir(root.path().join("lost+found")).unwrap();
+    disk.create("b").unwrap().write(0, &[1; BLOCK]).unwrap();
+    for name in ["b", "c", "d"] {
+        disk.create(name).unwrap();
+    }
+    disk.rename("c", "a").unwrap();
+    disk.remove("d").unwrap();
+    disk.sync().unwrap();
+    assert_eq!(disk.list().unwrap(), [("a".into(), 0), ("b".into(), BLOCK as u64)]);
+    assert_eq!(disk.open("d").err().map(|error| error.kind()), Some(io::ErrorKind::NotFound));
+}
+
+#[test]
+fn a_log_outlasts_a_restart_and_a_copy_of_it_is_known_for_one() {
+    let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let start = |folder: &tempfile::TempDir| {
+        let settings = Settings { segment_bytes: 4 * BLOCK as u64, slice_bytes: BLOCK as u64, ..settings() };
+        open(Directory::open(folder.path()).unwrap(), settings).unwrap()
+    };
+    let mut node = Node::found((), start(&original).storage);
+    node.append(&[10, 10_000, 40_000]);
+    node.save();
+    drop(node.storage);
+    for file in fs::read_dir(&original).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    for (folder, copied) in [(&original, false), (&copy, true)] {
+        let found = start(folder).found;
+        assert_eq!((&found.holdings, found.copied), (&node.record.holdings, copied));
+    }
+}

@@ -1,0 +1,153 @@
+//! A disk in memory with small blocks, so that a test can afford to try every bit and every write.
+
+use crate::{Disk, File, Memory, Origin};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+pub const BLOCK: u64 = 128;
+
+#[derive(Clone, Default)]
+pub struct TestDisk(Arc<Mutex<State>>);
+
+#[derive(Default)]
+pub struct State {
+    pub files: BTreeMap<String, Vec<u8>>,
+    /// After so many more writes, one leaves garbage in all its blocks and fails.
+    pub tears_after: Option<usize>,
+    /// So many reads will fail.
+    pub read_errors: usize,
+    pub open_files: usize,
+    pub most_open_files: usize,
+}
+
+impl TestDisk {
+    pub fn with(files: BTreeMap<String, Vec<u8>>) -> TestDisk {
+        TestDisk(Arc::new(Mutex::new(State { files, ..State::default() })))
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn copy(&self) -> TestDisk {
+        TestDisk::with(self.state().files.clone())
+    }
+
+    pub fn change(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
+        change(self.state().files.get_mut(name).expect("the file exists"));
+    }
+}
+
+impl Disk for TestDisk {
+    fn block_bytes(&self) -> u64 {
+        BLOCK
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.state().files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let mut state = self.state();
+        state.files.get(name).ok_or(io::ErrorKind::NotFound)?;
+        state.open_files += 1;
+        state.most_open_files = state.most_open_files.max(state.open_files);
+        Ok(Box::new(TestFile { disk: self.clone(), name: name.into() }))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.state().files.entry(name.into()).or_default();
+        self.open(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let files = &mut self.state().files;
+        let bytes = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        files.insert(to.into(), bytes);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.state().files.remove(name).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct TestFile {
+    disk: TestDisk,
+    name: String,
+}
+
+impl Drop for TestFile {
+    fn drop(&mut self) {
+        self.disk.state().open_files -= 1;
+    }
+}
+
+impl File for TestFile {
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        let mut state = self.disk.state();
+        if state.read_errors > 0 {
+            state.read_errors -= 1;
+            return Err(io::Error::other("unreadable"));
+        }
+        let file = state.files.get(&self.name).ok_or(io::ErrorKind::NotFound)?;
+        io::Read::read(&mut file.get(offset as usize..).unwrap_or_default(), into)
+    }
+
+    fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        assert!(offset.is_multiple_of(BLOCK) && (blocks.len() as u64).is_multiple_of(BLOCK));
+        let mut state = self.disk.state();
+        let torn = state.tears_after == Some(0);
+        state.tears_after = state.tears_after.and_then(|writes| writes.checked_sub(1));
+        let file = state.files.get_mut(&self.name).ok_or(io::ErrorKind::NotFound)?;
+        let place = offset as usize..offset as usize + blocks.len();
+        file.resize(file.len().max(place.end), 0);
+        if torn {
+            file[place].fill(0x5a);
+            return Err(io::Error::other("torn"));
+        }
+        file[place].copy_from_slice(blocks);
+        Ok(())
+    }
+
+    fn set_len(&self, bytes: u64) -> io::Result<()> {
+        self.disk.change(&self.name, |file| file.resize(bytes as usize, 0));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn origin(&self) -> io::Result<Origin> {
+        Ok(Origin::default())
+    }
+}
+
+#[derive(Default)]
+pub struct TestMemory(pub Option<Vec<u8>>);
+
+impl Memory for TestMemory {
+    fn machine(&self) -> u64 {
+        1
+    }
+
+    fn load(&mut self) -> Option<Vec<u8>> {
+        self.0.clone()
+    }
+
+    fn store(&mut self, memo: &[u8]) -> io::Result<()> {
+        self.0 = Some(memo.into());
+        Ok(())
+    }
+
+    fn delete(&mut self) -> io::Result<()> {
+        self.0 = None;
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Repairs and cuts rewrite blocks that hold other entries, and must never cost them.
+
+use super::{Node, REIGN, each, reopen};
+use crate::{HEADER_BYTES, checkpoint};
+use bytes::Bytes;
+use caulk_consensus::{Head, Identity, Reign, Run, Write};
+
+/// A log with a hole that shares both its first and its last block, and the write that mends it.
+fn holed() -> (Node, Run, Write) {
+    let mut node = Node::new();
+    let batch = node.append(&[30, 300, 10]);
+    node.save();
+    let hole = each(&batch)[2];
+    node.flip(hole.after.end + HEADER_BYTES as u64);
+    (node, hole, Write::Put(batch.within(&hole).unwrap()))
+}
+
+/// Tears each of the disk writes that `write` makes in turn. `hurt` are the only entries that it may cost.
+fn tear_everywhere(setup: impl Fn() -> (Node, Run, Write)) {
+    for writes in 0.. {
+        let (mut node, hurt, write) = setup();
+        node.disk.state().tears_after = Some(writes);
+        if node.write(write).is_ok() {
+            return assert!(writes >= 2, "the journal and the log were both torn");
+        }
+        let mut holdings = reopen(&node.disk).found.holdings;
+        holdings.remove(&hurt);
+        assert_eq!(holdings, node.holdings_without(&[hurt]), "torn after {writes} writes");
+    }
+}
+
+#[test]
+fn a_mend_fills_the_hole_and_empties_the_journal() {
+    let (mut node, _, mend) = holed();
+    node.write(mend).unwrap();
+    assert!(node.disk.state().files[crate::writer::MEND].is_empty());
+    assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+}
+
+#[test]
+fn a_torn_mend_harms_no_neighbour() {
+    tear_everywhere(holed);
+}
+
+#[test]
+fn a_torn_cut_harms_no_entry_before_it() {
+    tear_everywhere(|| {
+        let (node, hole, _) = holed();
+        let cut = Run { after: hole.after, last: node.record.to_mark.end() };
+        (node, cut, Write::Cut(cut.after.end))
+    });
+}
+
+#[test]
+fn a_read_error_that_passes_does_not_cost_the_neighbours() {
+    let (mut node, _, mend) = holed();
+    node.disk.state().read_errors = 1;
+    node.write(mend).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+}
+
+#[test]
+fn what_is_cut_is_gone_and_the_fill_proves_the_new_end() {
+    let mut node = Node::new();
+    let kept = each(&node.append(&[30, 300]))[1].last;
+    node.append(&[1500, 1500]);
+    node.write(Write::Cut(kept.end)).unwrap();
+    let found = reopen(&node.disk).found;
+    assert_eq!((found.holdings.bytes(), found.head), (kept.end, Head::of(kept)));
+}
+
+#[test]
+fn the_padding_of_a_stray_is_not_restored_over_what_a_repair_put_there() {
+    let (mut source, mut node) = (Node::new(), Node::new());
+    let mut strays = node.storage.draft(Identity::GENESIS, Reign { nonce: 8, ..REIGN });
+    strays.push(&[]);
+    let strays = strays.finish();
+    node.write(Write::Put(strays.clone())).unwrap();
+
+    // The target's later entries arrive first, and begin where the stray has only padding.
+    let target = source.append(&[8, 300]);
+    let later = each(&target)[2];
+    assert!(each(&strays)[1].span().contains(&later.after.end));
+    node.write(Write::Put(target.within(&later).unwrap())).unwrap();
+    node.record.holdings.insert(later);
+    node.save();
+    assert_eq!(reopen(&node.disk).found.holdings.runs().last(), Some(&later));
+}
+
+#[test]
+fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_same_file() {
+    let (mut source, mut node) = (Node::new(), Node::new());
+    let (old, new) = (source.append(&[]).run.last, source.append(&[]).run.last);
+    node.checkpoint(old, &["same", "old"]);
+    source.checkpoint(new, &["same", "new"]);
+    let pieces: Vec<Bytes> = source.storage.checkpoints().read(new, 0..3).map(Result::unwrap).collect();
+    let store = |first, piece: &Bytes| {
+        node.storage.checkpoints().store(new, first, std::slice::from_ref(piece), &[old], &mut |_| {})
+    };
+
+    let in_place = store(0, &pieces[0]).unwrap();
+    assert_eq!([1, 2].map(|piece| in_place.iter().any(|pieces| pieces.contains(&piece))), [true, false]);
+    assert_eq!(store(2, &pieces[1]), None);
+    assert!(store(2, &pieces[2]).is_some());
+    let name = checkpoint::name(new);
+    assert_eq!(node.disk.state().files[&name], source.disk.state().files[&name]);
+}

@@ -1,0 +1,138 @@
+//! Storage by itself, with a test in consensus's place.
+
+mod boot;
+mod directory;
+mod disk;
+mod flips;
+mod format;
+mod mend;
+mod tail;
+
+use crate::segments::{Segments, parse_name};
+use crate::{Boot, ClusterId, Disk, Effort, Failure, OpenError, Settings, Storage, entries};
+use caulk_consensus::{Batch, Holdings, Identity, Offset, Record, Reign, Run, Term, Write};
+use disk::{BLOCK, TestDisk, TestMemory};
+use std::ops::Range;
+use std::sync::Arc;
+
+const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef_fedc_ba98_7654_3210);
+const REIGN: Reign = Reign { term: Term(1), nonce: 7 };
+const SEGMENT: u64 = 16 * BLOCK;
+
+fn settings() -> Settings {
+    Settings {
+        member: "n1".into(),
+        members: ["n1", "n2", "n3"].map(String::from).into(),
+        segment_bytes: SEGMENT,
+        slice_bytes: 2 * BLOCK,
+        may_lie: true,
+        effort: Effort::Full,
+    }
+}
+
+/// A start after a power loss.
+fn open(disk: impl Disk + 'static, settings: Settings) -> Result<Boot, OpenError> {
+    let boot = Storage::open(Arc::new(disk), &mut TestMemory::default(), settings, 1, Some(CLUSTER))?;
+    Ok(boot.expect("it is given a cluster"))
+}
+
+fn reopen(disk: &TestDisk) -> Boot {
+    open(disk.clone(), settings()).unwrap()
+}
+
+/// A node that writes its own log.
+struct Node<D = TestDisk> {
+    disk: D,
+    storage: Storage,
+    memory: TestMemory,
+    /// What the next `save` writes.
+    record: Record,
+}
+
+impl<D> Node<D> {
+    fn found(disk: D, storage: Storage) -> Node<D> {
+        let mut node = Node { disk, storage, memory: TestMemory::default(), record: Record::founding(&[]) };
+        node.record.promises.term = REIGN.term;
+        node.write(Write::Cut(0)).unwrap();
+        node.save();
+        node
+    }
+
+    fn write(&mut self, write: Write) -> Result<(), Failure> {
+        self.storage.write(write, &mut self.memory)?;
+        self.storage.sync()
+    }
+
+    /// Writes a batch with payloads of these sizes. The first batch begins with the opening entry too.
+    fn append(&mut self, sizes: &[usize]) -> Batch {
+        let mut draft = self.storage.draft(self.record.to_mark.end(), REIGN);
+        for &size in sizes {
+            draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
+        }
+        self.put(draft.finish())
+    }
+
+    fn put(&mut self, batch: Batch) -> Batch {
+        self.write(Write::Put(batch.clone())).unwrap();
+        self.record.to_mark.push(batch.run);
+        self.record.holdings.insert(batch.run);
+        batch
+    }
+
+    /// Brings the mark up to the log's end.
+    fn save(&mut self) {
+        self.write(Write::Save(Box::new(self.record.clone()))).unwrap();
+    }
+
+    fn checkpoint(&mut self, at: Identity, chunks: &[&str]) {
+        let chunks = chunks.iter().map(|chunk| chunk.as_bytes().to_vec());
+        self.storage.checkpoints().write(at, "tmp-checkpoint", chunks, &mut |_| {}).unwrap();
+    }
+
+    /// The holdings, if these entries were gone.
+    fn holdings_without(&self, gone: &[Run]) -> Holdings {
+        let mut holdings = self.record.holdings.clone();
+        gone.iter().for_each(|run| holdings.remove(run));
+        holdings
+    }
+}
+
+impl Node {
+    fn new() -> Node {
+        let disk = TestDisk::default();
+        Node::found(disk.clone(), reopen(&disk).storage)
+    }
+
+    fn segments(&self) -> Segments {
+        Segments::new(Arc::new(self.disk.clone()), CLUSTER, &self.disk.list().unwrap())
+    }
+
+    /// The name of the segment that has `offset`.
+    fn segment(&self, offset: Offset) -> String {
+        let segments = self.segments();
+        segments.name(&segments.at(offset).expect("there is one"))
+    }
+
+    /// Changes bytes of the log that lie in one segment.
+    fn harm(&self, span: Range<Offset>, harm: impl FnOnce(&mut [u8])) {
+        let name = self.segment(span.start);
+        let start = parse_name(&name).unwrap().0.start;
+        self.disk.change(&name, |file| {
+            harm(&mut file[(span.start - start) as usize..(span.end - start) as usize])
+        });
+    }
+
+    fn flip(&self, offset: Offset) {
+        self.harm(offset..offset + 1, |byte| byte[0] ^= 1);
+    }
+
+    /// As if these bytes had never reached the disk.
+    fn unwrite(&self, span: Range<Offset>) {
+        self.harm(span.clone(), |bytes| CLUSTER.fill(span.start, bytes));
+    }
+}
+
+/// Each entry of a batch, as a run of its own.
+fn each(batch: &Batch) -> Vec<Run> {
+    entries(batch).map(|entry| Run { after: entry.parent, last: entry.identity }).collect()
+}

@@ -1,0 +1,111 @@
+//! The table that tells an unfinished write from a corrupt one, row by row.
+
+use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, reopen};
+use crate::cursor::Cursor;
+use crate::tail::Row::{self, *};
+use crate::{Disk, Draft, HEADER_BYTES, tail};
+use caulk_consensus::{Head, Offset, Run};
+
+const HEADER: u64 = HEADER_BYTES as u64;
+
+/// A log whose last batch lies beyond the mark, and that batch's two entries of a few blocks each.
+fn log() -> (Node, [Run; 2]) {
+    let mut node = Node::new();
+    node.append(&[10]);
+    node.save();
+    let batch = node.append(&[300, 300]);
+    (node, each(&batch).try_into().unwrap())
+}
+
+/// Checks the rows met after `mark`, and the head that a boot then finds.
+#[track_caller]
+fn assert_tail(node: &Node, mark: Offset, rows: &[Row], head: Head) {
+    assert_eq!(tail::read(&mut Cursor::new(&node.segments()), mark, REIGN.term).rows, rows);
+    let boot = reopen(&node.disk);
+    let marked = Head::of(boot.found.record.unwrap().to_mark.end());
+    assert_eq!(boot.found.head.max(marked), head);
+}
+
+#[test]
+fn row_a_intact_entries_are_taken_in() {
+    let (node, [first, last]) = log();
+    assert_tail(&node, first.after.end, &[Intact, Unwritten], Head::of(last.last));
+}
+
+#[test]
+fn row_b_a_flipped_bit_is_never_taken_for_a_tear() {
+    let (node, [first, last]) = log();
+    node.flip(last.after.end + HEADER);
+    assert_tail(&node, first.after.end, &[Intact, Corrupt, Unwritten], Head::of(last.last));
+}
+
+#[test]
+fn row_c_fill_in_a_payload_shows_that_it_was_never_finished() {
+    let (node, [first, last]) = log();
+    node.unwrite(last.last.end - BLOCK..last.last.end);
+    assert_tail(&node, first.after.end, &[Intact, TornPayload], Head::of(first.last));
+}
+
+#[test]
+fn row_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
+    let (node, [first, last]) = log();
+    node.unwrite(first.after.end..first.after.end + BLOCK);
+    assert_tail(&node, first.after.end, &[Unwritten], Head::of(first.after));
+    assert_eq!(reopen(&node.disk).found.holdings.runs().last(), Some(&last), "it is still a copy");
+}
+
+#[test]
+fn row_e_a_garbled_header_is_bounded_by_the_next() {
+    let (node, [first, last]) = log();
+    node.flip(first.after.end);
+    assert_tail(&node, first.after.end, &[Garbled, Intact, Unwritten], Head::of(last.last));
+}
+
+#[test]
+fn row_e_a_zeroed_batch_is_bounded_by_the_fill_after_it() {
+    let (node, [first, last]) = log();
+    node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
+    assert_tail(&node, first.after.end, &[Garbled, Unwritten], Head::of(last.last));
+}
+
+#[test]
+fn row_e_fill_from_another_place_proves_nothing() {
+    let (node, [first, last]) = log();
+    node.harm(first.after.end..SEGMENT, |bytes| {
+        let (batch, fill) = bytes.split_at_mut((last.last.end - first.after.end) as usize);
+        batch.copy_from_slice(&fill[..batch.len()]);
+    });
+    assert_tail(&node, first.after.end, &[Garbled, Unwritten], Head::of(last.last));
+}
+
+#[test]
+fn row_f_a_file_that_ends_with_an_entry_may_have_gone_on() {
+    let (node, [first, last]) = log();
+    node.disk.change(&node.segment(0), |file| file.truncate(last.last.end as usize));
+    assert_tail(&node, first.after.end, &[Intact, Endless], Head::OPEN_ENDED);
+}
+
+#[test]
+fn row_f_mending_padding_does_not_make_up_a_missing_segment() {
+    // A leader with larger segments can pad an entry into this node's next one.
+    let mut node = Node::new();
+    node.append(&[1000]);
+    let mut draft = Draft::new(CLUSTER, BLOCK, 3 * SEGMENT / 2, node.record.to_mark.end(), REIGN);
+    draft.push(&[b'x'; 2000]);
+    let batch = draft.finish();
+    node.put(batch.within(&each(&batch)[0]).unwrap());
+    node.save();
+    node.disk.remove(&node.segment(SEGMENT)).unwrap();
+
+    let mut boot = reopen(&node.disk);
+    boot.storage.examine(&boot.found.holdings, 0..SEGMENT).unwrap();
+    assert_eq!(reopen(&node.disk).found.head, Head::OPEN_ENDED);
+}
+
+#[test]
+fn row_f_a_missing_last_segment_does_not_look_like_a_short_log() {
+    let (mut node, [first, _]) = log();
+    node.append(&[1500]);
+    node.disk.remove(&node.segment(SEGMENT)).unwrap();
+    assert_tail(&node, first.after.end, &[Intact, Endless], Head::OPEN_ENDED);
+}
