@@ -21,7 +21,7 @@ pub const ANY_MEMBER: &str = "";
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub member: String,
-    /// Every member's name. Quorums and permits mean nothing under another list.
+    /// Every member's name, since quorums and permits mean nothing under another list. A restore gives none.
     pub members: Vec<String>,
     pub segment_bytes: u64,
     /// The newest eight slices are verified at boot.
@@ -88,8 +88,9 @@ impl Storage {
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
         let note = Note::load(memory, &settings.member);
         let (cluster, copies) = identify(&files, copies, &settings.member)?;
-        if let Some(copy) = copies.iter().find(|copy| copy.metadata.members != settings.members) {
-            return Err(OpenError::OtherMembers { members: copy.metadata.members.clone() });
+        let mut lists = copies.iter().map(|copy| &copy.metadata.members);
+        if let Some(members) = lists.find(|&members| !members.is_empty() && *members != settings.members) {
+            return Err(OpenError::OtherMembers { members: members.clone() });
         }
         let Some(cluster) = cluster.or(note.as_ref().map(|note| note.cluster)).or(join) else {
             return Ok(None);

@@ -33,8 +33,8 @@ pub fn restore(
     let at = Identity { index, end: machine.disk.block_bytes(), ..Identity::GENESIS };
     let memory = &mut *machine.memory;
     memory.delete().map_err(Failure::Write)?;
-    let mut storage = match Storage::open(machine.disk, memory, config.storage(), machine.seed, Some(cluster))
-    {
+    let settings = storage::Settings { members: Vec::new(), ..config.storage() };
+    let mut storage = match Storage::open(machine.disk, memory, settings, machine.seed, Some(cluster)) {
         Ok(Some(boot)) => boot.storage,
         Err(storage::OpenError::Disk(failure)) => return Err(failure.into()),
         Ok(None) | Err(_) => return Err(RestoreError::NotEmpty),

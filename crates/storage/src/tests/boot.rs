@@ -98,6 +98,14 @@ fn a_directory_is_refused_to_another_member_and_under_another_list_of_members() 
     assert_eq!(node.disk.state().files, before.state().files);
 }
 
+#[test]
+fn a_restored_directory_takes_the_members_of_its_first_start() {
+    let disk = TestDisk::default();
+    Node::found((), open(disk.clone(), Settings { members: Vec::new(), ..settings() }).unwrap().storage);
+    Node::found((), reopen(&disk).storage);
+    assert!(open(disk, Settings { members: vec!["n1".into()], ..settings() }).is_err());
+}
+
 /// What is done to a stretch of the log.
 #[derive(Clone, Copy, Debug)]
 enum Harm {
