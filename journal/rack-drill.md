@@ -23,5 +23,5 @@ is accepted. For a loss to be certain the survivors are crashed as well, or they
 those records, so one machine is the same drill with one record.
 
 **What overload found.** At 60 clusters all recovered within 3.8 s. At 200, on a machine whose load reached several hundred,
-six clusters took no write in 60 s (9a932e9). In those whose logs we read, four nodes were up and the two survivors split the vote for
+six clusters beside the doomed ones took no write in 60 s (9a932e9). In those whose logs we read, four nodes were up and the two survivors split the vote for
 over 80 terms in a row: messages took longer than the whole spread of the retry delay. Run the drill on too small a machine, too.
