@@ -136,9 +136,11 @@ impl Replica {
     }
 
     pub fn handle_link(&mut self, peer: Member, up: bool) {
-        let (now, changed) = (self.now(), self.links[peer].replace(up) != Some(up));
+        let now = self.now();
+        self.links[peer] = Some(up);
         match &mut self.life {
-            Life::Open(open) if changed || up => open.consensus.handle_link(now, peer, up),
+            // Also if it is no news: a dead leader's last messages may have come after the first hint.
+            Life::Open(open) => open.consensus.handle_link(now, peer, up),
             Life::Blank(blank) if up => blank.ask_at = now,
             _ => {}
         }
