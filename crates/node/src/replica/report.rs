@@ -59,7 +59,7 @@ impl Open {
         };
         status.cluster_id = self.storage.cluster().public();
         status.leader = consensus.leader().map(|(leader, _)| config.name(leader).into());
-        status.takes_writes = consensus.takes_writes();
+        status.takes_writes = consensus.takes_writes() && !consensus.is_full();
         status.proven = consensus.is_proven();
         status.permits = consensus.permits().map(|trio| names(config, trio)).collect();
         status.disk_full = !self.room.is_left() || consensus.is_full();

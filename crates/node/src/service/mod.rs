@@ -179,6 +179,8 @@ impl Service {
 
     pub fn describe(&self, status: &mut Status) {
         status.loaded = self.applier.is_loaded();
+        // A leader executes each write against its state.
+        status.takes_writes &= status.loaded;
         status.watches = self.watches.count() as u64;
         status.pending_requests = self.calls.count() as u64;
         status.counters.requests_failed = self.out.requests_failed;
