@@ -18,6 +18,9 @@ use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated log store that mends itself, behind the etcd v3 API
 #[derive(Parser)]
 #[command(name = "caulk", version)]

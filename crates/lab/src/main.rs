@@ -5,6 +5,10 @@ use caulk_lab::{Findings, bench, chaos, compare, full_log, node, rack, sim};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
+/// As in `caulk`, so that a node on the faulty disk costs what a real one does.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 #[command(version, about)]
 struct Cli {

@@ -1,7 +1,7 @@
 //! From what each node says to what is wrong with the cluster, and what a person must do about it.
 
 use super::Answer;
-use caulk_node::{Loss, State, Status};
+use caulk_node::{Loss, Role, State, Status};
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -186,6 +186,7 @@ impl Heard<'_> {
                 State::Lost => "reports a loss",
                 State::Waiting if self.0.iter().any(|node| node.takes_writes) => "is waiting",
                 State::Serving if !node.damage.is_empty() => "has damage",
+                State::Serving if node.role == Role::Leader && !node.loaded => "is loading its keys",
                 State::Waiting | State::Serving => return None,
             };
             Some(match node.lacking_bytes {
