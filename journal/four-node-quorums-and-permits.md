@@ -7,7 +7,8 @@ one; none was weakened. What was left to decide was *when* to ask for a trio, an
 **When.** A permit is not free: its holder cannot later recover from the two nodes outside that trio, so a needless permit just
 before an outage turns a two-second recovery into a wait for an operator. But waiting to ask adds to the W that ageing takes.
 
-- A leader asks at once if two links have *broken*, and after half an election timeout if two followers are merely silent or behind.
+- A leader asks at once if two links have *broken*, and after an election timeout if two followers are merely silent or behind.
+  (With half that, 200 clusters on an overloaded machine asked 6,117 times in two minutes.)
 - A candidate asks during the pre-vote, one heartbeat after it has exactly three willing. So permits age before any term is spent,
   and the election that follows is one round trip. If a fourth node denied it for having a worse log, it waits a whole timeout, since
   that node should win with four.
@@ -26,3 +27,8 @@ waited for all five. Rotating slots inside each file was rejected on paper, beca
 have a permit that has just aged. Now a fourth copy takes the marks, and one copy always rests, unless it lacks a new permit. While
 changing this, a second bug showed: a mark could name a commit that the memo did not reach yet, and a crash between the two writes would
 have halted the cluster.
+
+**Wrong guess: Raft's random timeouts are enough.** With four nodes up an election needs all four, so any two candidates split it. A split
+was retried after 25 to 125 ms, to keep failover fast. On an overloaded machine, where messages took 100 to 400 ms, 6 of 197 clusters stood
+against themselves in lockstep for over a minute. Now a node that hears a better rival's poll (a higher log, then a loaded state, then the
+earlier name) holds back for a timeout, and each split doubles the spread.

@@ -31,12 +31,7 @@ pub enum Body {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// With `poll` it is a pre-vote, which promises nothing.
-    Vote {
-        poll: bool,
-        last: Rank,
-        trio: Option<Members>,
-    },
+    Vote(Canvass),
     Append(Box<Append>),
     /// The leader asks this node to stand at once.
     Succeed {
@@ -47,6 +42,15 @@ pub enum Request {
         recovery: RecoveryId,
         loss: Option<Loss>,
     },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Canvass {
+    /// A poll is a pre-vote, which promises nothing.
+    pub poll: bool,
+    pub last: Rank,
+    pub fitness: Fitness,
+    pub trio: Option<Members>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

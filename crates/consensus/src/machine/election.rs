@@ -2,10 +2,13 @@
 
 use super::{Consensus, Following, Role};
 use crate::durable::Vote;
-use crate::message::{Note, Reply, Request};
+use crate::message::{Canvass, Note, Reply, Request};
 use crate::permits::is_quorum;
-use crate::{Event, Index, Member, Members, PerMember, Rank, Term, Time};
+use crate::{Event, Index, Member, Members, PerMember, Term, Time};
+use std::cmp::Reverse;
 use std::time::Duration;
+
+const MAX_SETBACKS: u32 = 4;
 
 pub struct Campaign {
     /// A poll asks who would vote. It spares a working leader, and gives permits their time to age.
@@ -15,6 +18,11 @@ pub struct Campaign {
     /// The aged permit that came with each grant.
     permits: PerMember<Option<Members>>,
     denied: Members,
+    /// A better rival is polling too. Both would carry and then split the vote, so this one waits; but not for
+    /// ever, since the rival may be unable to reach a quorum.
+    yields: bool,
+    /// How many real votes in a row have come to nothing. Each makes the next try slower.
+    setbacks: u32,
     began_at: Time,
     ends_at: Time,
     ask_at: Time,
@@ -103,21 +111,31 @@ impl Consensus {
     /// Begins the real vote.
     pub(super) fn stand(&mut self, trio: Option<Members>) {
         let Some(term) = self.term.0.checked_add(1).map(Term) else { return };
-        self.raise_term(term);
-        self.vote = Vote::For(self.config.me);
+        (self.term, self.vote) = (term, Vote::For(self.config.me));
+        self.out.save();
         self.out.tell(Event::Stood(term));
         self.campaign(false, trio);
     }
 
+    fn setbacks(&self) -> u32 {
+        match &self.role {
+            Role::Candidate(campaign) => (campaign.setbacks + u32::from(!campaign.poll)).min(MAX_SETBACKS),
+            _ => 0,
+        }
+    }
+
     fn campaign(&mut self, poll: bool, trio: Option<Members>) {
         assert!(self.is_serving(), "promise 4");
-        let patience = if poll { self.config.election_timeout * 2 } else { Duration::ZERO };
+        let setbacks = self.setbacks();
+        let patience = self.config.election_timeout * (setbacks + if poll { 2 } else { 0 });
         self.role = Role::Candidate(Campaign {
             poll,
             trio,
             granted: Members::default(),
             permits: PerMember::default(),
             denied: Members::default(),
+            yields: false,
+            setbacks,
             began_at: self.now,
             ends_at: self.election_deadline() + patience,
             ask_at: self.now,
@@ -148,19 +166,14 @@ impl Consensus {
         if campaign.poll && config.has_trios() && willing.len() == 3 && campaign.began_at + grace <= now {
             campaign.trio = Some(willing);
         }
-        let (poll, trio, last) = (campaign.poll, campaign.trio, self.log.end().rank());
-        config.peers().iter().for_each(|peer| self.request(peer, Request::Vote { poll, last, trio }));
+        let (poll, trio) = (campaign.poll, campaign.trio);
+        let canvass = Canvass { poll, trio, last: self.log.end().rank(), fitness: self.own_fitness() };
+        config.peers().iter().for_each(|peer| self.request(peer, Request::Vote(canvass)));
         self.count_votes();
     }
 
-    pub(super) fn on_vote(
-        &mut self,
-        from: Member,
-        term: Term,
-        poll: bool,
-        last: Rank,
-        trio: Option<Members>,
-    ) -> Reply {
+    pub(super) fn on_vote(&mut self, from: Member, term: Term, canvass: Canvass) -> Reply {
+        let Canvass { poll, last, fitness, trio } = canvass;
         if term < self.term || poll && self.has_live_leader() {
             return Reply::Denied { poll };
         }
@@ -173,6 +186,10 @@ impl Consensus {
             return Reply::Denied { poll };
         }
         if poll {
+            let own = (self.log.end().rank(), self.own_fitness(), Reverse(self.config.me));
+            if let Role::Candidate(campaign) = &mut self.role {
+                campaign.yields |= (last, fitness, Reverse(from)) > own;
+            }
             return Reply::Granted { poll, permit: self.aged_permit(trio) };
         }
         match self.vote {
@@ -221,20 +238,24 @@ impl Consensus {
                 campaign.granted = campaign.granted.without(from);
             } else {
                 // Probably a split vote. If the others win it, their leader will end the next poll.
-                let retry =
-                    self.config.heartbeat_interval / 4 + self.rng.up_to(self.config.heartbeat_interval);
+                let retry = self.config.heartbeat_interval / 4
+                    + self.rng.up_to(self.config.heartbeat_interval * (1 << campaign.setbacks));
                 campaign.ends_at = campaign.ends_at.min(self.now + retry);
             }
         }
     }
 
     fn count_votes(&mut self) {
-        let Role::Candidate(Campaign { poll, trio, granted, ref permits, .. }) = self.role else { return };
+        let Role::Candidate(Campaign { poll, trio, granted, ref permits, yields, began_at, .. }) = self.role
+        else {
+            return;
+        };
         let mut permits = permits.clone();
         permits[self.config.me] = if poll { self.aged_permit(trio) } else { self.use_permit(trio, Index(0)) };
         let voters = granted.with(self.config.me);
         match (is_quorum(&self.config, voters, |voter| permits[voter]), poll) {
             (false, _) => {}
+            (true, true) if yields && self.now < began_at + self.config.election_timeout => {}
             (true, true) => self.stand(trio.filter(|_| voters.len() == 3)),
             (true, false) => self.take_office(voters, trio),
         }

@@ -100,7 +100,7 @@ impl Consensus {
         self.permits = Permits::new(Trios::ALL);
         self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now));
         self.retention = Retention::new(self.now);
-        self.peers.0.iter_mut().for_each(|peer| peer.loss = None);
+        self.forget_reported_losses();
         self.raise_seats(ruling.seats.clone());
         self.new_stamp();
         self.out.tell(Event::Ruled { kept: ruling.chain.end() });

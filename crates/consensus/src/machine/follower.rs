@@ -20,6 +20,7 @@ impl Consensus {
         if self.leader() != Some((from, append.reign)) {
             self.out.tell(Event::Follows { term, leader: from });
         }
+        self.forget_reported_losses();
         let leader = Some((from, append.reign, self.now));
         self.role = Role::Follower(Following { leader, until: self.election_deadline() });
         self.raise_seats(append.moves);

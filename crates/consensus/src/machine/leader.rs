@@ -238,6 +238,7 @@ impl Consensus {
             seats_open_at: None,
         }));
         self.new_round();
+        self.forget_reported_losses();
         self.out.tell(Event::Elected { term: self.term, voters });
     }
 
@@ -291,7 +292,7 @@ impl Consensus {
     }
 
     pub(super) fn alive(&self, leadership: &Leadership) -> Members {
-        let patience = self.config.election_timeout / 2;
+        let patience = self.config.election_timeout;
         let cut_off =
             |peer: Member| self.peers[peer].link == Some(false) && self.peers[peer].heard_at.is_none();
         let alive = |peer| !cut_off(peer) && leadership.followers[peer].was_heard_within(patience, self.now);
@@ -314,7 +315,7 @@ impl Consensus {
         let alive = self.alive(leadership);
         let within = |lag| alive.filter(|peer| leadership.followers[peer].lags_less_than(lag, self.now));
         let (near, keeping_up) =
-            (within(self.config.heartbeat_interval * 2), within(self.config.election_timeout / 2));
+            (within(self.config.heartbeat_interval * 2), within(self.config.election_timeout));
         let works = |trio: &Members| trio.without(self.config.me).except(keeping_up).is_empty();
         let trio = match leadership.trio {
             _ if near.len() >= 3 => None,

@@ -250,6 +250,11 @@ impl Consensus {
         self.config.peers().filter(|peer| self.peers[peer].link == Some(true) || self.heard_lately(peer))
     }
 
+    /// A target or a leader is newer evidence than a peer's report of loss. One that still holds is repeated.
+    fn forget_reported_losses(&mut self) {
+        self.peers.0.iter_mut().for_each(|peer| peer.loss = None);
+    }
+
     fn heard_lately(&self, peer: Member) -> bool {
         self.peers[peer].heard_at.is_some_and(|at| self.now < at + self.config.election_timeout)
     }
@@ -264,7 +269,7 @@ impl Consensus {
             Request::Append(append) => self.on_append(from, term, *append),
             // Promise 4. Such a node is silent rather than negative, so that a trio is asked for at once.
             _ if !self.is_serving() => None,
-            Request::Vote { poll, last, trio } => Some(self.on_vote(from, term, poll, last, trio)),
+            Request::Vote(canvass) => Some(self.on_vote(from, term, canvass)),
             Request::Succeed { trio } => {
                 if term == self.term && self.leader().is_some_and(|(leader, _)| leader == from) {
                     self.stand(trio);

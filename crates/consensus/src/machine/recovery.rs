@@ -231,6 +231,7 @@ impl Consensus {
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);
         self.vote = Vote::Spent;
+        self.forget_reported_losses();
         self.out.tell(Event::Decided { target: target.end(), grounds });
         if self.adopt(target, survey::highest_trim(&survey.answers)) {
             survey.answers.0.iter().flatten().for_each(|answer| self.learn_commit(answer.commit));
