@@ -137,7 +137,7 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
     // The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it.
     let checkpoints = || all().flat_map(|answer| &answer.checkpoints);
     let mut bases: Vec<Identity> = checkpoints().map(|held| held.at).collect();
-    bases.retain(|&at| lacking_everywhere(checkpoints(), at).is_empty());
+    bases.retain(|&at| may_be_completed(checkpoints(), at));
     bases.push(Identity::GENESIS);
     bases.sort_by_key(|base| std::cmp::Reverse(base.end));
     let from_base = |&base: &Identity| {
@@ -165,6 +165,14 @@ fn who(answers: &PerMember<Option<Answer>>, test: impl Fn(&Answer) -> bool) -> M
 pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
     let trims = answers.0.iter().flatten().map(|answer| answer.trim);
     trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS)
+}
+
+/// A node that lacks the manifest cannot tell which chunks it has. With a target it fetches the manifest, and
+/// if that does not help, the next survey knows.
+fn may_be_completed<'a>(held: impl Iterator<Item = &'a Checkpoint> + Clone, at: Identity) -> bool {
+    let lacking = lacking_everywhere(held.clone(), at);
+    let mut copies = held.filter(|copy| copy.at == at).filter_map(Checkpoint::lacking);
+    lacking.is_empty() || !lacking.contains(0) && copies.any(|lacking| lacking.contains(0))
 }
 
 pub fn lacking_everywhere<'a>(held: impl Iterator<Item = &'a Checkpoint>, at: Identity) -> Pieces {

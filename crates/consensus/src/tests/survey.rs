@@ -131,9 +131,10 @@ fn row_3_three_heads_may_have_been_a_quorum() {
 #[test]
 fn row_3_trimmed_entries_are_lost_with_a_piece_that_nobody_has() {
     assert_eq!(
-        verdict([trimmed(&[1]), trimmed(&[1, 2]), trimmed(&[1]), trimmed(&[0]), trimmed(&[1])]),
+        verdict([trimmed(&[1]), trimmed(&[1, 2]), trimmed(&[1]), wiped(), trimmed(&[1])]),
         lost(1, Some(2), true, LossCause::Checkpoints)
     );
+    assert_eq!(verdict([[0]; 5].map(|bad| trimmed(&bad))), lost(1, Some(2), true, LossCause::Checkpoints));
 }
 
 #[test]
@@ -165,6 +166,12 @@ fn row_4_takes_a_checkpoint_in_pieces_or_a_state_in_memory_for_the_trimmed_log()
     assert_eq!(verdict([trimmed(&[1]), trimmed(&[2]), trimmed(&[1, 2]), trimmed(&[0]), wiped()]), target);
     let loaded = Answer { loaded: true, ..trimmed(&[1]) };
     assert_eq!(verdict([trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), loaded]), target);
+}
+
+#[test]
+fn row_4_hopes_for_the_chunks_of_a_node_that_lacks_only_the_manifest() {
+    let answers = [[1], [1], [1], [1], [0]].map(|bad| trimmed(&bad));
+    assert_eq!(verdict(answers), by_everyone(chain(4).starting_at(e(2))));
 }
 
 #[test]
