@@ -15,7 +15,7 @@ were answered with a TTL of 0. We kept the check, and `compare` reports etcd's w
 was not measured beside it. Against a stub that answers at once, on a machine with a load of 32 on 32 cores, four threads
 made 74,000 writes and 16,000 reads a second on 2.2 cores: 30 µs a write, without watch events, of which the checks were
 under a tenth. We had guessed half of that. So 200,000 writes a second takes six cores or more, and `bench` prints the
-cores that it used. The next gain would be the allocator (the C library was 18%), but `caulk-lab node` has to keep caulk's.
+cores that it used. That was with the C library's allocator, before both programs took mimalloc.
 
 **Pacing.** Tokio's timers round up to a millisecond, and an open loop would charge that to the server. Arrivals are
 timed with a timerfd.
