@@ -37,6 +37,7 @@ impl World {
             2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
             3 => self.healthy_majority_resumes()?,
             4 if self.setup.size() > 1 && self.has_room_for_pins() => self.slow_transfer_ends()?,
+            5 if self.setup.size() > 1 => self.slow_election_ends()?,
             _ => return self.audit(),
         }
         self.everyone_ends_whole()
@@ -149,6 +150,20 @@ impl World {
         Ok(())
     }
 
+    /// On an overloaded machine every message is late. Candidates must not go on splitting the vote.
+    fn slow_election_ends(&mut self) -> Check {
+        self.await_normal_operation()?;
+        let Some(leader) = self.leader() else { return Ok(()) };
+        self.tally.add("checks that an election ends over slow links", 1);
+        self.strike(leader, Blow::Crash)?;
+        let (timeout, everyone) = (self.setup.config.election_timeout, self.setup.everyone());
+        self.network.distant = (everyone, timeout / self.rng.pick(&[5, 10]));
+        self.clients.wind_down(false);
+        self.must_resume(self.running(), "the followers of a crashed leader, over slow links,")?;
+        self.network.distant = Default::default();
+        Ok(())
+    }
+
     /// Whether the log is trimmed much faster than a pin fills up, and a slow link still carries the load.
     fn has_room_for_pins(&self) -> bool {
         let config = &self.setup.config;
@@ -164,9 +179,10 @@ impl World {
         let (timeout, pause) = (self.setup.config.election_timeout, self.setup.load.pause);
         self.strike(member, Blow::Crash)?;
         self.injure(member, Injury::Wipe);
-        (self.network.distant, self.setup.load.pause) = (Some((member, timeout / 5)), timeout / 12);
+        (self.network.distant, self.setup.load.pause) =
+            ((Members::default().with(member), timeout / 5), timeout / 12);
         self.everyone_resumes()?;
-        (self.network.distant, self.setup.load.pause) = (None, pause);
+        (self.network.distant, self.setup.load.pause) = (Default::default(), pause);
         Ok(())
     }
 

@@ -29,8 +29,8 @@ pub struct Weather {
 pub struct Network {
     pub latency: Duration,
     pub weather: Weather,
-    /// One member may be this much further from all the others.
-    pub distant: Option<(Member, Duration)>,
+    /// Messages to and from these members take this much longer.
+    pub distant: (Members, Duration),
     /// For each member, those that its messages do not reach.
     cut: PerMember<Members>,
     /// When the last punctual message on each link arrives. They keep their order, as on a connection.
@@ -78,8 +78,9 @@ impl Network {
         if rng.percent(weather.delay) {
             return [Some(now + rng.up_to(weather.longest_delay)), again];
         }
-        let distant = self.distant.filter(|(member, _)| [packet.from, packet.to].contains(member));
-        let now = now + distant.map_or(Duration::ZERO, |(_, distance)| distance);
+        let (distant, distance) = self.distant;
+        let now =
+            if distant.contains(packet.from) || distant.contains(packet.to) { now + distance } else { now };
         let arrival = &mut self.arrivals[packet.from][packet.to];
         *arrival = (*arrival).max(now + self.latency / 10 + rng.up_to(self.latency));
         [Some(*arrival), again]

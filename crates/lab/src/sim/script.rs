@@ -6,6 +6,7 @@
 use super::clients::{linearizable, signed};
 use super::dice::millis;
 use super::faults::{Blow, Injury};
+use super::oracle::Written;
 use super::outcome::Stop;
 use super::setup::Setup;
 use super::trace::Detail;
@@ -99,6 +100,8 @@ impl Story {
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
+        config.slice_bytes = args.number("slice")?.unwrap_or(config.slice_bytes);
+        config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         let mut story =
             Story { world: World::new(setup, Rng::with_seed(0), Detail::Story), values: BTreeMap::new() };
@@ -124,6 +127,11 @@ impl Story {
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "restart" => world.start_all(nodes)?,
             "partition" => world.network.isolate(nodes, everyone),
+            "slow-link" => world.network.distant = (nodes, args.time("by")?.ok_or("by how much?")?),
+            "load" => {
+                world.setup.load.pause = args.time("pause")?.ok_or("with what pause?")?;
+                world.clients.winding_down = false;
+            }
             "heal" => world.calm(),
             _ => nodes.iter().try_for_each(|member| self.harm(member, args))?,
         }
@@ -157,6 +165,11 @@ impl Story {
             "tear" => self.tear(member, args.number("keep")?.ok_or("keep how many bytes?")? as usize)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
+            "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
+            "unwrite" => {
+                let (entry, _) = self.entry(args)?;
+                self.world.oracle.unwrite(member, entry);
+            }
             "syncs-fail" => world.steer(member, |faults| Faults { sync_errors: 1.0, ..faults }),
             name => return Err(format!("no such command: {name}").into()),
         }
@@ -170,10 +183,15 @@ impl Story {
                 Files::Checkpoints.on(&*self.world[member].host.disk)?.pop().ok_or("no checkpoint")?;
             return Ok(Spot { file, offset });
         }
-        let value = self.values.get(args.get("at").ok_or("at which key?")?).ok_or("no such key")?;
-        let (entry, within) = self.world.oracle.find(value).ok_or("that was never written")?;
+        let (entry, within) = self.entry(args)?;
         let offset = entry.start() + if args.has("header") { 0 } else { within };
         Ok(self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?)
+    }
+
+    /// The entry that `at` names, and where its value lies in it.
+    fn entry(&self, args: &Args) -> Result<(&Written, u64)> {
+        let value = self.values.get(args.get("at").ok_or("at which key?")?).ok_or("no such key")?;
+        Ok(self.world.oracle.find(value).ok_or("that was never written")?)
     }
 
     /// Leaves only the first bytes of the last write.

@@ -19,6 +19,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "checks that a bare healthy majority resumes",
         "checks that a follower recovers without an election",
         "checks that a transfer outruns trimming",
+        "checks that an election ends over slow links",
         "checks that two survivors and one more resume",
         "crashes between two calls to the disk",
         "disks moved",

@@ -46,7 +46,7 @@ pub struct Clients {
     newest_acknowledged_write: Option<Duration>,
     watchers: Vec<Watcher>,
     streams: u64,
-    winding_down: bool,
+    pub winding_down: bool,
     awaits_expiry: bool,
     pub tally: Tally,
 

@@ -47,13 +47,17 @@ pub fn entry(cluster: ClusterId, run: Run, header_and_payload: &[u8]) -> Option<
     caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
 }
 
+/// What unwritten space holds.
+pub fn fill(cluster: ClusterId, at: Offset) -> [u8; 8] {
+    Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes()
+}
+
 /// Where the fill shows in `bytes`, which lie at `start`.
 pub fn fill_words(cluster: ClusterId, start: Offset, bytes: &[u8]) -> impl Iterator<Item = Offset> {
-    let fill = move |at| Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes();
     (start..)
         .step_by(8)
         .zip(bytes.as_chunks().0)
-        .filter(move |&(at, word)| *word == fill(at))
+        .filter(move |&(at, word)| *word == fill(cluster, at))
         .map(|(at, _)| at)
 }
 

@@ -307,6 +307,18 @@ impl Oracle {
         spot
     }
 
+    /// Puts the fill back, as if the disk had dropped that one write.
+    #[cfg(test)]
+    pub fn unwrite(&self, member: Member, entry: &Written) {
+        use caulk_storage::Disk;
+        for at in (entry.start()..entry.identity.end).step_by(8) {
+            let spot = self.spot(member, at).expect("it is on the disk");
+            let file = self.host(member).disk.open(&spot.file);
+            file.and_then(|file| file.write(spot.offset, &format::fill(self.cluster(), at)))
+                .expect("memory does not fail");
+        }
+    }
+
     /// The entry that holds `value`, and where in it that is.
     #[cfg(test)]
     pub fn find(&self, value: &[u8]) -> Option<(&Written, u64)> {
