@@ -251,10 +251,10 @@ impl World {
             // A refusal that is due is not watched for the whole time. But no write may pass meanwhile.
             let refuses = self.reports_refusal() && self.oracle.why_refuse().is_some();
             refusing_since = refusing_since.or(Some(self.now)).filter(|_| refuses);
-            if let Some(since) = refusing_since.filter(|&since| self.now > since + self.patience() * 2) {
-                if self.clients.newest_acknowledged_write() < Some(since + self.patience()) {
-                    return Ok(false);
-                }
+            if let Some(since) = refusing_since.filter(|&since| self.now > since + self.patience() * 2)
+                && self.clients.newest_acknowledged_write() < Some(since + self.patience())
+            {
+                return Ok(false);
             }
         }
         let wrote_despite_loss = refusing_since.is_some_and(|since| self.now > since + self.patience() * 2);
