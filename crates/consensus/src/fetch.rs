@@ -3,7 +3,7 @@
 //! Each peer has at most one request out, so a transfer draws on all of them at their own speeds. A peer
 //! that refuses, or does not reply, is not asked for the same thing again for a while.
 
-use crate::{Member, Members, PerMember, Time, Want};
+use crate::{MAX_MEMBERS, Member, Members, PerMember, Time, Want};
 use std::time::Duration;
 
 /// Enough to pass over a long stretch that one peer lacks and another has.
@@ -77,14 +77,15 @@ impl Fetcher {
 
     /// Counts whatever was asked of `peer` as refused.
     pub fn refused(&mut self, peer: Member, now: Time) {
-        // A refusal must outlast the wait for the other peers, or "nobody has it" would never be seen.
+        // A refusal must outlast the wait for each other peer to be free and to reply, or "nobody has it" would
+        // never be seen.
         let slowest = self.sources.0.iter().map(|source| source.slowness).max().unwrap_or(0).max(1);
         let source = &mut self.sources[peer];
         if let Some(request) = source.request.take() {
             if source.refusals.len() == MAX_REFUSALS {
                 source.refusals.remove(0);
             }
-            source.refusals.push((request.want, now + self.patience * slowest * 4));
+            source.refusals.push((request.want, now + self.patience * slowest * 2 * MAX_MEMBERS as u32));
         }
     }
 

@@ -62,6 +62,8 @@ pub struct Append {
     pub trim: Identity,
     /// The trio that the leader wants permits for.
     pub trio: Option<Members>,
+    /// How often it has changed its mind about that.
+    pub trio_changes: u32,
     /// The newest entry of this term that four nodes hold.
     pub wide: Option<Index>,
     pub moves: Moves,

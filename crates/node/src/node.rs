@@ -95,7 +95,7 @@ impl Node {
     }
 
     pub fn commit(&self) -> Identity {
-        self.replica.commit()
+        self.replica.last_commit()
     }
 
     pub fn trim(&self) -> Identity {

@@ -13,6 +13,12 @@ impl Consensus {
         if term < self.term {
             return self.is_acknowledging().then_some(Reply::Denied { poll: false });
         }
+        // A late append could ask again for a permit that has been dropped, and that would block a recovery.
+        let (reign, trio_changes) = self.peers[from].trio_changes;
+        if append.reign == reign && append.trio_changes < trio_changes {
+            return None;
+        }
+        self.peers[from].trio_changes = (append.reign, append.trio_changes);
         if self.is_acknowledging() {
             self.raise_term(term);
         }

@@ -19,6 +19,7 @@ pub struct Leadership {
     synced: Identity,
     /// The trio that it asks permits for, while no fourth node keeps up.
     trio: Option<Members>,
+    trio_changes: u32,
     /// The newest entry of this reign that four nodes hold.
     wide: Option<Index>,
     /// The newest ticket handed out for reads, and whether any append has carried it yet.
@@ -228,6 +229,7 @@ impl Consensus {
             followers,
             synced: Identity::GENESIS,
             trio: trio.filter(|_| voters.len() == 3),
+            trio_changes: 0,
             wide: None,
             ticket: 0,
             ticket_sent: true,
@@ -328,6 +330,7 @@ impl Consensus {
         if let Role::Leader(leadership) = &mut self.role
             && std::mem::replace(&mut leadership.trio, trio) != trio
         {
+            leadership.trio_changes = leadership.trio_changes.saturating_add(1);
             leadership.contact(self.config.peers());
             self.out.tell(Event::TrioChanged(trio));
         }
@@ -389,6 +392,7 @@ impl Consensus {
             commit,
             trim: self.log.trim(),
             trio: leadership.trio,
+            trio_changes: leadership.trio_changes,
             wide: leadership.wide,
             moves: self.seats.moves(self.config.everyone()),
             ticket: leadership.ticket,

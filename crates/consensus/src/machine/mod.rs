@@ -90,6 +90,8 @@ struct Following {
 #[derive(Debug, Default)]
 struct Peer {
     link: Option<bool>,
+    /// The newest of its choices of a trio, as leader, that this node has seen.
+    trio_changes: (Reign, u32),
     heard_at: Option<Time>,
     /// A loss that the peer reports, and until when to believe it.
     loss: Option<(Loss, Time)>,
@@ -151,6 +153,7 @@ impl Consensus {
         self.peers[peer].link = Some(up);
         if up {
             self.ask_again(Members::default().with(peer));
+            self.repair.fetcher.forget_refusals(Members::default().with(peer));
         } else {
             self.peers[peer].heard_at = None;
             self.on_leader_gone(peer);

@@ -46,6 +46,11 @@ impl Replica {
         self.log().map_or(Identity::GENESIS, Log::commit)
     }
 
+    /// As `commit`, but it stays where it was while the disk is failed.
+    pub fn last_commit(&self) -> Identity {
+        if let Life::Failed { .. } = self.life { self.context.commit } else { self.commit() }
+    }
+
     /// Entries up to this one may be gone.
     pub fn trim(&self) -> Identity {
         self.log().map_or(Identity::GENESIS, Log::trim)

@@ -22,7 +22,7 @@ use crate::job::Pace;
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
-    self as consensus, Consensus, Head, Loss, Member, Message, PerMember, Record, Rng, Term, Time,
+    self as consensus, Consensus, Head, Identity, Loss, Member, Message, PerMember, Record, Rng, Term, Time,
 };
 use caulk_storage::{self as storage, Boot, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
@@ -66,6 +66,8 @@ struct Context {
     loaded: bool,
     /// The highest term so far. Clients drop a node whose term falls.
     term: Term,
+    /// As last known, for a checker: the step that commits an entry may be the one in which the disk fails.
+    commit: Identity,
     /// As last known, so that a failed disk does not look like a change of history.
     era: Era,
 }
@@ -105,8 +107,8 @@ enum Occasion<'a> {
 impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, OpenError> {
         let rng = Rng::new(!machine.seed);
-        let (output, counters, loaded, term, era) = Default::default();
-        let context = Context { config, machine, rng, output, counters, loaded, term, era };
+        let (output, counters, loaded, term, era, commit) = Default::default();
+        let context = Context { config, machine, rng, output, counters, loaded, term, era, commit };
         let life = Life::Blank(Blank::default());
         let mut replica = Replica { context, life, reserved: None, links: PerMember::default(), lost: None };
         match replica.open_disk(Occasion::Start) {
@@ -359,6 +361,7 @@ impl Open {
             self.consensus.handle_synced(context.now());
         }
         context.term = context.term.max(self.consensus.term());
+        context.commit = self.consensus.log().commit();
         context.era = Era::of(&self.consensus);
         while let Some(event) = self.consensus.poll_event() {
             context.report(event);
