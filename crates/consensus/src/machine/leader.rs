@@ -5,6 +5,7 @@ use super::{Consensus, Role};
 use crate::message::{Ack, Append, Body, Cargo, Note, Request};
 use crate::permits::is_quorum;
 use crate::{Batch, Chain, Event, Identity, Index, Member, Members, Message, PerMember, Reign, Task, Time};
+use std::time::Duration;
 
 /// How much may be on its way to one follower, in slices.
 const WINDOW_SLICES: u64 = 4;
@@ -53,6 +54,11 @@ impl Leadership {
 
     pub fn forget_acks(&mut self) {
         self.followers.0.iter_mut().for_each(|follower| follower.ack = None);
+    }
+
+    /// Something has changed, so the cluster is no longer idle.
+    pub fn wake_by(&mut self, at: Time) {
+        self.heartbeat_at = self.heartbeat_at.min(at);
     }
 
     pub fn contact(&mut self, peers: Members) {
@@ -270,8 +276,9 @@ impl Consensus {
 
     fn heartbeat(&mut self) {
         let (now, config) = (self.now, &self.config);
+        let interval = if self.is_idle() { config.election_timeout * 3 / 10 } else { Duration::ZERO };
         let Role::Leader(leadership) = &mut self.role else { return };
-        leadership.heartbeat_at = now + config.heartbeat_interval;
+        leadership.heartbeat_at = now + interval.max(config.heartbeat_interval);
         leadership.handover.take_if(|handover| handover.until <= now);
         for peer in config.peers().iter() {
             let follower = &mut leadership.followers[peer];
@@ -291,6 +298,17 @@ impl Consensus {
         if let Some(peer) = self.fittest().filter(fitter).filter(|_| restless) {
             self.hand_over(now, Some(peer));
         }
+    }
+
+    /// Everyone is there and has everything, so a heartbeat's only job is to keep them from standing. Most of
+    /// an idle node's cost is in waking for those.
+    fn is_idle(&self) -> bool {
+        self.leadership().is_some_and(|leadership| {
+            let content = |ack: Ack| ack.upto == self.log.end() && ack.fitness.serving;
+            let resting =
+                self.alive(leadership).filter(|peer| leadership.followers[peer].ack.is_some_and(content));
+            leadership.trio.is_none() && resting == self.config.peers()
+        })
     }
 
     pub(super) fn alive(&self, leadership: &Leadership) -> Members {

@@ -157,6 +157,9 @@ impl Consensus {
         } else {
             self.peers[peer].heard_at = None;
             self.on_leader_gone(peer);
+            if let Role::Leader(leadership) = &mut self.role {
+                leadership.wake_by(now + self.config.heartbeat_interval / 4);
+            }
             self.repair.fetcher.refused(peer, now);
         }
     }
@@ -420,7 +423,10 @@ impl Consensus {
         match &mut self.role {
             Role::Follower(_) => {}
             Role::Candidate(campaign) => campaign.ask_at(self.now),
-            Role::Leader(leadership) => leadership.contact(peers),
+            Role::Leader(leadership) => {
+                leadership.contact(peers);
+                leadership.wake_by(self.now + self.config.heartbeat_interval);
+            }
         }
         if let Some(recovery) = &mut self.recovery {
             recovery.ask_at(self.now);
