@@ -83,14 +83,18 @@ fn blackout(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
 
 /// Three lose power, forget and are damaged. The first that returns with its metadata must be enough.
 fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    let rack = &cast[..3];
+    let (rack, survivors_cut_off) = (&cast[..3], life.rng.u8(..4) == 0);
+    if !survivors_cut_off {
+        // Or a disk could forget that it dropped a permit of the last round, and its node would rightly wait.
+        std::thread::sleep(life.window);
+    }
     life.cut_power(rack, rack)?;
     let mut left = Vec::new();
     for &node in rack {
         // Three empty disks are a loss that cannot be ruled out.
         left.push(if life.rng.u8(..3) > 0 { life.harm(node, node != rack[2])? } else { Left::Metadata });
     }
-    if life.rng.u8(..4) == 0 {
+    if survivors_cut_off {
         life.cluster.cut_off(&cast[3..]);
         return tempt(life, rack);
     }

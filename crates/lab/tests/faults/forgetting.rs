@@ -2,8 +2,9 @@
 
 use crate::story::{Landmark, Story, WINDOW};
 use anyhow::{Result, ensure};
+use caulk_lab::cluster::Link;
 use caulk_lab::disk::Remains;
-use caulk_lab::disk::damage::{Backup, Files};
+use caulk_lab::disk::damage::{Backup, Files, Harm, Spot};
 
 fn expect_forgotten(story: &Story, node: usize, value: &[u8]) -> Result<()> {
     ensure!(story[node].locate(Files::Segments, value)?.is_empty(), "the disk was to forget the write");
@@ -120,5 +121,27 @@ fn nodes_with_known_damage_neither_vote_nor_stand() -> Result<()> {
     story.expect_no_votes(&[c, d, e])?;
     story.start(&[a])?;
     story.expect_writes("an intact copy returned")?;
+    story.finish()
+}
+
+/// Two whole nodes ask for its vote all the while, and could not win without it.
+#[test]
+fn a_node_gives_no_vote_while_its_repair_lasts() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [_, _, c, d, e] = story.cast()?;
+    story.write_segments(3)?;
+    // It stops first, so that the others' logs are no reason to refuse them.
+    story.crash(&[c]);
+    story.landmark(&[d, e])?;
+    story.crash(&all);
+    for (file, _) in Files::Segments.on(&story[c].disk()?)?.into_iter().take(4) {
+        story[c].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
+    }
+    story.set_border(&[c], Link::Slow { bytes_per_second: 40_000 });
+    story.start(&[c, d, e])?;
+    story.expect_refusal(&[c], "damage", |status| !status.damage.is_empty())?;
+    story.expect_no_votes(&[c])?;
+    story.heal();
+    story.expect_writes("the repair had sped up")?;
     story.finish()
 }
