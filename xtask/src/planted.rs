@@ -67,9 +67,13 @@ pub fn hunt_all(args: &Args) -> Result<()> {
     ensure!(bugs.len() >= args.names.len(), "planted-bugs.toml does not have all of {:?}", args.names);
     let workshop = target_dir().join("planted-bugs");
     let control = build(&workshop, None)?;
-    let mut hunts = Vec::new();
+    let (mut hunts, mut seeds) = (Vec::new(), 0);
     for bug in &bugs {
-        let hunt = hunt(bug, &build(&workshop, Some(bug))?, &control, args)?;
+        let program = build(&workshop, Some(bug))?;
+        let mut report = simulate(&program, args.first_seed, u64::MAX, args.crashes)?;
+        fs::remove_file(program)?;
+        let hunt = Hunt { name: bug.name.clone(), crashes: report.crashes, caught: report.failures.pop() };
+        seeds = seeds.max(hunt.caught.as_ref().map_or(0, |_| report.seeds));
         let Hunt { name, crashes, caught } = &hunt;
         match caught {
             Some(Failure { seed, what }) => {
@@ -79,8 +83,11 @@ pub fn hunt_all(args: &Args) -> Result<()> {
         }
         hunts.push(hunt);
     }
+    // A simulator that fails anyway has caught nothing.
+    let failures = simulate(&control, args.first_seed, seeds, u64::MAX)?.failures;
+    ensure!(failures.is_empty(), "seed {} fails with no bug planted", failures[0].seed);
     let (planted, caught) = (hunts.len(), hunts.iter().filter(|hunt| hunt.caught.is_some()).count());
-    println!("Caught {caught} of {planted}.");
+    println!("Caught {caught} of {planted}. With no bug planted, the same {seeds} seeds pass.");
     if args.json {
         println!("{}", serde_json::json!({ "planted": planted, "caught": caught, "bugs": hunts }));
     }
@@ -90,23 +97,6 @@ pub fn hunt_all(args: &Args) -> Result<()> {
 
 fn catalogue() -> Result<Vec<Bug>> {
     Ok(toml::from_str::<Catalogue>(&fs::read_to_string(root().join("xtask/planted-bugs.toml"))?)?.bug)
-}
-
-/// A seed that also fails with no bug planted has caught nothing.
-fn hunt(bug: &Bug, simulator: &Path, control: &Path, args: &Args) -> Result<Hunt> {
-    let (mut hunt, mut next_seed) =
-        (Hunt { name: bug.name.clone(), crashes: 0, caught: None }, args.first_seed);
-    while hunt.caught.is_none() && hunt.crashes < args.crashes {
-        let mut report = simulate(simulator, next_seed, u64::MAX, args.crashes - hunt.crashes)?;
-        (hunt.crashes, next_seed) = (hunt.crashes + report.crashes, next_seed + report.seeds);
-        let Some(failure) = report.failures.pop() else { break };
-        if simulate(control, failure.seed, 1, u64::MAX)?.failures.is_empty() {
-            hunt.caught = Some(failure);
-        } else {
-            eprintln!("warning: seed {} fails with no bug planted", failure.seed);
-        }
-    }
-    Ok(hunt)
 }
 
 /// Returns the program. The tree is copied once, with no bug, so that later edits to it do not come in between.

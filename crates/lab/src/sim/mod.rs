@@ -60,6 +60,10 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
         let episodes = world.rng.pick(&[3, 10, 30, 60, 100]);
         world.be_hostile(episodes)?;
         world.tally.add("steps under faults", world.steps);
+        // Chosen without the dice, so that it adds to the other seeds and changes none of them.
+        if seed % 16 == 15 {
+            world.destroy_newest_commit()?;
+        }
         world.demand_service()
     });
     let stop = result.unwrap_or_else(|panic| Err(Stop::Violation(format!("the simulator {panic}")))).err();

@@ -42,6 +42,41 @@ impl World {
         Ok(())
     }
 
+    /// Random faults seldom take every copy of the newest commit and leave just one kind of evidence for it.
+    /// This does: each node that holds it loses power, and then that entry, in one of a few ways.
+    pub fn destroy_newest_commit(&mut self) -> Check {
+        self.calm();
+        if self.run_until(self.patience(), |_, deed| deed == Deed::Committed)?.is_none() {
+            return Ok(());
+        }
+        let (commit, holders) = (self.oracle.newest_commit(), self.oracle.holders_of_newest_commit());
+        note!(self, Story, "== every copy of {commit:?} is to go");
+        self.tally.add("attacks on every copy of the newest commit", 1);
+        self.setup.hazards.spare_last_copy = false;
+        self.setup
+            .everyone()
+            .iter()
+            .for_each(|member| self.network.isolate(Members::default().with(member), self.setup.everyone()));
+        let until_marked = self.rng.pick(&[Duration::ZERO, Duration::ZERO, millis(150)]);
+        self.run_for(until_marked)?;
+        let ways = [self.rng.u32(..3), self.rng.u32(..3)];
+        for member in holders.iter() {
+            let way = self.rng.pick(&ways);
+            let forget = if way == 0 && self.setup.hazards.lies {
+                self.setup.config.fsync_window
+            } else {
+                Duration::ZERO
+            };
+            self.strike(member, Blow::PowerLoss { forget, remains: Remains::Nothing })?;
+            match self.oracle.spot_in_entry(member, commit, &mut self.rng) {
+                _ if way == 1 => self.injure(member, Injury::Wipe),
+                Some(spot) if forget.is_zero() => self.injure(member, Injury::At(Harm::Flip(0), spot)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     /// Long enough for an election on three nodes.
     pub fn patience(&self) -> Duration {
         self.setup.config.election_timeout * 4 + self.setup.config.fsync_window * 2

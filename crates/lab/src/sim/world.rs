@@ -489,6 +489,7 @@ impl Process {
     fn step(&mut self, first: impl FnOnce(&mut Node)) -> (Vec<Output>, Sighting, Option<Packet>) {
         let (node, mut heard) = (&mut self.node, None);
         first(node);
+        let mut commit = node.commit();
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(packet) => {
@@ -503,9 +504,9 @@ impl Process {
                 Input::Done(done) => node.handle_done(done),
                 Input::HandOver => node.hand_over(),
             }
+            // A disk that fails later in the step takes the node's commit back with it, though not its answers.
+            commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
         }
-        // A disk that fails in the step takes the node's commit back with it, though not its answers.
-        let commit = node.commit();
         node.step();
         let commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
         let outputs = std::iter::from_fn(|| node.poll_output()).collect();

@@ -184,7 +184,7 @@ impl Ledger {
     }
 
     /// A new entry can begin only where a known one ends.
-    fn read_entries(&mut self, start: Offset, bytes: &[u8]) {
+    pub fn read_entries(&mut self, start: Offset, bytes: &[u8]) {
         let known =
             self.ending_in(start.saturating_sub(1)..start + bytes.len() as u64).map(|entry| entry.identity);
         let mut parents: Vec<_> = known.chain((start == 0).then_some(Identity::GENESIS)).collect();

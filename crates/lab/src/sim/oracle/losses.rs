@@ -2,10 +2,11 @@
 
 use super::ledger::Fate;
 use super::{Oracle, Written, format, platter};
+use crate::disk::damage::Harm;
 use crate::sim::faults::Injury;
 use crate::sim::outcome::{Excuse, Stop};
 use crate::sim::setup::BLOCK_BYTES;
-use caulk_consensus::{Index, Member, Members, Offset};
+use caulk_consensus::{Index, Member, Members, Offset, Rank};
 use caulk_storage::HEADER_BYTES;
 use std::ops::Range;
 use std::rc::Rc;
@@ -79,6 +80,11 @@ impl Oracle {
     }
 
     pub fn handle_fault(&mut self, member: Member, Effect { cause, lost, .. }: Effect) {
+        // Zeros or a misplaced block can happen to complete an entry that was torn.
+        if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _)) = cause {
+            let extent = platter::extent(self.host(member));
+            self.ledger.read_entries(extent.start, &platter::read_log(self.host(member), extent));
+        }
         let is_silent =
             matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::Injury(Injury::OlderCopy));
         let is_damage = matches!(cause, Cause::Injury(_)) && !is_silent;
@@ -132,16 +138,35 @@ impl Oracle {
     fn reconsider(&mut self, member: Member) {
         let known = &self.nodes[member];
         self.nodes[member].end_hidden = known.end_hidden || known.injured && !self.shows_its_end(member);
-        let owed = self.ledger.committed_after(self.ledger.trim.index);
-        let gone =
-            owed.iter().rev().filter(|entry| entry.fate.get().dropped && self.copies(entry).is_empty());
-        let traceless = gone.take_while(|entry| !self.has_witness(entry)).last();
-        if let Some(entry) = traceless {
-            let excuse =
-                if entry.fate.get().destroyed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
-            let from = self.ledger.first_resting_on(entry.identity.index);
-            self.forgiven = self.forgiven.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
+        self.forgive_the_traceless();
+    }
+
+    /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
+    pub(super) fn forgive_the_traceless(&mut self) {
+        // What a node has failed to read is damaged, as far as anyone can tell.
+        let readers = self.setup.everyone().filter(|member| !self.nodes[member].misread);
+        let is_gone = |entry: &Written| !readers.iter().any(|member| self.holds(member, entry));
+        let is_dropped = |entry: &&Rc<Written>| entry.fate.get().dropped && is_gone(entry);
+        if !self.ledger.committed_after(self.ledger.trim.index).iter().any(|entry| is_dropped(&entry)) {
+            return;
         }
+        let witnessed = readers.iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
+        let committed = self.ledger.committed_after(Index(0));
+        let unwitnessed = &committed[committed.partition_point(|entry| entry.identity.rank() <= witnessed)..];
+        let Some(dropped) = unwitnessed.iter().find(is_dropped) else { return };
+        // A disk that goes back in time also takes back the checkpoints for which earlier entries were deleted.
+        let checkpointed = self.whole_checkpoints().next().unwrap_or_default();
+        let was_deleted = |entry: &&Rc<Written>| {
+            checkpointed < entry.identity.index
+                && entry.identity.index <= self.ledger.trim.index
+                && is_gone(entry)
+        };
+        let first =
+            unwitnessed.iter().find(was_deleted).map_or(dropped.identity.index, |entry| entry.identity.index);
+        let from = self.ledger.first_resting_on(first.min(dropped.identity.index));
+        let is_mixed = dropped.fate.get().destroyed || !self.copies(dropped).is_empty();
+        let excuse = if is_mixed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
+        self.forgiven = self.forgiven.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
     }
 
     fn shows_fill(&self, member: Member, entry: &Written) -> bool {
@@ -172,14 +197,16 @@ impl Oracle {
             || self.ledger.ending_in(fill..Offset::MAX).any(is_torn)
     }
 
-    /// Whether some node can still tell that it finished writing `entry`, or something higher.
-    fn has_witness(&self, entry: &Written) -> bool {
-        self.setup.everyone().iter().any(|member| {
-            let known = &self.nodes[member];
-            let remembered = Some(known.end.rank()).filter(|_| !known.unproven);
-            remembered.max(platter::mark(self.host(member)).map(|mark| mark.rank()))
-                >= Some(entry.identity.rank())
-        })
+    /// The highest entry that a node can still tell that it finished writing.
+    fn witnesses_up_to(&self, member: Member) -> Rank {
+        let known = &self.nodes[member];
+        let remembered = Some(known.end).filter(|_| !known.unproven);
+        remembered
+            .into_iter()
+            .chain(platter::mark(self.host(member)))
+            .map(|end| end.rank())
+            .max()
+            .unwrap_or_default()
     }
 
     /// The entries up to this one are owed to nobody: their trim is decided, and some node has heard so.
@@ -187,22 +214,32 @@ impl Oracle {
         self.nodes.0.iter().map(|known| known.trim).max().unwrap_or_default()
     }
 
-    /// Whether the state up to the trim point can be had, from the log or from pieces of one checkpoint.
-    fn can_rebuild(&self) -> bool {
-        let trim = self.highest_trim_heard;
-        let is_whole = |(name, bytes): (&String, &bytes::Bytes)| {
+    /// The checkpoints whose every piece is intact on some node, newest first.
+    fn whole_checkpoints(&self) -> impl Iterator<Item = Index> {
+        let is_whole = |(name, bytes): &(&String, &bytes::Bytes)| {
             let mut lacking = format::pieces(bytes, BLOCK_BYTES as usize);
             for member in self.setup.everyone().iter() {
                 platter::visit(self.host(member), |file, copy| {
                     lacking
-                        .retain(|piece| file != name || copy.get(piece.clone()) != bytes.get(piece.clone()));
+                        .retain(|piece| file != *name || copy.get(piece.clone()) != bytes.get(piece.clone()));
                 });
             }
             lacking.is_empty()
         };
-        let usable =
-            self.ledger.checkpoints.iter().rev().filter(|(name, _)| format::checkpoint(name) >= Some(trim));
-        trim.0 == 0 || usable.into_iter().any(is_whole)
+        self.ledger.checkpoints.iter().rev().filter(is_whole).filter_map(|(name, _)| format::checkpoint(name))
+    }
+
+    /// Whether the state up to the trim point can be had from a checkpoint, and the log after it.
+    fn can_rebuild(&self) -> bool {
+        let leads_on = |base: Index| {
+            let mut between = self
+                .ledger
+                .committed_after(base)
+                .iter()
+                .take_while(|entry| entry.identity.index <= self.highest_trim_heard);
+            base >= self.owed_after() && between.all(|entry| !self.copies(entry).is_empty())
+        };
+        self.highest_trim_heard.0 == 0 || leads_on(self.whole_checkpoints().next().unwrap_or_default())
     }
 
     /// Why the cluster may refuse even with every member there. `None` if it must recover.

@@ -148,6 +148,7 @@ impl Oracle {
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
             (self.nodes[member].end_hidden, self.nodes[member].misread) = (true, true);
+            self.forgive_the_traceless();
         }
         if activity.memo_deleted {
             self.handle_memo_lost(member);
@@ -291,6 +292,11 @@ impl Oracle {
     /// A byte of an entry's header or payload. Most of a log with small batches is padding.
     pub fn spot_in_log(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
         let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim))?;
+        self.spot_in_entry(member, entry.identity, rng)
+    }
+
+    pub fn spot_in_entry(&self, member: Member, entry: Identity, rng: &mut Rng) -> Option<Spot> {
+        let entry = self.ledger.get(entry)?;
         self.spot(member, entry.start() + rng.u64(..(entry.bytes.len() as u64).min(160)))
     }
 
