@@ -93,6 +93,11 @@ impl Seats {
         self.is_known(member) && seat.moves > self.0[member].moves
     }
 
+    /// Whether `seat` would take `member` away from `address`, where it sits now.
+    pub fn takes_away(&self, member: Member, address: &str, seat: &Seat) -> bool {
+        self.0[member].address == address && seat.address != address
+    }
+
     /// Where `member` is now, if it has ever moved.
     pub fn moved_to(&self, member: Member) -> Option<&str> {
         let seat = &self.0[member];

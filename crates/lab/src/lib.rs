@@ -6,6 +6,7 @@ pub mod chaos;
 pub mod clients;
 pub mod cluster;
 pub mod compare;
+pub mod demo;
 pub mod disk;
 pub mod full_log;
 pub mod history;

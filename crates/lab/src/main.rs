@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, full_log, node, rack, sim};
+use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, node, rack, sim};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -24,6 +24,7 @@ enum Command {
     Bench(bench::Args),
     Chaos(chaos::Args),
     Compare(compare::Args),
+    Demo(demo::Args),
     FullLog(full_log::Args),
     Node(Box<node::Args>),
     RackOutage(rack::OutageArgs),
@@ -38,6 +39,7 @@ fn main() -> Result<ExitCode> {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
+        Command::Demo(args) => conclude(&demo::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
         Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),
         Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),

@@ -7,7 +7,7 @@ use crate::replica::{OpenError, RecoverError, RecoverStep, Replica, Statement};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
-use caulk_consensus::{Identity, Member, Time};
+use caulk_consensus::{Identity, Member, Reign, Time};
 use caulk_kv::WatchRequest;
 
 pub struct Node {
@@ -100,6 +100,11 @@ impl Node {
 
     pub fn trim(&self) -> Identity {
         self.replica.trim()
+    }
+
+    /// The default, until there has been a ruling.
+    pub fn era(&self) -> Reign {
+        self.replica.era().reign
     }
 
     pub fn status(&self) -> Status {

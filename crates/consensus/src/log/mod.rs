@@ -173,9 +173,9 @@ impl Log {
         if !ruling.admits(self.trim) || self.trim.end < ruling.trim.end {
             self.trim = ruling.trim;
         }
-        if !ruling.admits(self.commit) || self.commit.end < self.trim.end {
-            self.commit = self.trim;
-        }
+        // What a ruling keeps is committed by it: a person has been told so.
+        let known = [self.commit, self.trim].into_iter().filter(|&entry| ruling.admits(entry));
+        self.commit = known.fold(ruling.chain.end(), |a, b| std::cmp::max_by_key(a, b, |entry| entry.end));
         if !ruling.admits(self.end()) {
             self.chain = Chain::at(Identity::GENESIS);
         }

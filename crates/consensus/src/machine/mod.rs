@@ -340,6 +340,10 @@ impl Consensus {
 
     fn raise_seats(&mut self, seats: Moves) {
         for (member, seat) in seats {
+            // A machine that has been replaced keeps its old claim, and is refused. With none it would knock.
+            if member == self.config.me && self.seats.takes_away(member, &self.config.address, &seat) {
+                continue;
+            }
             let moved_before = self.seats.moved_to(member).map(String::from);
             let changes_hands = self.seats.changes_hands(member, &seat);
             if !self.config.everyone().contains(member) || !self.seats.raise(member, seat) {

@@ -37,6 +37,7 @@ impl World {
             2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
             3 => self.healthy_majority_resumes()?,
             4 if self.setup.size() > 1 && self.has_room_for_pins() => self.slow_transfer_ends()?,
+            4 if self.setup.size() > 1 => self.machine_is_replaced()?,
             5 if self.setup.size() > 1 => self.slow_election_ends()?,
             _ => return self.audit(),
         }
@@ -269,7 +270,7 @@ impl World {
         }
     }
 
-    fn describe(&self, group: Members) -> String {
+    pub fn describe(&self, group: Members) -> String {
         let describe =
             |member: Member| format!("{member:?} {}", self.status(member).map_or("is down".into(), standing));
         group.iter().map(describe).collect::<Vec<_>>().join("; ")

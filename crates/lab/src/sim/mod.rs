@@ -8,6 +8,7 @@
 //! | `schedule`, `liveness` | when it does, and what the cluster owes once it has stopped |
 //! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
 //! | `clients` | what the answers must be |
+//! | `moving`, `ruling` | what an operator does: replace a machine, or rule on a refusal |
 //! | `script`, `fuzz` | stories that are written by hand instead, and forged bytes |
 
 mod campaign;
@@ -18,10 +19,12 @@ mod faults;
 pub mod fuzz;
 mod host;
 mod liveness;
+mod moving;
 mod network;
 mod oracle;
 mod outcome;
 mod panics;
+mod ruling;
 mod schedule;
 #[cfg(test)]
 mod script;
@@ -37,6 +40,7 @@ pub use trace::Detail;
 
 use crate::disk::Rng;
 use dice::Dice;
+use outcome::Excuse;
 use setup::Setup;
 use std::time::Duration;
 use trace::note;
@@ -64,7 +68,14 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
         if seed % 16 == 15 {
             world.destroy_newest_commit()?;
         }
-        world.demand_service()
+        let result = world.demand_service();
+        if let Err(
+            Stop::CorrectRefusal(_) | Stop::Excused(Excuse::FinishedEntryGone | Excuse::TailsUnknown),
+        ) = result
+        {
+            world.overrule_refusal()?;
+        }
+        result
     });
     let stop = result.unwrap_or_else(|panic| Err(Stop::Violation(format!("the simulator {panic}")))).err();
     world.conclude(stop)

@@ -3,9 +3,11 @@
 use super::clients::Clients;
 use super::dice::Dice;
 use super::host::{Activity, Host};
+use super::moving::Twin;
 use super::network::{Network, Packet};
 use super::oracle::{Oracle, Sighting};
 use super::outcome::{Check, Stop, Tally, require};
+use super::ruling::Aftermath;
 use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note, standing};
 use crate::disk::Rng;
@@ -13,8 +15,8 @@ use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{
-    ClusterId, Done, Founding, Job, Level, Node, Output, Pace, Request, RequestId, Role, State, Status,
-    StreamId,
+    ClusterId, Config, Done, Founding, Job, Level, Node, Output, Pace, Request, RequestId, Role, State,
+    Status, StreamId,
 };
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -39,6 +41,10 @@ pub struct World {
     pub steps: u64,
     /// The longest that any demand for service has waited.
     pub slowest_recovery: Duration,
+    /// Set once an operator has begun to rule.
+    pub aftermath: Option<Aftermath>,
+    /// Set while one member has two machines.
+    pub twin: Option<Twin>,
     sites: Vec<Site>,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -53,7 +59,16 @@ pub struct Site {
     /// What happens when the host's fuse blows.
     pub doom: Option<super::faults::Blow>,
     /// Counts the processes that have run here.
-    life: u64,
+    pub life: u64,
+    pub address: String,
+    /// The peers that its process has been told to find elsewhere.
+    dials: BTreeMap<Member, String>,
+}
+
+impl Site {
+    pub fn new(host: Arc<Host>, address: String) -> Site {
+        Site { host, process: None, backup: None, doom: None, life: 0, address, dials: BTreeMap::new() }
+    }
 }
 
 pub struct Process {
@@ -78,7 +93,7 @@ pub enum Input {
     HandOver,
 }
 
-enum Event {
+pub enum Event {
     /// A message reaches the far end of its link.
     Packet(Packet),
     /// This, like a job, dies with the process that it is meant for.
@@ -120,13 +135,7 @@ impl Pace for Unpaced {
 
 impl World {
     pub fn new(setup: Setup, mut rng: Rng, detail: Detail) -> World {
-        let site = |_| Site {
-            host: Host::new(&setup, rng.fork()),
-            process: None,
-            backup: None,
-            doom: None,
-            life: 0,
-        };
+        let site = |member| Site::new(Host::new(&setup, rng.fork()), address(member));
         let sites: Vec<_> = setup.everyone().iter().map(site).collect();
         let mut world = World {
             network: Network::new(setup.timing.message),
@@ -143,6 +152,8 @@ impl World {
             scheduled: 0,
             steps: 0,
             slowest_recovery: Duration::ZERO,
+            aftermath: None,
+            twin: None,
             sites,
             setup,
             rng,
@@ -196,7 +207,9 @@ impl World {
     fn start(&mut self, member: Member) -> Check {
         note!(self, Story, "{member:?} starts");
         let seed = self.rng.u64(..);
-        let (config, machine) = (self.setup.config_of(member), self[member].host.machine(seed));
+        let config = Config { address: self[member].address.clone(), ..self.setup.config_of(member) };
+        let machine = self[member].host.machine(seed);
+        self[member].dials.clear();
         self[member].life += 1;
         self.oracle.handle_start(member);
         let Some((opened, _)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))? else {
@@ -234,7 +247,13 @@ impl World {
             .collect()
     }
 
-    fn schedule(&mut self, at: Duration, event: Event) {
+    /// Takes out the jobs and inputs that are bound for `member`'s process.
+    pub fn take_events_of(&mut self, member: Member) -> Vec<Event> {
+        let is_its = |event: &Event| matches!(event, Event::Input { member: to, .. } | Event::Job { member: to, .. } if *to == member);
+        self.events.extract_if(.., |_, event| is_its(event)).map(|(_, event)| event).collect()
+    }
+
+    pub fn schedule(&mut self, at: Duration, event: Event) {
         self.scheduled += 1;
         self.events.insert((at, self.scheduled), event);
     }
@@ -282,8 +301,10 @@ impl World {
             Event::Input { member, life, input } if life == self[member].life => self.deliver(member, input),
             Event::Job { member, life, job } if life == self[member].life => self.run_job(member, job)?,
             Event::Input { .. } | Event::Job { .. } => {}
+            Event::Clients if self.aftermath.is_some() => {}
             Event::Clients => {
                 let awake = self.running().filter(|m| self[m].process.as_ref().is_some_and(|p| !p.paused));
+                let awake = self.twin.as_ref().map_or(awake, |twin| awake.without(twin.member));
                 let leaders = self.those(|status| status.role == Role::Leader).filter(|m| awake.contains(m));
                 for (member, input) in self.clients.act(self.now, awake, leaders) {
                     self.submit(member, input);
@@ -371,7 +392,7 @@ impl World {
     }
 
     /// One step of a node, with all that has arrived for it.
-    fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Deed>> {
+    pub fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Deed>> {
         self.steps += 1;
         if self.trace.detail == Detail::All {
             self.note_inbox(member);
@@ -392,6 +413,11 @@ impl World {
         let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
         let mut deeds =
             deeds(&sighting.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
+        if self.aftermath.is_some() {
+            self.judge_ruled_step(member, &sighting)?;
+            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
+            return Ok(deeds);
+        }
         let committed = self.oracle.handle_step(member, &sighting, after)?;
         if !committed.is_empty() {
             note!(self, Clients, "{member:?} commits up to {:?}", sighting.commit);
@@ -408,6 +434,12 @@ impl World {
 
     fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
         match output {
+            Output::Moved { member: moved, address } => drop(self[member].dials.insert(moved, address)),
+            Output::Send { to, .. } if !self.finds(member, to) => {}
+            Output::Reply { id, result } if self.aftermath.is_some() => {
+                self.judge_ruled_reply(member, id, result)?
+            }
+            Output::Watch { .. } if self.aftermath.is_some() => {}
             Output::Send { to, message, .. } => {
                 let packet = Packet { from: member, to, message };
                 for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
@@ -433,14 +465,24 @@ impl World {
                 self.schedule(start, Event::Job { member, life: self[member].life, job });
             }
             // A node's own verdict, as opposed to a peer's that it repeats.
-            Output::Notice { level: Level::Error, text } if text.contains(" lost: ") => {
+            Output::Notice { level: Level::Error, text }
+                if text.contains(" lost: ") && self.aftermath.is_none() =>
+            {
                 if let Some(loss) = self.status(member).and_then(|status| status.loss.as_ref()) {
                     self.oracle.check_report(loss, &format!("{member:?} says: {text}"))?;
                 }
             }
-            Output::Moved { .. } | Output::Notice { .. } => {}
+            Output::Notice { .. } => {}
         }
         Ok(())
+    }
+
+    /// Whether `member` dials the address at which `peer` now is.
+    fn finds(&self, member: Member, peer: Member) -> bool {
+        match self[member].dials.get(&peer) {
+            Some(dialled) => *dialled == self[peer].address,
+            None => self[peer].address == address(peer),
+        }
     }
 
     fn note_inbox(&mut self, member: Member) {
@@ -512,7 +554,14 @@ impl Process {
         let outputs = std::iter::from_fn(|| node.poll_output()).collect();
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
-        let sighting = Sighting { before, commit, end: node.end(), trim: node.trim(), time: Duration::ZERO };
+        let sighting = Sighting {
+            before,
+            era: node.era(),
+            commit,
+            end: node.end(),
+            trim: node.trim(),
+            time: Duration::ZERO,
+        };
         (outputs, sighting, heard)
     }
 }

@@ -32,7 +32,10 @@ impl Replica {
         if let Some(news) = open.consensus.commit_news(to) {
             open.send(&mut self.context, to, news);
         }
-        self.context.send(to, &Packet::Parcel { cluster: open.storage.cluster().public(), parcel });
+        self.context.send(
+            to,
+            &Packet::Parcel { cluster: open.storage.cluster().public(), era: open.consensus.era(), parcel },
+        );
     }
 
     /// The end of this node's log.

@@ -131,7 +131,9 @@ impl Replica {
             Packet::Consensus { cluster, message } if self.is_of(cluster) => {
                 self.with_open(|open, context| open.on_message(context, from, *message));
             }
-            Packet::Parcel { cluster, parcel } if self.is_of(cluster) => return Some(parcel),
+            Packet::Parcel { cluster, era, parcel } if self.is_of(cluster) && era == self.era().reign => {
+                return Some(parcel);
+            }
             Packet::Consensus { .. } | Packet::Parcel { .. } => {}
         }
         None

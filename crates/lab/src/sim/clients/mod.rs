@@ -131,6 +131,10 @@ impl Clients {
         self.send(member, linearizable(Op::Put(put)), now)
     }
 
+    pub fn seen(&self) -> Revision {
+        self.seen
+    }
+
     pub fn next_id(&self) -> RequestId {
         RequestId(self.calls.len() as u64)
     }

@@ -230,7 +230,7 @@ impl Oracle {
     }
 
     /// Whether the state up to the trim point can be had from a checkpoint, and the log after it.
-    fn can_rebuild(&self) -> bool {
+    pub(super) fn can_rebuild(&self) -> bool {
         let leads_on = |base: Index| {
             let mut between = self
                 .ledger

@@ -6,12 +6,14 @@
 //!
 //! - `ledger`: every entry ever written, and the chain of those that were committed.
 //! - `losses`: what each fault destroyed, and what follows from that.
+//! - `rulings`: what `caulk recover` should keep.
 //! - `platter`, `format`: how it reads a disk, and the little that it must know about the bytes.
 
 mod format;
 mod ledger;
 mod losses;
 mod platter;
+mod rulings;
 
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
@@ -19,7 +21,7 @@ use super::setup::Setup;
 use super::trace::standing;
 use crate::disk::Rng;
 use crate::disk::damage::Spot;
-use caulk_consensus::{Identity, Index, Member, Members, PerMember, Term};
+use caulk_consensus::{Identity, Index, Member, Members, PerMember, Reign, Term};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use ledger::Ledger;
 pub use ledger::Written;
@@ -72,6 +74,7 @@ struct Known {
 /// What the world saw of one step.
 pub struct Sighting {
     pub before: Status,
+    pub era: Reign,
     pub commit: Identity,
     pub end: Identity,
     pub trim: Identity,
@@ -133,6 +136,12 @@ impl Oracle {
         known.memo_lost |= known.recovering;
         known.recovering |= known.unproven;
         self.look_for_metadata(member);
+    }
+
+    /// The member's other machine has taken its turn. For all that the oracle knows, that is a blank one.
+    pub fn handle_other_machine(&mut self, member: Member, host: Arc<Host>) {
+        self.hosts[member.position()] = host;
+        self.nodes[member] = Known { unproven: true, memo_lost: true, end_hidden: true, ..Known::default() };
     }
 
     fn look_for_metadata(&mut self, member: Member) {

@@ -1,0 +1,89 @@
+//! R7: a member is replaced by a blank machine at a new address, while its old machine lives on.
+//!
+//! The world has one site for each member, so the two machines take turns in it. The other stands still, as
+//! behind a partition, while what it has sent goes on arriving. If both were ever counted, two quorums with no
+//! node in common would commit different entries, and the oracle would see history rewritten.
+
+use super::dice::{Dice, union};
+use super::faults::Blow;
+use super::host::Host;
+use super::outcome::Check;
+use super::setup::address;
+use super::trace::note;
+use super::world::{Event, Site, World};
+use caulk_consensus::{Member, Members};
+
+pub struct Twin {
+    pub member: Member,
+    /// The machine that stands still, and what was on its way to it from its own jobs.
+    site: Site,
+    events: Vec<Event>,
+}
+
+impl World {
+    pub fn machine_is_replaced(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        let member = self.leader().filter(|_| self.rng.percent(30)).or(self.rng.one_of(everyone));
+        let member = member.expect("there are members");
+        note!(self, Story, "== {member:?} is replaced at a new address");
+        self.tally.add("machines replaced while the old one lived", 1);
+        // From here on no client calls either machine.
+        self.strike(member, Blow::Crash)?;
+        let mut site = Site::new(Host::new(&self.setup, self.rng.fork()), format!("{}0", address(member)));
+        site.life = 1 << 32;
+        self.twin = Some(Twin { member, site, events: Vec::new() });
+
+        let (others, mut last) = (everyone.without(member), Members::default());
+        for _ in 0..self.rng.pick(&[4, 12, 30]) {
+            // Usually each machine gets a half of the others to itself.
+            let core = if self.rng.percent(60) { others.except(last) } else { self.rng.subset(others, 2) };
+            let size = self.rng.pick(&[0, 0, 0, 1, 2]);
+            last = union(core, self.rng.subset(others, size));
+            self.episode_with(last.with(member))?;
+            if self.rng.percent(75) {
+                self.switch_machines();
+            }
+        }
+
+        self.strike(member, Blow::Crash)?;
+        if self[member].address == address(member) {
+            self.switch_machines();
+            self.strike(member, Blow::Crash)?;
+        }
+        note!(self, Story, "== the old machine is gone for good");
+        self.twin = None;
+        Ok(())
+    }
+
+    fn episode_with(&mut self, group: Members) -> Check {
+        note!(self, Story, "== group {group:?}");
+        self.network.heal();
+        self.network.isolate(group, self.setup.everyone());
+        self.start_all(self.setup.everyone())?;
+        let share = self.rng.pick(&[0, 50, 100]);
+        self.release(group, share);
+        let time = self.patience() / self.rng.pick(&[1, 1, 2, 4]);
+        let time = time / 2 + self.rng.up_to(time);
+        self.run_for(time)?;
+        // A majority stays healthy without either machine, or the cluster would be right to wait for the old one.
+        if let Some(victim) = self.rng.one_of(group).filter(|_| self.rng.percent(30)) {
+            let member = self.twin.as_ref().expect("there are two").member;
+            let healthy = self.serving().without(member).without(victim);
+            let blow = if healthy.len() >= self.setup.majority() { self.draw_blow() } else { Blow::Crash };
+            self.strike(victim, blow)?;
+        }
+        Ok(())
+    }
+
+    fn switch_machines(&mut self) {
+        let mut twin = self.twin.take().expect("there are two");
+        let (member, waiting) = (twin.member, self.take_events_of(twin.member));
+        std::mem::swap(&mut self[member], &mut twin.site);
+        for event in std::mem::replace(&mut twin.events, waiting) {
+            self.schedule(self.now, event);
+        }
+        note!(self, Story, "== {member:?} is now the machine at {}", self[member].address);
+        self.oracle.handle_other_machine(member, self[member].host.clone());
+        self.twin = Some(twin);
+    }
+}

@@ -1,0 +1,65 @@
+//! Whether a ruling keeps what it could, says what it gives up, and leads to the state that it should.
+
+use super::{Oracle, platter};
+use crate::sim::outcome::{Check, Stop, require};
+use caulk_consensus::{Identity, Index};
+use caulk_node::kv::{Effects, Response, Store};
+use caulk_node::{Plan, Request};
+use caulk_storage::Content;
+
+impl Oracle {
+    /// For the first ruling, while the disks still hold the old history.
+    pub fn judge_plan(&mut self, Plan { salvage, absent, .. }: &Plan) -> Check {
+        let (kept, top) = (salvage.ruling.chain.end(), self.ledger.top());
+        let fork = self.ledger.fork(kept)?;
+        let present = self.setup.everyone().except(*absent);
+        let marks = present.iter().filter_map(|member| platter::mark(self.host(member)));
+        let newest_mark = marks.max_by_key(Identity::rank).filter(|&mark| self.ledger.is_committed(mark));
+        require!(
+            fork.is_none_or(|fork| newest_mark.is_none_or(|mark| mark.index < fork)),
+            "a ruling keeps {kept:?}, which a mark at {newest_mark:?} shows is not of the history"
+        );
+
+        let first_lost = fork.unwrap_or(Index(kept.index.0 + 1));
+        if first_lost > top.index {
+            self.tally.add("rulings that kept every commit", 1);
+            return Ok(());
+        }
+        let warned = salvage.discarded_to.is_some() || !salvage.open_ended.is_empty() || !absent.is_empty();
+        require!(warned || self.forgiven.is_some(), "a ruling gives up {first_lost:?} and does not say so");
+        let owed = self.ledger.committed_after(self.highest_trim_heard);
+        let gap = owed.iter().find(|entry| self.copies(entry).is_empty());
+        let reachable = gap.map_or(top, |entry| entry.parent);
+        require!(
+            first_lost > reachable.index || !absent.is_empty() || !self.can_rebuild(),
+            "a ruling keeps only {kept:?}, though {reachable:?} can be pieced together"
+        );
+        Ok(())
+    }
+
+    pub fn leads_to(&self, ancestor: Identity, mut entry: Identity) -> bool {
+        while let Some(written) = self.ledger.get(entry).filter(|_| entry.index > ancestor.index) {
+            entry = written.parent;
+        }
+        entry == ancestor || ancestor == Identity::GENESIS
+    }
+
+    /// `answer` must be what a store gives that applies the entries up to `top`, as far as its revision.
+    pub fn judge_state(&self, top: Identity, request: &Request, answer: &Response) -> Check {
+        let Request::Kv { command, .. } = request else { unreachable!("only keys are read") };
+        let chain: Vec<_> =
+            std::iter::successors(self.ledger.get(top), |e| self.ledger.get(e.parent)).collect();
+        let mut store = Store::default();
+        for entry in chain.iter().rev() {
+            let Content::Data(payload) = &entry.content else { continue };
+            let malformed = |_| Stop::Violation(format!("{:?} does not follow on", entry.identity));
+            let effects = Effects::decode(payload).map_err(malformed)?;
+            if effects.revision() <= answer.revision {
+                store.apply(&effects, drop).map_err(malformed)?;
+            }
+        }
+        let expected = store.read(command, &[]).ok();
+        require!(expected.as_ref() == Some(answer), "a node has {answer:?}, and its log says {expected:?}");
+        Ok(())
+    }
+}

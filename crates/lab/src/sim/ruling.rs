@@ -1,0 +1,243 @@
+//! What follows a refusal: an operator runs `caulk recover`, and is interrupted, and members come late.
+//!
+//! The usual judges know of one history, so they retire here and [`Aftermath`] takes over. It demands that
+//! each era has one history, that the revision never falls, and that in the end every node serves the same.
+
+use super::dice::Dice;
+use super::oracle::Sighting;
+use super::outcome::{Check, Stop, require};
+use super::trace::note;
+use super::world::{Input, World};
+use caulk_consensus::{Identity, Member, Members, Reign};
+use caulk_node::kv::{Command, Keys, Op, Put, Range, Response, Revision};
+use caulk_node::{Error, Plan, RecoverError, RecoverStep, Reply, Request, RequestId, State, Statement};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// For all the rulings that hidden damage may call for, one after another.
+const RESUME_WITHIN: Duration = Duration::from_secs(60);
+/// Above the ids of the clients that went before.
+const FIRST_ID: u64 = 1 << 32;
+
+#[derive(Default)]
+pub struct Aftermath {
+    /// The era that each node was last seen in.
+    eras: BTreeMap<Member, Reign>,
+    commits: BTreeMap<Reign, Identity>,
+    /// The highest revision that a client has had from each era.
+    shown: BTreeMap<Reign, Revision>,
+    /// For each request, its node's era and the time when it was sent, and its answer.
+    calls: Vec<(Reign, Duration, Option<Response>)>,
+    newest_write: Option<Duration>,
+    has_ruled: bool,
+}
+
+fn everything(serializable: bool) -> Request {
+    let range = Range { keys: Keys { key: "a".into(), end: "z".into() }, ..Range::default() };
+    Request::Kv { command: Command::Op(Op::Range(range)), serializable }
+}
+
+impl World {
+    /// Returns a failure, or `Ok` once service is back, or if every disk is empty.
+    pub fn overrule_refusal(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        let shown = [(Reign::default(), self.clients.seen())].into();
+        self.aftermath = Some(Aftermath { shown, ..Aftermath::default() });
+        let absentees = self.rng.pick(&[0, 0, 1, 2]).min(self.setup.size() - self.setup.majority());
+        let present = everyone.except(self.rng.subset(everyone, absentees));
+        note!(self, Story, "== an operator rules, and reaches {present:?}");
+        self.network.isolate(present, everyone);
+        for _ in 0..self.rng.pick(&[0, 1, 1, 3]) {
+            self.interrupted_recover(present)?;
+        }
+        self.calm();
+        self.network.isolate(present, everyone);
+        if self.recover_until(present, |world| present.except(world.serving()).is_empty())? {
+            self.tally.add("late members after a ruling", absentees as u64);
+        }
+        self.network.heal();
+        self.release(everyone, 100);
+        let is_whole = |world: &World| {
+            world.those(|status| status.state == State::Serving && status.verified && status.loaded)
+                == everyone
+        };
+        if self.recover_until(everyone, is_whole)? {
+            self.tally.add("refusals that recover brought back", 1);
+            self.audit_era()?;
+        }
+        Ok(())
+    }
+
+    fn interrupted_recover(&mut self, present: Members) -> Check {
+        self.start_all(present)?;
+        self.run_and_ask(self.patience(), present)?;
+        // No more than a minority, for a whole quorum that forgets is beyond any protocol.
+        let size = self.rng.usize(..=(self.setup.size() / 2).max(1));
+        let victims = self.rng.subset(present, size);
+        for member in victims.iter() {
+            let (calls, blow) = (self.rng.u32(..60), self.draw_blow());
+            self.light_fuse(member, calls, blow);
+        }
+        let steps = self.rng.usize(1..=present.len() * 3);
+        self.recover(present, steps)?;
+        self.tally.add("recovers interrupted", 1);
+        let time = self.patience() / self.rng.pick(&[1, 10, 1000]);
+        self.run_and_ask(time, present)?;
+        victims
+            .iter()
+            .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |blow| self.strike(member, blow)))
+    }
+
+    /// Runs `recover` whenever it is willing. Returns false if these members have nothing to keep.
+    fn recover_until(&mut self, present: Members, goal: impl Fn(&World) -> bool) -> Check<bool> {
+        self.start_all(present)?;
+        let start = self.now;
+        while self.now < start + RESUME_WITHIN {
+            self.run_and_ask(self.patience(), present)?;
+            if goal(self) && self.judge().newest_write >= Some(start) {
+                return Ok(true);
+            }
+            if self.recover(present, usize::MAX)? == Some(RecoverError::AllBlank) {
+                return Ok(false);
+            }
+        }
+        Err(Stop::NeedlessRefusal(format!("recover brought no service back: {}", self.describe(present))))
+    }
+
+    /// One run, which stops short after `steps` requests that change something.
+    fn recover(&mut self, present: Members, mut steps: usize) -> Check<Option<RecoverError>> {
+        let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
+        let mut plan = match Plan::new(&statements, self.now.as_micros() as u64) {
+            Ok(plan) => plan,
+            Err(refusal) => return Ok(Some(refusal)),
+        };
+        let (mut step, give_up_at) =
+            (plan.fence(), self.now + self.patience() * self.rng.pick(&[0, 1, 1, 1]));
+        loop {
+            let Some(statements) = self.tell(present, &step, &mut steps)? else { return Ok(None) };
+            match plan.revise(&statements, self.now < give_up_at) {
+                Ok(revised) => plan = revised,
+                Err(refusal) => return Ok(Some(refusal)),
+            }
+            if !plan.salvage.awaits_checkpoint {
+                break;
+            }
+            self.run_and_ask(self.setup.config.heartbeat_interval, present)?;
+            step = RecoverStep::Ask;
+        }
+        note!(self, Story, "== RULING {:?}", plan.salvage);
+        self.tally.add("rulings", 1);
+        if !std::mem::replace(&mut self.judge().has_ruled, true) {
+            self.oracle.judge_plan(&plan)?;
+        }
+        self.tell(present, &plan.rule(), &mut steps).map(|_| None)
+    }
+
+    /// `None` unless every one of them answers.
+    fn tell(
+        &mut self,
+        members: Members,
+        step: &RecoverStep,
+        steps: &mut usize,
+    ) -> Check<Option<Vec<Statement>>> {
+        let (mut order, mut statements) = (Vec::from_iter(members.iter()), Vec::new());
+        self.rng.shuffle(&mut order);
+        for member in order {
+            let cost = usize::from(!matches!(step, RecoverStep::Ask));
+            let Some(left) = steps.checked_sub(cost) else { return Ok(None) };
+            *steps = left;
+            let mut answer = None;
+            if self.running().contains(member) {
+                self.turn(member, |node| answer = node.handle_recover(step.clone()).ok())?;
+            }
+            // One that died in the middle of it has not answered.
+            statements.extend(answer.filter(|_| self.running().contains(member)));
+            let pause = self.rng.up_to(self.setup.timing.message * 4);
+            self.run_for(pause)?;
+        }
+        Ok((statements.len() == members.len()).then_some(statements))
+    }
+
+    /// Meanwhile a client writes to these members, and reads from any.
+    fn run_and_ask(&mut self, time: Duration, members: Members) -> Check {
+        let end = self.now + time;
+        while self.now < end {
+            let key = format!("k{:02}", self.rng.u32(..self.setup.load.keys)).into();
+            let put = Op::Put(Put { key, value: format!("{:?}", self.now).into(), ..Put::default() });
+            let (write, read) = (super::clients::linearizable(put), everything(self.rng.percent(70)));
+            for (pool, request) in [(members, write), (self.running(), read)] {
+                self.rng.one_of(pool).into_iter().for_each(|member| _ = self.ask(member, request.clone()));
+            }
+            self.run_for((self.setup.config.heartbeat_interval * 2).min(end - self.now))?;
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, member: Member, request: Request) -> usize {
+        let now = self.now;
+        let judge = self.judge();
+        judge.calls.push((judge.eras.get(&member).copied().unwrap_or_default(), now, None));
+        let number = judge.calls.len() - 1;
+        self.submit(member, Input::Request(RequestId(FIRST_ID + number as u64), request));
+        number
+    }
+
+    /// Every node has the state that the era's log gives, and a whole disk.
+    fn audit_era(&mut self) -> Check {
+        self.run_for(self.patience())?;
+        for member in self.setup.everyone().iter() {
+            let call = self.ask(member, everything(false));
+            self.run_for(self.patience())?;
+            let judge = self.judge();
+            let (era, _, answer) = judge.calls[call].clone();
+            let top = judge.commits.get(&era).copied().unwrap_or(Identity::GENESIS);
+            let answer =
+                answer.ok_or_else(|| Stop::Violation(format!("in the end {member:?} does not answer")))?;
+            self.oracle.judge_state(top, &everything(false), &answer)?;
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self) -> &mut Aftermath {
+        self.aftermath.as_mut().expect("an operator is at work")
+    }
+
+    pub(super) fn judge_ruled_step(&mut self, member: Member, seen: &Sighting) -> Check {
+        self.judge().eras.insert(member, seen.era);
+        let top = self.judge().commits.entry(seen.era).or_insert(Identity::GENESIS);
+        let (low, high) =
+            if top.index < seen.commit.index { (*top, seen.commit) } else { (seen.commit, *top) };
+        *top = high;
+        require!(
+            self.oracle.leads_to(low, high),
+            "{member:?} is in {:?}, where both {low:?} and {high:?} are committed",
+            seen.era
+        );
+        Ok(())
+    }
+
+    pub(super) fn judge_ruled_reply(
+        &mut self,
+        member: Member,
+        id: RequestId,
+        result: Result<Reply, Error>,
+    ) -> Check {
+        let (Some(number), Ok(Reply::Kv(response))) = (id.0.checked_sub(FIRST_ID), result) else {
+            return Ok(());
+        };
+        let judge = self.judge();
+        let (era, sent, _) = judge.calls[number as usize];
+        let before = judge.shown.range(..era).map(|(_, &revision)| revision).max();
+        require!(
+            Some(response.revision) > before,
+            "{member:?} in {era:?} shows {response:?} after {before:?}"
+        );
+        let shown = judge.shown.entry(judge.eras[&member]).or_default();
+        *shown = response.revision.max(*shown);
+        if matches!(response.outcome, caulk_node::kv::Outcome::Put { .. }) {
+            judge.newest_write = judge.newest_write.max(Some(sent));
+        }
+        judge.calls[number as usize].2 = Some(response);
+        Ok(())
+    }
+}
