@@ -14,6 +14,11 @@ fn lab(args: &str) -> Result<Value> {
 }
 
 #[test]
+fn the_demo_runs_to_its_end() -> Result<()> {
+    lab("demo").map(drop)
+}
+
+#[test]
 fn every_mix_of_the_benchmark_gets_right_answers() -> Result<()> {
     let cluster = Cluster::found(&Options::default())?;
     let endpoints = cluster.endpoints().join(",");

@@ -213,21 +213,20 @@ impl Heard<'_> {
 }
 
 fn lost(loss: &Loss) -> Finding {
-    if loss.first == 0 {
-        let summary = "It has stopped, because `caulk recover` has halted it and has not finished.";
-        return (Condition::Lost, summary.into(), Some("Unless that is still running, run it again.".into()));
-    }
-    let entries = match loss.last {
-        Some(last) if last == loss.first => format!("entry {last}"),
-        Some(last) => format!("entries {} to {last}", loss.first),
-        None => format!("the entries from {} on", loss.first),
+    let summary = format!("It has stopped: {}.", reason(loss));
+    let action = match loss.first {
+        0 => "Unless `caulk recover` is still running, run it again.",
+        _ => {
+            "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` says \
+             what can be kept."
+        }
     };
-    let verdict = if loss.certain { "no intact copy is left of" } else { "a loss cannot be ruled out for" };
-    let summary =
-        format!("It has stopped, because {verdict} {entries}: {}.", loss.reason.trim_end_matches('.'));
-    let action = "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` \
-                  says what can be kept.";
     (Condition::Lost, summary, Some(action.into()))
+}
+
+/// Less the node's advice, since a report gives its own.
+pub fn reason(loss: &Loss) -> &str {
+    loss.reason.split_once(';').map_or(&loss.reason, |(reason, _)| reason)
 }
 
 fn make_room(full: &[String]) -> String {
@@ -290,12 +289,9 @@ mod tests {
         let report = report(5, |nodes| {
             nodes[0].takes_writes = false;
             nodes[3].loss =
-                Some(Loss { certain: true, first: 9, last: Some(9), reason: "all are damaged".into() });
+                Some(Loss { certain: true, first: 9, last: Some(9), reason: "entry 9 is lost".into() });
         });
-        assert_eq!(
-            report.summary,
-            "It has stopped, because no intact copy is left of entry 9: all are damaged."
-        );
+        assert_eq!(report.summary, "It has stopped: entry 9 is lost.");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Reports, as text for a terminal.
 
-use super::diagnosis::{Condition, NodeReport, Report};
+use super::diagnosis::{Condition, NodeReport, Report, reason};
 use caulk_node::{Damage, State};
 use caulk_server::units::format_size;
 use std::fmt::Debug;
@@ -11,7 +11,7 @@ const MAX_DAMAGE_SHOWN: usize = 3;
 pub(super) fn cluster(report: &Report) -> String {
     let header = ["NODE", "ENDPOINT", "STATE", "ROLE", "TERM", "COMMIT", "LOG", "DAMAGE"].map(String::from);
     let rows: Vec<_> = std::iter::once(header).chain(report.nodes.iter().map(row)).collect();
-    let details: Vec<_> = report.nodes.iter().filter_map(detail).collect();
+    let details: Vec<_> = report.nodes.iter().filter_map(|node| detail(node, &report.summary)).collect();
     let action = report.action.as_deref().unwrap_or("nothing.");
     let verdict = format!("{}: {}\nTo do: {action}", word(report.condition), report.summary);
     let parts = [table(&rows), details.join("\n"), verdict];
@@ -71,8 +71,10 @@ fn row(node: &NodeReport) -> [String; 8] {
 }
 
 /// In its own words, for a node that is not simply serving.
-fn detail(node: &NodeReport) -> Option<String> {
+/// What a node says that the `summary` does not.
+fn detail(node: &NodeReport, summary: &str) -> Option<String> {
     match (&node.status, &node.error) {
+        (Some(status), _) if status.loss.as_ref().is_some_and(|loss| summary.contains(reason(loss))) => None,
         (Some(status), _) if status.state != State::Serving || !status.waiting_for.is_empty() => {
             Some(format!("{}: {}", status.name, status.detail))
         }
