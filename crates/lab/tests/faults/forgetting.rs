@@ -127,7 +127,8 @@ fn nodes_with_known_damage_neither_vote_nor_stand() -> Result<()> {
 /// Two whole nodes ask for its vote all the while, and could not win without it.
 #[test]
 fn a_node_gives_no_vote_while_its_repair_lasts() -> Result<()> {
-    let mut story = Story::begin()?;
+    // Slices that cross the slow link in time, so that it stays proven and only its holes keep it from voting.
+    let mut story = Story::begin_with(5, &["--slice-bytes", "16KiB"])?;
     let all @ [_, _, c, d, e] = story.cast()?;
     story.write_segments(3)?;
     // It stops first, so that the others' logs are no reason to refuse them.
