@@ -4,10 +4,9 @@
 //! The first pass covers what a boot had no time for, and goes as fast as the machine's budget lets it.
 //! Later passes are a trickle.
 
-use super::work::Outcome;
 use super::{Context, Open};
 use crate::config::VerifyOnStart;
-use crate::job::{Pace, Priority};
+use crate::job::Pace;
 use caulk_consensus::{Identity, Offset, Time};
 use caulk_storage::{Failure, Suspect};
 use std::ops::Range;
@@ -52,7 +51,7 @@ enum Doubt {
     Fill(Range<Offset>),
 }
 
-type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
+pub type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
     pub fn new(now: Time) -> Scrubber {
@@ -94,13 +93,11 @@ impl Open {
         Ok(())
     }
 
-    pub(super) fn start_scrub(&mut self, context: &mut Context) {
-        if self.scrubber.due_at <= context.now()
-            && let Some(slice) = self.next_slice(context)
-        {
-            self.scrubber.due_at = Time::MAX;
-            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(slice(pace)));
-        }
+    /// The next slice to read, if it is time for one.
+    pub(super) fn slice_to_scrub(&mut self, context: &mut Context) -> Option<Slice> {
+        let slice = (self.scrubber.due_at <= context.now()).then(|| self.next_slice(context))??;
+        self.scrubber.due_at = Time::MAX;
+        Some(slice)
     }
 
     /// Returns `None`, having set when to look again, if there is nothing to read now.
@@ -208,5 +205,26 @@ impl Open {
             }
         }
         Ok(())
+    }
+
+    /// Reads the suspect again on the node's own thread, where no write can be under way.
+    pub(super) fn examine(&mut self, context: &mut Context, suspect: Suspect) -> Result<(), Failure> {
+        match suspect {
+            Suspect::Log(offset) => self.examine_log(context, offset..offset + 1),
+            Suspect::Checkpoint { at, piece } => {
+                if self.storage.checkpoints().is_bad(at, piece) {
+                    self.consensus.handle_bad_piece(context.now(), at, piece);
+                }
+                self.flush(context)
+            }
+        }
+    }
+
+    fn examine_log(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
+        self.flush(context)?;
+        let (holes, mended_padding) = self.storage.examine(self.consensus.log().holdings(), span)?;
+        context.report_blemish(mended_padding, "padding in the log");
+        holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
+        self.flush(context)
     }
 }

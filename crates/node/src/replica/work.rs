@@ -5,7 +5,7 @@ use super::{Context, Open, Replica};
 use crate::api::{Level, Output};
 use crate::job::{Done, Job, Pace, Priority};
 use caulk_consensus::{Batch, Goods, Identity, Member, Offset, Pieces, Task, Time, Want};
-use caulk_storage::{Failure, ReadError, Reader, Spare, Suspect};
+use caulk_storage::{Failure, ReadError, Reader, Spare};
 use std::ops::Range;
 
 type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
@@ -15,7 +15,7 @@ struct Finished {
     outcome: Outcome,
 }
 
-pub enum Outcome {
+enum Outcome {
     CaughtUp(Member, Result<Batch, ReadError>),
     Served(Member, Result<Goods, ReadError>),
     Allowed(Member),
@@ -83,7 +83,7 @@ impl Replica {
 }
 
 impl Open {
-    pub(super) fn start(
+    fn start(
         &self,
         context: &mut Context,
         name: &'static str,
@@ -163,7 +163,9 @@ impl Open {
         }
         self.prepare_segment(context);
         self.start_checkpoint(context);
-        self.start_scrub(context);
+        if let Some(slice) = self.slice_to_scrub(context) {
+            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(slice(pace)));
+        }
     }
 
     fn prepare_segment(&mut self, context: &mut Context) {
@@ -296,27 +298,6 @@ impl Open {
             self.examine(context, suspect)?;
         }
         Ok(read.ok())
-    }
-
-    /// Reads the suspect again on the node's own thread, where no write can be under way.
-    pub(super) fn examine(&mut self, context: &mut Context, suspect: Suspect) -> Result<(), Failure> {
-        match suspect {
-            Suspect::Log(offset) => self.examine_log(context, offset..offset + 1),
-            Suspect::Checkpoint { at, piece } => {
-                if self.storage.checkpoints().is_bad(at, piece) {
-                    self.consensus.handle_bad_piece(context.now(), at, piece);
-                }
-                self.flush(context)
-            }
-        }
-    }
-
-    pub(super) fn examine_log(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
-        self.flush(context)?;
-        let (holes, mended_padding) = self.storage.examine(self.consensus.log().holdings(), span)?;
-        context.report_blemish(mended_padding, "padding in the log");
-        holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
-        self.flush(context)
     }
 }
 
