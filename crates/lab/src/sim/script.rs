@@ -132,6 +132,7 @@ impl Story {
                 world.setup.load.pause = args.time("pause")?.ok_or("with what pause?")?;
                 world.clients.winding_down = false;
             }
+            "deliver-late" => world.release(nodes, 100),
             "heal" => world.calm(),
             _ => nodes.iter().try_for_each(|member| self.harm(member, args))?,
         }

@@ -1,0 +1,54 @@
+# The simulator and its oracle
+
+**Problem.** Faults are not capped at what is survivable, so many runs rightly end in a refusal, and a few rightly go on
+without an acknowledged write. Something has to tell those from bugs, without being a second copy of the protocol.
+
+**Where the truth comes from.** None of the rejected options was built.
+- *Ask the nodes what they hold.* A node that is wrong about its disk is the bug that we look for.
+- *Judge only what clients see.* That cannot tell a needless `lost` from a due one.
+- *Read the disks.* Chosen. The oracle notes each entry as it is first written, and after each fault compares bytes.
+  Its price is that it knows a little of the format (`oracle/format.rs`).
+
+The clients are judged from the committed log: each write carries its request's number, so a naive store can replay the
+requests in log order. No search for a linearization is needed.
+
+**Undo, not a write-back cache.** For real processes a power loss is SIGKILL from outside, so the faulty disk cannot keep
+unsynced writes in the process. It writes through and journals the old bytes. The simulator uses the same layer, and so a
+power loss is one function for both.
+
+**Speed.** Figures are from a busy 32-core machine. The first version took 400 steps for each crash, a good part of them clients
+asking a cluster that had no leader, or waiting out an episode in which nothing could happen. With fewer of both it is about
+210 steps and 1.7 ms of one core. The profile is flat (copying 10%, the allocator about 20% before mimalloc), so we stopped.
+A fault that takes the last copy of something is undone in 85% of seeds, or few runs would reach their later episodes.
+
+## What it found
+
+| Bug | Script in `regressions/` |
+|---|---|
+| A node that crashed between an entry's write and its memo cut that entry, though it was the last copy (promise 1) | `entry_written_just_before_a_crash` |
+| Boot's quick search gave up in a long gap, and missed the last copy beyond it: a needless `lost`, or a rewritten history | `last_copy_past_a_long_gap` |
+| A read error that had passed left a checkpoint or an entry damaged for ever | `read_errors_that_pass` |
+| A transfer never ended: an offered checkpoint was not pinned, and each jump renewed the hope for dead ones | `transfer_overtaken_by_trimming` |
+| A node stood for election while it still repeated a peer's `lost` | `loss_that_is_ruled_out` |
+| Boot acted on a trim entry that was not committed | none |
+| The scrubber's pass over the fill chased the end of the log, and never ended | none |
+| A late job made anew a checkpoint that had been given up, and nobody removed it | none |
+| A late append made a node record a permit that it had dropped, and so wait after a rack outage | `late_append_for_an_abandoned_trio` |
+| (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
+
+The three without a script need a crash or a late job at one exact moment, which the scripts cannot say. The other
+scripts were written after their fixes, and were not run against the code before them.
+
+## Wrong guesses
+
+- *We made the fair phase fast, and hid a bug.* With slices of 1 kB, late jobs and slow links moved less than the clients
+  wrote, so we ended both along with the other faults. The rack drill then found an election that never ends over slow links.
+  There is now a stage for that: it failed 57 times in 372 before the fix, and never in the same seeds after it.
+- *A hidden tail can be told from where the damage fell.* A lying disk also hides it, by taking back a segment's creation, or
+  by bringing back the metadata of an earlier recovery. The oracle now looks at the bytes between the mark and the fill.
+- *An honest tear is always visible.* One that leaves less than a word of the fill is just like a flipped bit.
+- *An entry is owed until its trim is committed.* It is owed until some node has heard of that.
+- *A write is lost without trace only if its whole quorum drops it.* It is enough that some drop it, and the rest lose it
+  together with their marks. That is counted apart.
+- *A planted bug is caught when some seed fails.* At first several were "caught" by bugs that were not planted. Checking only the
+  failing seed without the bug was not enough either, since the bug changes the run. All seeds up to it must now pass.
