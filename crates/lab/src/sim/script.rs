@@ -10,7 +10,7 @@ use super::oracle::Written;
 use super::outcome::Stop;
 use super::setup::Setup;
 use super::trace::Detail;
-use super::world::World;
+use super::world::{Input, World};
 use crate::disk::damage::{Backup, Files, Harm, Spot};
 use crate::disk::{Change, Faults, Medium, Remains, Rng};
 use bytes::Bytes;
@@ -132,7 +132,11 @@ impl Story {
                 world.setup.load.pause = args.time("pause")?.ok_or("with what pause?")?;
                 world.clients.winding_down = false;
             }
-            "deliver-late" => world.release(nodes, 100),
+            "deliver-late" => {
+                for packet in world.network.release(nodes, 100, &mut world.rng) {
+                    world.deliver(packet.to, Input::Message(packet));
+                }
+            }
             "heal" => world.calm(),
             _ => nodes.iter().try_for_each(|member| self.harm(member, args))?,
         }
@@ -140,17 +144,19 @@ impl Story {
     }
 
     fn harm(&mut self, member: Member, args: &Args) -> Result<()> {
-        let injury = match args.0.name.as_str() {
-            "flip" => Injury::At(Harm::Flip(0), self.aim(member, args)?),
-            "zero" => Injury::At(Harm::Zero, self.aim(member, args)?),
-            "truncate" => Injury::At(Harm::Truncate, self.aim(member, args)?),
-            "lose-file" => Injury::At(Harm::Remove, self.aim(member, args)?),
-            "ruin-metadata" => Injury::AllMetadata,
-            "wipe" => Injury::Wipe,
-            "restore" => Injury::OlderCopy,
+        let at_each = |harm: Harm| -> Result<Vec<Injury>> {
+            Ok(self.aim(member, args)?.into_iter().map(|spot| Injury::At(harm.clone(), spot)).collect())
+        };
+        let injuries = match args.0.name.as_str() {
+            "flip" => at_each(Harm::Flip(0))?,
+            "zero" => at_each(Harm::Zero)?,
+            "truncate" => at_each(Harm::Truncate)?,
+            "ruin-metadata" => vec![Injury::AllMetadata],
+            "wipe" => vec![Injury::Wipe],
+            "restore" => vec![Injury::OlderCopy],
             _ => return self.interrupt(member, args),
         };
-        self.world.injure(member, injury);
+        injuries.into_iter().for_each(|injury| self.world.injure(member, injury));
         Ok(())
     }
 
@@ -177,16 +183,15 @@ impl Story {
         Ok(())
     }
 
-    /// A byte of a key's value, or of that entry's header, or of the newest checkpoint.
-    fn aim(&self, member: Member, args: &Args) -> Result<Spot> {
+    /// A byte of a key's value, or of that entry's header, or of every checkpoint.
+    fn aim(&self, member: Member, args: &Args) -> Result<Vec<Spot>> {
         if let Some(offset) = args.number("checkpoint")? {
-            let (file, _) =
-                Files::Checkpoints.on(&*self.world[member].host.disk)?.pop().ok_or("no checkpoint")?;
-            return Ok(Spot { file, offset });
+            let files = Files::Checkpoints.on(&*self.world[member].host.disk)?;
+            return Ok(files.into_iter().map(|(file, _)| Spot { file, offset }).collect());
         }
         let (entry, within) = self.entry(args)?;
         let offset = entry.start() + if args.has("header") { 0 } else { within };
-        Ok(self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?)
+        Ok(vec![self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?])
     }
 
     /// The entry that `at` names, and where its value lies in it.

@@ -65,6 +65,10 @@ struct Known {
     /// When that was last so. A disk that goes back in time brings it back.
     end_hidden_at: Option<Duration>,
     wiped: bool,
+    /// The term in which it leads.
+    leads: Option<u32>,
+    /// Who led, and in which term, when it last started with nobody's word for it.
+    led_at_start: Option<(Member, u32)>,
     /// Since it last served, a read has failed that need not fail again.
     misread: bool,
     /// The entries that it has called damaged since it last served, and since the last fault to its disk.
@@ -131,7 +135,12 @@ impl Oracle {
     }
 
     pub fn handle_start(&mut self, member: Member) {
+        self.nodes[member].leads = None;
+        let leaders =
+            self.setup.everyone().iter().filter_map(|other| Some((other, self.nodes[other].leads?)));
+        let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
         let known = &mut self.nodes[member];
+        known.led_at_start = leader;
         known.injured_while_running = false;
         known.memo_lost |= known.recovering;
         known.recovering |= known.unproven;
@@ -185,6 +194,7 @@ impl Oracle {
         }
         check_standing(member, &seen.before, status)?;
         self.check_repairs(member, seen, status)?;
+        self.check_vote(member, &seen.before, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
         {
             self.tally.add("elections won", 1);
@@ -201,6 +211,21 @@ impl Oracle {
         let decided = self.ledger.trim;
         require!(seen.trim.index <= decided.index, "{member:?} trims to {:?}, beyond {decided:?}", seen.trim);
         Ok(entries)
+    }
+
+    /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
+    fn check_vote(&mut self, member: Member, before: &Status, status: &Status) -> Check {
+        self.nodes[member].leads = (status.role == Role::Leader).then_some(status.term);
+        if let Some((leader, term)) = self.nodes[member].led_at_start
+            && status.counters.votes_cast > before.counters.votes_cast
+        {
+            let still_leads = self.nodes[leader].leads == Some(term) && !self.nodes[leader].unproven;
+            require!(
+                status.term > term || !still_leads,
+                "{member:?} voted in term {term}, which {leader:?} had won"
+            );
+        }
+        Ok(())
     }
 
     /// Known damage stays known until it is mended, also across a crash.
