@@ -6,8 +6,9 @@
 use super::faults::Blow;
 use super::outcome::{Check, Stop};
 use super::panics;
+use super::process::Input;
 use super::trace::Detail;
-use super::world::{Input, World};
+use super::world::World;
 use caulk_consensus::Member;
 use caulk_node::kv::{Effects, Loader, Store};
 use caulk_storage::{ClusterId, Disk};

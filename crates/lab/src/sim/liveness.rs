@@ -3,8 +3,9 @@
 use super::dice::{Dice, millis};
 use super::faults::{Blow, Injury};
 use super::outcome::{Check, Stop, require};
+use super::process::Deed;
 use super::trace::{note, standing};
-use super::world::{Deed, World};
+use super::world::World;
 use crate::disk::Remains;
 use caulk_consensus::{Member, Members};
 use caulk_node::{Role, State};

@@ -3,7 +3,7 @@
 //! | Module | Knows |
 //! |---|---|
 //! | `setup` | what a seed switches on |
-//! | `world`, `host`, `network` | how time passes, and how a node is fed |
+//! | `world`, `process`, `host`, `network` | how time passes, and how a node is fed |
 //! | `faults` | what can go wrong |
 //! | `schedule`, `liveness` | when it does, and what the cluster owes once it has stopped |
 //! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
@@ -24,6 +24,7 @@ mod network;
 mod oracle;
 mod outcome;
 mod panics;
+mod process;
 mod ruling;
 mod schedule;
 #[cfg(test)]

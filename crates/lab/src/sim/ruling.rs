@@ -6,8 +6,9 @@
 use super::dice::Dice;
 use super::oracle::Sighting;
 use super::outcome::{Check, Stop, require};
+use super::process::Input;
 use super::trace::note;
-use super::world::{Input, World};
+use super::world::World;
 use caulk_consensus::{Identity, Member, Members, Reign};
 use caulk_node::kv::{Command, Keys, Op, Put, Range, Response, Revision};
 use caulk_node::{Error, Plan, RecoverError, RecoverStep, Reply, Request, RequestId, State, Statement};

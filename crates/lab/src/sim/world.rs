@@ -7,17 +7,14 @@ use super::moving::Twin;
 use super::network::{Network, Packet};
 use super::oracle::{Oracle, Sighting};
 use super::outcome::{Check, Stop, Tally, require};
+use super::process::{Deed, Input, Process, deeds};
 use super::ruling::Aftermath;
 use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note, standing};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
-use caulk_node::kv::WatchRequest;
-use caulk_node::{
-    ClusterId, Config, Done, Founding, Job, Level, Node, Output, Pace, Request, RequestId, Role, State,
-    Status, StreamId,
-};
+use caulk_node::{ClusterId, Config, Founding, Job, Level, Node, Output, Pace, Role, State, Status};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -71,28 +68,6 @@ impl Site {
     }
 }
 
-pub struct Process {
-    node: Node,
-    pub status: Status,
-    pub paused: bool,
-    inbox: Vec<Input>,
-    due: Duration,
-    /// It is waiting for its disk until then.
-    busy_until: Duration,
-    busy_steps: u32,
-}
-
-pub enum Input {
-    Message(Packet),
-    Link(Member, bool),
-    Request(RequestId, Request),
-    Watch(StreamId, WatchRequest),
-    WatchSent(StreamId, u64),
-    WatchClosed(StreamId),
-    Done(Done),
-    HandOver,
-}
-
 pub enum Event {
     /// A message reaches the far end of its link.
     Packet(Packet),
@@ -108,22 +83,6 @@ pub enum Event {
         job: Job,
     },
     Clients,
-}
-
-/// Something that a node has just done, at which a schedule may want to strike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deed {
-    /// It synced, and then answered this peer.
-    Promised(Member),
-    Voted(Member),
-    /// It sent a peer what that peer lacked.
-    Served(Member),
-    Won,
-    Committed,
-    Recovered,
-    Fetched,
-    Checkpointed,
-    Trimmed,
 }
 
 /// The simulator has no budget: it makes jobs late instead.
@@ -524,61 +483,6 @@ impl World {
         self.tally.add("damage found", status.counters.damage_found);
         self.tally.add("checkpoints", status.counters.checkpoints_written);
     }
-}
-
-impl Process {
-    /// Also returns the last message that it heard. `due` is left as a reading of the node's clock.
-    fn step(&mut self, first: impl FnOnce(&mut Node)) -> (Vec<Output>, Sighting, Option<Packet>) {
-        let (node, mut heard) = (&mut self.node, None);
-        first(node);
-        let mut commit = node.commit();
-        for input in self.inbox.drain(..) {
-            match input {
-                Input::Message(packet) => {
-                    node.handle_message(packet.from, packet.message.clone());
-                    heard = Some(packet);
-                }
-                Input::Link(peer, up) => node.handle_link(peer, up),
-                Input::Request(id, request) => node.handle_request(id, request),
-                Input::Watch(stream, request) => node.handle_watch(stream, request),
-                Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
-                Input::WatchClosed(stream) => node.handle_watch_closed(stream),
-                Input::Done(done) => node.handle_done(done),
-                Input::HandOver => node.hand_over(),
-            }
-            // A disk that fails later in the step takes the node's commit back with it, though not its answers.
-            commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
-        }
-        node.step();
-        let commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
-        let outputs = std::iter::from_fn(|| node.poll_output()).collect();
-        self.due = node.deadline();
-        let before = std::mem::replace(&mut self.status, node.status());
-        let sighting = Sighting {
-            before,
-            era: node.era(),
-            commit,
-            end: node.end(),
-            trim: node.trim(),
-            time: Duration::ZERO,
-        };
-        (outputs, sighting, heard)
-    }
-}
-
-fn deeds(before: &Status, after: &Status, asker: Option<Member>, synced: bool) -> Vec<Deed> {
-    let (old, new) = (&before.counters, &after.counters);
-    let deeds = [
-        asker.filter(|_| new.votes_cast > old.votes_cast).map(Deed::Voted),
-        asker.filter(|_| synced && after.role == Role::Follower).map(Deed::Promised),
-        asker.filter(|_| new.bytes_served > old.bytes_served).map(Deed::Served),
-        (after.role == Role::Leader && before.role != Role::Leader).then_some(Deed::Won),
-        (after.state == State::Serving && before.state != State::Serving).then_some(Deed::Recovered),
-        (new.bytes_fetched > old.bytes_fetched).then_some(Deed::Fetched),
-        (after.checkpoint_index > before.checkpoint_index).then_some(Deed::Checkpointed),
-        (after.first_index > before.first_index).then_some(Deed::Trimmed),
-    ];
-    deeds.into_iter().flatten().collect()
 }
 
 impl Index<Member> for World {

@@ -3,7 +3,7 @@
 use super::Clients;
 use crate::sim::dice::Dice;
 use crate::sim::outcome::{Check, require};
-use crate::sim::world::Input;
+use crate::sim::process::Input;
 use caulk_consensus::{Member, Members};
 use caulk_node::StreamId;
 use caulk_node::kv::{Event, Keys, Revision, Watch, WatchNews, WatchRequest, WatchResponse};
