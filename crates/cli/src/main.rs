@@ -120,12 +120,9 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 fn contents(store: &Store) -> String {
-    format!(
-        "{} keys and {} leases at revision {}",
-        store.key_count(),
-        store.lease_count(),
-        store.revision().0
-    )
+    let count = |count: u64, thing: &str| format!("{count} {thing}{}", if count == 1 { "" } else { "s" });
+    let (keys, leases) = (count(store.key_count(), "key"), count(store.lease_count(), "lease"));
+    format!("{keys} and {leases} at revision {}", store.revision().0)
 }
 
 fn exit_code(success: bool) -> ExitCode {

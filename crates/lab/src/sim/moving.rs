@@ -15,6 +15,8 @@ use caulk_consensus::{Member, Members};
 
 pub struct Twin {
     pub member: Member,
+    /// Messages reach either machine whichever address they are sent to, so that only the seats keep order.
+    pub hears_all: bool,
     /// The machine that stands still, and what was on its way to it from its own jobs.
     site: Site,
     events: Vec<Event>,
@@ -31,7 +33,7 @@ impl World {
         self.strike(member, Blow::Crash)?;
         let mut site = Site::new(Host::new(&self.setup, self.rng.fork()), format!("{}0", address(member)));
         site.life = 1 << 32;
-        self.twin = Some(Twin { member, site, events: Vec::new() });
+        self.twin = Some(Twin { member, hears_all: self.rng.bool(), site, events: Vec::new() });
 
         let (others, mut last) = (everyone.without(member), Members::default());
         for _ in 0..self.rng.pick(&[4, 12, 30]) {

@@ -2,7 +2,7 @@
 
 use super::network::Packet;
 use super::oracle::Sighting;
-use caulk_consensus::Member;
+use caulk_consensus::{Identity, Member, Reign};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId};
 use std::time::Duration;
@@ -50,7 +50,11 @@ impl Process {
     pub fn step(&mut self, first: impl FnOnce(&mut Node)) -> (Vec<Output>, Sighting, Option<Packet>) {
         let (node, mut heard) = (&mut self.node, None);
         first(node);
-        let mut commit = node.commit();
+        // A ruling may come in between, and what was committed before it belongs to the old era.
+        let newer = |seen: (Reign, Identity), node: &Node| {
+            std::cmp::max_by_key(seen, (node.era(), node.commit()), |(era, commit)| (*era, commit.end))
+        };
+        let mut seen = (node.era(), node.commit());
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(packet) => {
@@ -66,21 +70,15 @@ impl Process {
                 Input::HandOver => node.hand_over(),
             }
             // A disk that fails later in the step takes the node's commit back with it, though not its answers.
-            commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
+            seen = newer(seen, node);
         }
         node.step();
-        let commit = std::cmp::max_by_key(commit, node.commit(), |commit| commit.end);
+        let (era, commit) = newer(seen, node);
         let outputs = std::iter::from_fn(|| node.poll_output()).collect();
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
-        let sighting = Sighting {
-            before,
-            era: node.era(),
-            commit,
-            end: node.end(),
-            trim: node.trim(),
-            time: Duration::ZERO,
-        };
+        let sighting =
+            Sighting { before, era, commit, end: node.end(), trim: node.trim(), time: Duration::ZERO };
         (outputs, sighting, heard)
     }
 }

@@ -439,6 +439,7 @@ impl World {
     /// Whether `member` dials the address at which `peer` now is.
     fn finds(&self, member: Member, peer: Member) -> bool {
         match self[member].dials.get(&peer) {
+            _ if self.twin.as_ref().is_some_and(|twin| twin.hears_all) => true,
             Some(dialled) => *dialled == self[peer].address,
             None => self[peer].address == address(peer),
         }

@@ -97,11 +97,28 @@ fn a_proven_loss_keeps_all_before_it_and_only_when_a_person_accepts() -> Result<
     live_on(story)
 }
 
+/// The runbook's first advice.
+#[test]
+fn an_old_copy_of_one_disk_ends_a_loss_with_no_ruling() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let all = story.cast::<5>()?;
+    let ruined = story.landmark(&all)?;
+    let copy = story[0].back_up()?;
+    story.landmark(&all)?;
+    story.power_loss(&all)?;
+    story.flip(&all, &ruined)?;
+    story.start(&all)?;
+    wait_for_state(&story, &all, State::Lost)?;
+    story[0].stop();
+    story[0].restore(&copy)?;
+    story.finish()
+}
+
 #[test]
 fn a_cluster_that_serves_or_has_too_few_members_is_left_alone() -> Result<()> {
     let mut story = Story::begin()?;
     let [a, b, c, _, _] = story.cast()?;
-    for (down, words) in [(&[][..], "takes writes"), (&[a, b, c], "only 2 members answer")] {
+    for (down, words) in [(&[][..], "takes writes"), (&[a, b, c], "3 members must answer, not 2")] {
         story.crash(down);
         let (succeeded, printed) = recover(&story, &["--accept-loss"])?;
         ensure!(!succeeded && printed.contains(words), "{printed}");

@@ -78,7 +78,8 @@ pub enum RecoverError {
     )]
     Mending,
     #[error(
-        "only {answered} members answer, and {needed} are needed; start blank nodes in place of those that are gone"
+        "{needed} members must answer, not {answered}; name them all in --endpoints, and start blank nodes in \
+         place of those that are gone"
     )]
     TooFew { answered: usize, needed: usize },
     #[error("these nodes are not each a different member of one cluster")]
