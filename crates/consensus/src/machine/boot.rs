@@ -4,7 +4,7 @@ use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
 use crate::permits::{Permits, Trios};
 use crate::{
     Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
-    Task, Time,
+    Task, Term, Time,
 };
 
 impl Consensus {
@@ -27,6 +27,11 @@ impl Consensus {
         let head = head(&config, &found, &record, &remembered);
 
         let saved_head = if own_record { record.head.unwrap_or_default() } else { head };
+        // A wiped node that remembers a term is not one that `caulk init` may found afresh.
+        let remembered_term = match &remembered {
+            Remembered::AnotherDisk(Some(memo)) => memo.promises.term,
+            _ => Term::default(),
+        };
 
         let (memo, why) = match remembered {
             _ if displaced => (None, "its disk was last used at another address"),
@@ -75,6 +80,7 @@ impl Consensus {
             rng,
         };
         node.out.tell(Event::Booted { proven: memo.is_some(), why });
+        node.raise_term(remembered_term);
         node.start(memo);
         node
     }

@@ -131,6 +131,22 @@ fn a_second_init() -> Result<()> {
     })
 }
 
+/// Their memos show that there was a cluster, so they are not blank.
+#[test]
+fn a_second_init_on_five_wiped_disks_whose_machines_kept_their_power() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all = story.cast::<5>()?;
+    story.crash(&all);
+    all.iter().try_for_each(|&node| story[node].wipe())?;
+    story.start(&all)?;
+    story.expect_refusal(&all, "lost", |status| status.state == State::Lost)?;
+    let output = caulk(["init", "--endpoints", &story.endpoints().join(",")])?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(!output.status.success() && said.contains("already"), "{}: {said}", output.status);
+    story.expect_refusal(&all, "still lost", |status| status.state == State::Lost)?;
+    story.end()
+}
+
 #[test]
 fn a_second_init_while_one_member_is_wiped_and_cut_off() -> Result<()> {
     let mut story = Story::begin()?;
