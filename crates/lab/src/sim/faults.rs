@@ -44,6 +44,9 @@ impl World {
             Blow::PowerLoss { forget, remains } => {
                 self.tally.add("power losses", 1);
                 self.oracle.handle_memo_lost(member);
+                if forget.is_zero() && remains == Remains::Garbled {
+                    self.oracle.note_what_is_synced(member);
+                }
                 if !self.cut_power(member, forget, remains) {
                     self.cut_power(member, Duration::ZERO, Remains::All);
                 }
@@ -60,8 +63,15 @@ impl World {
         self[member].doom = Some(blow);
     }
 
+    /// Garbles the next write that shares a block with other entries.
+    pub fn set_trap(&mut self, member: Member) {
+        self[member].host.state().trap = true;
+        self[member].doom = Some(Blow::PowerLoss { forget: Duration::ZERO, remains: Remains::Garbled });
+    }
+
     pub fn put_out_fuse(&mut self, member: Member) -> Option<Blow> {
         self[member].host.state().fuse = None;
+        self[member].host.state().trap = false;
         self[member].doom.take()
     }
 

@@ -33,6 +33,9 @@ pub struct HostState {
     /// Segments that were removed under the running process, which may go on writing to them.
     pub ghosts: Vec<(String, Box<dyn File>)>,
     pub fuse: Option<u32>,
+    /// Lights the fuse at a write to a block that was just read: a repair that shares it with other entries.
+    pub trap: bool,
+    last_read: Option<(u64, u64)>,
     pub blown: bool,
     /// There are two machines that the disk can be plugged into, and each has its own memory.
     memos: [Option<Vec<u8>>; 2],
@@ -65,6 +68,8 @@ impl Host {
             unreadable: Vec::new(),
             ghosts: Vec::new(),
             fuse: None,
+            trap: false,
+            last_read: None,
             blown: false,
             memos: [None, None],
             machine: 0,
@@ -138,6 +143,16 @@ impl HostState {
             && self.unreadable.iter().any(|&block| overlaps(block, inode, offset..offset + bytes))
         {
             return Fate::Refused(io::ErrorKind::Other);
+        }
+        match call {
+            Call::Read { inode, offset, bytes: BLOCK_BYTES } => self.last_read = Some((inode, offset)),
+            Call::Write { inode, offset, bytes, .. }
+                if self.trap
+                    && self.last_read.is_some_and(|block| overlaps(block, inode, offset..offset + bytes)) =>
+            {
+                self.fuse = Some(0)
+            }
+            _ => {}
         }
         if call.is_sync() {
             self.time += self.rng.up_to(self.sync_time) + self.faults.latency;

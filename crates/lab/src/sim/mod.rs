@@ -66,8 +66,10 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
         world.be_hostile(episodes)?;
         world.tally.add("steps under faults", world.steps);
         // Chosen without the dice, so that it adds to the other seeds and changes none of them.
-        if seed % 16 == 15 {
-            world.destroy_newest_commit()?;
+        match seed % 32 {
+            14 => world.tear_repairs()?,
+            15 | 31 => world.destroy_newest_commit()?,
+            _ => {}
         }
         let result = world.demand_service();
         if let Err(

@@ -78,6 +78,25 @@ impl World {
         Ok(())
     }
 
+    /// Damages one node again and again, and cuts its power in the middle of each repair.
+    pub fn tear_repairs(&mut self) -> Check {
+        self.calm();
+        self.start_all(self.setup.everyone())?;
+        let victim = self.rng.subset(self.setup.everyone(), 1);
+        for member in std::iter::repeat_n(victim, 12).flat_map(Members::iter) {
+            self.strike(member, Blow::Crash)?;
+            let spot = self.oracle.spot_in_log(member, &mut self.rng);
+            spot.into_iter().for_each(|spot| self.injure(member, Injury::At(Harm::Flip(0), spot)));
+            self.start_all(victim)?;
+            self.set_trap(member);
+            self.run_for(self.setup.config.heartbeat_interval * 2)?;
+            self.put_out_fuse(member);
+            self.start_all(victim)?;
+            self.run_for(self.setup.config.heartbeat_interval * 2)?;
+        }
+        Ok(())
+    }
+
     /// Long enough for an election on three nodes.
     pub fn patience(&self) -> Duration {
         self.setup.config.election_timeout * 4 + self.setup.config.fsync_window * 2

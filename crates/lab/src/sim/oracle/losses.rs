@@ -3,6 +3,7 @@
 use super::ledger::Fate;
 use super::{Oracle, Written, format, platter};
 use crate::disk::damage::Harm;
+use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::sim::faults::Injury;
 use crate::sim::outcome::{Excuse, Stop};
 use crate::sim::setup::BLOCK_BYTES;
@@ -57,6 +58,19 @@ impl Oracle {
     /// What a disk holds, for [`Oracle::weigh`] to compare with after a fault.
     pub fn survey(&self, member: Member) -> Vec<Rc<Written>> {
         self.intact(member, 0..Offset::MAX)
+    }
+
+    /// Finds the committed entries that no honest power loss could take, by trying the one that takes most.
+    pub fn note_what_is_synced(&mut self, member: Member) {
+        let (disk, mut synced) = (self.host(member).disk.clone(), self.survey(member));
+        let (image, loss) = (
+            disk.image(),
+            PowerLoss { at: Duration::ZERO, forget: Duration::ZERO, remains: Remains::Nothing },
+        );
+        lose_power(&*disk, loss, &mut Rng::with_seed(0)).expect("memory does not fail");
+        synced.retain(|entry| self.ledger.is_committed(entry.identity) && self.holds(member, entry));
+        disk.revert(image);
+        self.nodes[member].synced = synced;
     }
 
     pub fn weigh(&self, member: Member, before: &[Rc<Written>], cause: Cause) -> Effect {
@@ -118,6 +132,7 @@ impl Oracle {
         };
         if is_silent || is_damage {
             known.confessed.clear();
+            known.synced.clear();
         }
         // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
         known.memo_lost |= matches!(cause, Cause::Injury(Injury::OlderCopy));

@@ -65,6 +65,8 @@ struct Known {
     /// When that was last so. A disk that goes back in time brings it back.
     end_hidden_at: Option<Duration>,
     wiped: bool,
+    /// What was synced when it lost power honestly, unless its disk has met another fault since.
+    synced: Vec<Rc<Written>>,
     /// The term in which it leads.
     leads: Option<u32>,
     /// Who led, and in which term, when it last started with nobody's word for it.
@@ -194,6 +196,7 @@ impl Oracle {
         }
         check_standing(member, &seen.before, status)?;
         self.check_repairs(member, seen, status)?;
+        self.check_neighbours(member, status)?;
         self.check_vote(member, &seen.before, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
         {
@@ -223,6 +226,22 @@ impl Oracle {
             require!(
                 status.term > term || !still_leads,
                 "{member:?} voted in term {term}, which {leader:?} had won"
+            );
+        }
+        Ok(())
+    }
+
+    /// A torn write harms no entry that was synced, once the node has opened its disk again.
+    fn check_neighbours(&mut self, member: Member, status: &Status) -> Check {
+        if matches!(status.damage.first(), Some(Damage::Disk { .. })) {
+            return Ok(());
+        }
+        for entry in std::mem::take(&mut self.nodes[member].synced) {
+            let is_owed = entry.identity.index > self.ledger.trim.index && !self.nodes[member].misread;
+            require!(
+                !is_owed || self.holds(member, &entry),
+                "a torn write has ruined {:?} on {member:?}",
+                entry.identity
             );
         }
         Ok(())
