@@ -1,0 +1,44 @@
+# The way out of a refusal
+
+**Problem.** `caulk recover` rewrites history on purpose. It must keep all that it can, say truthfully what it gives up,
+survive being interrupted, and never let a client see the revision fall.
+
+**How far the revision jumps.** The first plan was the kept revision plus 1,000,000,000. That falls in two cases. If every
+checkpoint is gone, the kept revision is 1, and at 8,000 writes a second the old one passes a billion in 35 hours. And a
+second ruling can discard the first one's jump. Adding up earlier jumps cures the second, but doubles with each ruling. So a
+ruling carries an absolute *ceiling*: the last one, plus the highest index that anyone names, plus a billion. It rests on each
+revision taking an entry, which is why a restored cluster's log begins at the index of its revision.
+
+**Found by reading the first design, before it had run.**
+
+- A ruling that reached one member, who then vanished, could tie with the next and outrank it on its return. The era is now
+  chosen first, and fencing raises the terms, as in Paxos's first phase.
+- Where the history broke off, a deposed leader's entries could lead on and be kept, though their clients had been told that
+  they failed. Members now also testify to the chain that they can name. Without that, 1 of 3,000 seeds fails.
+- Forwarded requests carried no era, so a commit index of the new history could have vouched for a read of the old.
+
+**Found by running it.**
+
+- On real processes, `recover` refused a stuck cluster as "recovering by itself", because a node that has just started takes
+  300 ms to name whom it waits for. It now asks again for two seconds; and it acts only if a second look, a second later, agrees.
+- In the simulator (1 of 4,000 seeds), ruling followed ruling in vain. The only checkpoint lay above the commit that its holder
+  knew of, so it was offered to no one, and no leader could arise to commit it. What a ruling keeps is now committed by it.
+- A replaced machine that heard of its own replacement lost its claim, knocked like a newcomer, and took its seat back when
+  its successor fell silent. The successor was then refused for ever. History was never at risk, but the design says that the
+  old machine is refused. It now ignores that news.
+
+**The simulator's judge.** The usual oracle knows of one history, and teaching it several would have blunted it for every
+other seed. It judges the first plan and retires; a second judge then demands one history for each era, a revision that never
+falls, and the same state everywhere at the end. Faults during a recover strike no more than a minority at a time.
+
+For moves, the two machines take turns in one member's place. Messages first went only to the address that the sender dialled,
+which by itself keeps the machines apart, and so would have tested little. In half the runs they now reach either. With the
+refusal of the old machine taken out, 46 of 3,000 seeds rewrite history.
+
+**Given up.** If a majority is replaced and the old majority lives on, out of reach, it can continue the old history. No
+protocol can prevent that, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
+later entries hold the effects of transactions whose guards read what was lost.
+
+**Restore.** The cluster's id is a hash of the backup's digest, the members, the token and the bump, so members restored apart
+agree without talking, and ones restored differently refuse each other. They start unproven, and need no `init`. `import` writes a
+backup, so that there is one way into a new cluster.
