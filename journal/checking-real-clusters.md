@@ -30,6 +30,16 @@ acknowledged, but no one can know that, and R5's third row says `lost`. Such a r
 not called certain and lies beyond the log of every unharmed node. The harmed disks are then wiped, and the cluster must
 go on with every acknowledged write. (Seeds have shifted since.)
 
+**Another.** We held that a node which shows no permit cannot have one after a power loss. In seed 4036 a rack outage came
+1.4 s after a permit for that very trio was asked for, the disk forgot its last 2 s, and the node waited. A disk may forget
+that a permit was dropped, and then waiting is right. So a rack outage that demands service now begins one window after
+the cluster became whole. That the permit had come back was inferred from the logs, not seen; a late append that
+recorded a dropped permit again, which the simulator found at the same time, would look the same.
+
+**Random faults were too blunt.** With `trust-the-disk` or `plain-majorities` planted, 992 and 1,237 crashes showed nothing:
+the survivors were always there to be asked. With rounds that bring a forgetful majority back alone, 920 and 986 crashes gave
+3 and 12 failures.
+
 **What it found** is listed in [docs/promises.md](../docs/promises.md).
 
 **The harness.**
