@@ -24,3 +24,22 @@ acknowledged one that rotted, which must. etcd takes any zeroed sector for a tea
 
 **The leader syncs before it sends.** Sending first would save one sync of latency. But three followers whose tears leave garbage
 and no fill would then have three heads above an entry that nobody finished. With the leader's copy safe, that cannot happen.
+
+**Heads that were too high.** Ten million simulated crashes gave 21 reports of loss that the oracle called needless. Printing each
+survey's answers showed three ways in which a node spoiled its own evidence. Each is now a script in `crates/lab/scripts/regressions`.
+- A follower that jumps saved its new mark before the segment after that mark existed. A power loss in between left it open-ended
+  on a perfect, honest disk (5 seeds). The segment now comes first.
+- A node that lost power while refilling read its own gaps as garbled entries, and gave them its current term, which can be above the
+  target's (4 seeds). The metadata now names the target. Ignoring the tail altogether once there is a target would be simpler,
+  but that record may be a stale copy, and then the tail is the only evidence of what was acknowledged since.
+- Opening the disk again in the same process forgot a head that the process knew exactly: one member alone reported a loss after a
+  failed sync tore a write (1 seed). The head is now carried over.
+
+Two more seeds were chunks hidden by a bad manifest, which had just been mended. In the other 9 the node still refuses, and the oracle
+counts each kind apart:
+- Every newer copy of the metadata is gone, and the resting one is from when the node was open-ended, or from a run that its memo does
+  not know (5 seeds). That is an older disk, in effect.
+- A batch is torn before its end, a later entry of it lands, and then all metadata is lost, with one member (3 seeds). An acknowledged
+  write that the disk dropped looks the same, and only the mark told them apart.
+- A lying disk keeps a cut and forgets that the mark was lowered first (1 seed). That looks like a finished entry that is gone. Waiting
+  W between the two would close it, and would add W to each recovery that cuts below its mark.

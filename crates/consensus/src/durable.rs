@@ -72,6 +72,9 @@ pub struct Record {
     pub to_mark: Chain,
     /// Set from the moment a node is unproven until its recovery ends, since refilling hides the evidence.
     pub head: Option<Head>,
+    /// The end of the target, once an unproven node has one. Up to there a gap is one that the node has yet to
+    /// fill, and so no sign of an entry from any later term.
+    pub refilling: Head,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
     pub trim: Identity,
@@ -86,6 +89,7 @@ impl Record {
             promises: Promises { seats: Seats::founding(addresses), ..Promises::default() },
             to_mark: Chain::at(Identity::GENESIS),
             head: None,
+            refilling: Head::default(),
             holdings: Holdings::default(),
             trim: Identity::GENESIS,
             commit: Identity::GENESIS,

@@ -8,7 +8,7 @@ use crate::storage::identify;
 use crate::tail::Row;
 use crate::writer::MEND;
 use crate::{ClusterId, Disk};
-use caulk_consensus::{Chain, Identity, Record, Run};
+use caulk_consensus::{Chain, Head, Identity, Record, Run};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -23,6 +23,11 @@ pub struct Inspection {
     /// The highest entry that the metadata says was finished.
     #[serde(skip)]
     pub mark: Option<Identity>,
+    /// The head that the metadata has saved, and how many copies of it can be read.
+    #[serde(skip)]
+    pub saved_head: Option<Head>,
+    #[serde(skip)]
+    pub metadata_copies: usize,
     pub segments: usize,
     pub checkpoints: usize,
     pub bytes_verified: u64,
@@ -45,12 +50,14 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         report.damage = vec!["the directory holds no cluster's data".into()];
         return Ok(report);
     };
+    report.metadata_copies = copies.len();
     let record =
         copies.into_iter().max_by_key(|copy| copy.metadata.sequence).map(|copy| copy.metadata.record);
     report.name = Some(member).filter(|name| !name.is_empty());
     report.term = record.as_ref().map(|record| record.promises.term.0);
     report.mark = record.as_ref().map(|record| record.to_mark.end());
-    if record.as_ref().is_some_and(|record| record.head.is_some()) {
+    report.saved_head = record.as_ref().and_then(|record| record.head);
+    if report.saved_head.is_some() {
         report.notes.push("the node had not finished recovering".into());
     }
     if scan::file_length(&files, MEND).is_some_and(|length| length > 0) {

@@ -125,7 +125,9 @@ impl Scan {
             // With no mark, any entry may have been acknowledged, in any term.
             None => (lasts.collect(), Head::OPEN_ENDED.term),
         };
-        let tail = tail::read(&mut Cursor::new(segments), known.last().map_or(0, |last| last.end), term);
+        let start = known.last().map_or(0, |last| last.end);
+        let refilling = record.map_or(Head::default(), |record| record.refilling);
+        let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);
         Tail { head: known.into_iter().map(Head::of).fold(tail.head, Head::max), ..tail }
     }
 

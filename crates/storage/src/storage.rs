@@ -231,6 +231,11 @@ impl Storage {
         self.log.segments.cluster
     }
 
+    /// Where the last memo said that the log ends. Nothing past that has been acknowledged.
+    pub fn remembered_end(&self) -> Option<Identity> {
+        self.note.memo.as_ref().map(|memo| memo.chain.end())
+    }
+
     pub fn bytes_set_aside(&self) -> u64 {
         self.bytes_set_aside
     }

@@ -52,8 +52,9 @@ pub struct Tail {
     pub rows: Vec<Row>,
 }
 
-/// Reads on from `start`, where an entry ended. `term` bounds the term of an entry whose header is gone.
-pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term) -> Tail {
+/// Reads on from `start`, where an entry ended. `term` bounds the term of an entry whose header is gone,
+/// except within the target that the node was `refilling`.
+pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: Head) -> Tail {
     let mut tail = Tail { head: Head::default(), rows: Vec::new() };
     let mut named = Head::default();
     loop {
@@ -61,7 +62,7 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term) -> Tail {
             Some(header) => (classify_entry(cursor, &header), Head::of(header.identity)),
             None => {
                 let (row, end) = classify_gap(cursor, start);
-                (row, Head { term, end })
+                (row, Head { term: if end <= refilling.end { refilling.term } else { term }, end })
             }
         };
         if tail.rows.last() != Some(&row) {

@@ -67,6 +67,7 @@ impl Consensus {
             fenced_for: None,
             ruling: promises.ruling,
             standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
+            refilling: record.refilling,
             log: Log::new(record.to_mark, found.holdings, trim, record.commit, found.checkpoints),
             role: Role::Follower(Following { leader: None, until: Time::MAX }),
             rounds: Default::default(),
@@ -104,7 +105,7 @@ impl Consensus {
         self.raise_term(newest.unwrap_or(self.term));
         self.overrule_again();
         if let Some(mut memo) = memo {
-            self.standing = Standing::Proven;
+            (self.standing, self.refilling) = (Standing::Proven, Head::default());
             // A crash can come between an entry's write and its memo. This node never acknowledged that entry,
             // but others may have, and this may be the last copy.
             let beyond = Chain::piece_together(memo.chain.end(), self.log.holdings().runs().iter().copied());

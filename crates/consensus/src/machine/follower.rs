@@ -88,10 +88,14 @@ impl Consensus {
     /// trimmed. All that it had acknowledged is either in that history or can never be committed.
     pub(super) fn jump(&mut self, committed: &Chain, trim: Identity) {
         let (from, to) = (self.log.end(), committed.end());
-        if to.end > self.log.commit().end
-            && !self.log.chain().contains(to)
-            && self.adopt(committed.clone(), trim)
-        {
+        if to.end <= self.log.commit().end || self.log.chain().contains(to) {
+            return;
+        }
+        // The mark is about to leap. Until there is fill after it, a power loss would leave the node open-ended.
+        if self.is_proven() && to.end > from.end {
+            self.out.write(Write::Cut(to.end));
+        }
+        if self.adopt(committed.clone(), trim) {
             self.out.tell(Event::Jumped { from, to });
             self.learn_commit(to);
         }
@@ -112,7 +116,7 @@ impl Consensus {
             if *head != Head::OPEN_ENDED {
                 *head = (*head).min(Head::of(chain.end()));
             }
-            *saved_head = *head;
+            (*saved_head, self.refilling) = (*head, Head::of(chain.end()));
         }
         let strays = self.log.adopt(chain, trim);
         // The mark comes down first, or a crash during the cut would look like a loss.

@@ -45,6 +45,8 @@ pub struct Consensus {
     log: Log,
 
     standing: Standing,
+    /// The end of the chain that it last adopted while it was unproven: see [`crate::Record::refilling`].
+    refilling: Head,
     role: Role,
     rounds: Rounds,
     /// Set from the first survey until the node serves again. Meanwhile it acknowledges nothing.

@@ -2,7 +2,9 @@
 //! before it are synced.
 
 use super::{Consensus, Standing};
-use crate::{Chain, Checkpoint, Event, Member, Memo, Message, Promises, Record, Stage, Task, Time, Write};
+use crate::{
+    Chain, Checkpoint, Event, Head, Member, Memo, Message, Promises, Record, Stage, Task, Time, Write,
+};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -127,6 +129,7 @@ impl Consensus {
             promises: self.promises(),
             to_mark,
             head,
+            refilling: head.map_or(Head::default(), |_| self.refilling),
             holdings: self.log.holdings().clone(),
             trim: self.log.trim(),
             commit: self.log.commit(),

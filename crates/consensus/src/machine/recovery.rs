@@ -76,6 +76,18 @@ impl Consensus {
         self.recovery.as_ref()?.loss.filter(|_| self.halted.is_none())
     }
 
+    /// The most that this node may have acknowledged, if it is unproven. A proven one's memo says that.
+    pub fn unproven_head(&self) -> Option<Head> {
+        (!self.is_proven()).then(|| self.mark_and_head().1)
+    }
+
+    /// The process has outlived its last opening of the disk, and knows that it acknowledged nothing past `known`.
+    pub fn handle_known_head(&mut self, known: Head) {
+        if let Standing::Unproven { mark, head, .. } = &mut self.standing {
+            *head = (*head).min(known.max(Head::of(*mark)));
+        }
+    }
+
     /// This boot searched the disk thoroughly. A `loss` from before it stands until there is a target.
     pub fn handle_second_look(&mut self, loss: Option<Loss>) {
         self.repair.has_looked_again = true;
@@ -255,7 +267,7 @@ impl Consensus {
 
     /// Step 4.
     fn finish_recovery(&mut self) {
-        (self.standing, self.recovery) = (Standing::Proven, None);
+        (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, Head::default());
         if !self.seats.is_known(self.config.me) {
             // Every copy of the seats is gone, so each member is taken to be where it is.
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);

@@ -24,6 +24,9 @@ pub enum Excuse {
     DroppedAndDestroyed,
     FinishedEntryGone,
     TailsUnknown,
+    OldMetadata,
+    TornWithoutMark,
+    MarkCameBack,
 }
 
 impl Excuse {
@@ -39,6 +42,13 @@ impl Excuse {
             Excuse::TailsUnknown => {
                 "refused because a majority lost both their memos and the ends of their logs"
             }
+            Excuse::OldMetadata => {
+                "refused because a majority cannot tell where their logs end, one having only old metadata"
+            }
+            Excuse::TornWithoutMark => {
+                "refused for a write that was torn before its end, on a disk that then lost all its metadata"
+            }
+            Excuse::MarkCameBack => "refused because a disk kept a cut, and forgot that its mark was lowered",
         }
     }
 }

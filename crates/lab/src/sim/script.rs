@@ -166,6 +166,10 @@ impl Story {
         match args.0.name.as_str() {
             "crash" => world.strike(member, Blow::Crash)?,
             "crash-after-next-write" => world.light_fuse(member, 1, Blow::Crash),
+            "power-loss-after" => {
+                let calls = args.number("calls")?.ok_or("how many calls to the disk?")? as u32;
+                world.light_fuse(member, calls, Blow::PowerLoss { forget, remains: Remains::All });
+            }
             "power-loss" if args.has("landed") => {
                 world.strike(member, Blow::PowerLoss { forget, remains: Remains::All })?
             }

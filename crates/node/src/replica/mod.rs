@@ -54,6 +54,8 @@ pub struct Replica {
     links: PerMember<Option<bool>>,
     /// Since when this node has reported a loss, and when it last searched its disk for what is missing.
     lost: Option<(Time, Time)>,
+    /// R6: between two openings of the disk, the most that this process knows it may have acknowledged.
+    known_head: Option<Head>,
 }
 
 /// What outlasts a failure of the disk.
@@ -110,7 +112,14 @@ impl Replica {
         let (output, counters, loaded, term, era, commit) = Default::default();
         let context = Context { config, machine, rng, output, counters, loaded, term, era, commit };
         let life = Life::Blank(Blank::default());
-        let mut replica = Replica { context, life, reserved: None, links: PerMember::default(), lost: None };
+        let mut replica = Replica {
+            context,
+            life,
+            reserved: None,
+            links: PerMember::default(),
+            lost: None,
+            known_head: None,
+        };
         match replica.open_disk(Occasion::Start) {
             Err(storage::OpenError::OtherMember { owner }) => return Err(OpenError::OtherMember { owner }),
             Err(storage::OpenError::OtherMembers { members }) => {
@@ -168,6 +177,7 @@ impl Replica {
         let due = |(since, looked_at): (Time, Time)| now - looked_at >= (looked_at - since).max(LOOK_EVERY);
         if wanted || self.lost.is_some_and(due) {
             self.lost = self.lost.map(|(since, _)| (since, now));
+            self.known_head = self.opened().and_then(Open::known_head);
             _ = self.open_disk(Occasion::SecondLook(loss));
         }
     }
@@ -208,6 +218,7 @@ impl Replica {
                 else {
                     unreachable!("it was open a moment ago")
                 };
+                self.known_head = open.known_head();
                 let failure = open.storage.close(failure, &mut *self.context.machine.memory);
                 self.fail(&failure);
                 None
@@ -244,6 +255,9 @@ impl Replica {
                     (boot.found.record, boot.found.moved) = (Some(record), false);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
+                if let Some(head) = self.known_head.take() {
+                    open.consensus.handle_known_head(head);
+                }
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);
                 }
@@ -257,6 +271,12 @@ impl Replica {
             }
         }
         Ok(())
+    }
+}
+
+impl Open {
+    fn known_head(&self) -> Option<Head> {
+        self.consensus.unproven_head().or(self.storage.remembered_end().map(Head::of))
     }
 }
 

@@ -20,7 +20,7 @@ fn log() -> (Node, [Run; 2]) {
 /// Checks the rows met after `mark`, and the head that a boot then finds.
 #[track_caller]
 fn assert_tail(node: &Node, mark: Offset, rows: &[Row], head: Head) {
-    assert_eq!(tail::read(&mut Cursor::new(&node.segments()), mark, REIGN.term).rows, rows);
+    assert_eq!(tail::read(&mut Cursor::new(&node.segments()), mark, REIGN.term, Head::default()).rows, rows);
     let boot = reopen(&node.disk);
     let marked = Head::of(boot.found.record.unwrap().to_mark.end());
     assert_eq!(boot.found.head.max(marked), head);

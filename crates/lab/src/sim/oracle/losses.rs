@@ -7,7 +7,7 @@ use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::sim::faults::Injury;
 use crate::sim::outcome::{Excuse, Stop};
 use crate::sim::setup::BLOCK_BYTES;
-use caulk_consensus::{Index, Member, Members, Offset, Rank};
+use caulk_consensus::{Head, Identity, Index, Member, Members, Offset, Rank};
 use caulk_storage::HEADER_BYTES;
 use std::ops::Range;
 use std::rc::Rc;
@@ -141,7 +141,33 @@ impl Oracle {
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
         self.look_for_metadata(member);
+        if is_silent || is_damage {
+            self.look_at_old_evidence(member, is_silent);
+        }
         self.reconsider(member);
+    }
+
+    /// A fault can take away the newer metadata, and leave what the older said, or nothing.
+    fn look_at_old_evidence(&mut self, member: Member, is_silent: bool) {
+        let (metadata, top) = (platter::metadata(self.host(member)), self.ledger.top());
+        let is_lacked = |entry: &Rc<Written>| !self.holds(member, entry);
+        let has_gap_before = |end| self.ledger.branch(end).any(is_lacked);
+        let Some(mark) = metadata.mark else {
+            // With no mark, fill before an intact entry may as well be a finished write that was dropped.
+            let last = self.survey(member).pop().map(|entry| entry.identity);
+            if last.is_some_and(|last| last.rank() > top.rank() && has_gap_before(last)) {
+                self.nodes[member].end_blurred = Some(Excuse::TornWithoutMark);
+            }
+            return;
+        };
+        if is_silent && mark.rank() > top.rank() && has_gap_before(mark) {
+            self.revived_marks.push(mark);
+        }
+        let known = &mut self.nodes[member];
+        let is_open = metadata.saved_head.is_some_and(|head| head.term == Head::OPEN_ENDED.term);
+        if is_open && known.end_hidden_at.is_some() {
+            known.end_blurred = Some(Excuse::OldMetadata);
+        }
     }
 
     pub fn handle_memo_lost(&mut self, member: Member) {
@@ -294,7 +320,25 @@ impl Oracle {
         if beyond.any(|entry| self.ledger.branch(entry.identity).any(was_finished_and_is_gone)) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
-        let unsure = self.setup.everyone().filter(|m| self.nodes[m].memo_lost && self.nodes[m].end_hidden);
-        (unsure.len() >= self.setup.majority()).then_some(Stop::Excused(Excuse::TailsUnknown))
+        let names_the_gone =
+            |mark: &Identity| mark.rank() > top.rank() && self.ledger.branch(*mark).any(is_gone);
+        let is_marked = |mark: &&Identity| self.hosts.iter().any(|host| platter::mark(host) == Some(**mark));
+        if self.revived_marks.iter().filter(is_marked).any(names_the_gone) {
+            return Some(Stop::Excused(Excuse::MarkCameBack));
+        }
+        self.why_tails_are_unknown().map(Stop::Excused)
+    }
+
+    fn why_tails_are_unknown(&self) -> Option<Excuse> {
+        let nodes = || self.setup.everyone().iter().map(|member| &self.nodes[member]);
+        if nodes().filter(|known| known.memo_lost && known.end_hidden).count() >= self.setup.majority() {
+            return Some(Excuse::TailsUnknown);
+        }
+        let unsure = nodes().filter(|known| {
+            (known.memo_lost || known.fell_back) && (known.end_hidden || known.end_blurred.is_some())
+        });
+        let unsure: Vec<_> = unsure.collect();
+        let excuse = unsure.iter().find_map(|known| known.end_blurred).unwrap_or(Excuse::OldMetadata);
+        (unsure.len() >= self.setup.majority()).then_some(excuse)
     }
 }

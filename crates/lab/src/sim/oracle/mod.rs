@@ -39,6 +39,8 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
+    /// Marks that a lying disk has kept or brought back, without the uncommitted entries that they name.
+    revived_marks: Vec<Identity>,
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
@@ -64,6 +66,10 @@ struct Known {
     end_hidden: bool,
     /// When that was last so. A disk that goes back in time brings it back.
     end_hidden_at: Option<Duration>,
+    /// Since it last served, something rarer has done the same. Each of these is counted apart.
+    end_blurred: Option<Excuse>,
+    /// Since it last served, it has started from its one resting copy of the metadata, which no memo may know.
+    fell_back: bool,
     wiped: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
     synced: Vec<Rc<Written>>,
@@ -97,6 +103,7 @@ impl Oracle {
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
+            revived_marks: Vec::new(),
             highest_trim_heard: Index(0),
             trim_without_metadata: Identity::GENESIS,
             tally: Tally::default(),
@@ -146,6 +153,8 @@ impl Oracle {
         known.injured_while_running = false;
         known.memo_lost |= known.recovering;
         known.recovering |= known.unproven;
+        known.fell_back |=
+            known.injured && platter::metadata(&self.hosts[member.position()]).metadata_copies == 1;
         self.look_for_metadata(member);
     }
 
@@ -191,7 +200,7 @@ impl Oracle {
         if status.state == State::Serving {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
-            known.misread = false;
+            (known.misread, known.end_blurred, known.fell_back) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;

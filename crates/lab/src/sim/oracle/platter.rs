@@ -61,7 +61,11 @@ pub fn inspect(host: &Host) -> Inspection {
 
 /// `None` if no copy of the metadata can be read.
 pub fn mark(host: &Host) -> Option<Identity> {
-    inspect_files(host, "meta-").mark
+    metadata(host).mark
+}
+
+pub fn metadata(host: &Host) -> Inspection {
+    inspect_files(host, "meta-")
 }
 
 fn inspect_files(host: &Host, prefix: &str) -> Inspection {
