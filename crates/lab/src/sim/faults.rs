@@ -167,7 +167,7 @@ impl World {
         let host = self[member].host.clone();
         let may_spare = self.setup.hazards.spare_last_copy && !self.rng.percent(1);
         let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));
-        let (before, ghosts) = (self.oracle.survey(member), host.state().ghosts.len());
+        let (before, ghosts) = (self.oracle.before_fault(member), host.state().ghosts.len());
         let cause = fault(self);
         let is_harmless = matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         let effect = self.oracle.weigh(member, &before, cause);

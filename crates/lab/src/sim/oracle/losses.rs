@@ -24,9 +24,17 @@ pub enum Cause {
     Injury(Injury),
 }
 
+/// What one disk held before a fault.
+pub struct Before {
+    entries: Vec<Rc<Written>>,
+    saved_open_end: bool,
+}
+
 /// What a fault did to one disk.
 pub struct Effect {
     cause: Cause,
+    /// It left an older copy of the metadata, from when the node could not tell where its log ended.
+    reopened_end: bool,
     lost: Vec<Rc<Written>>,
     /// It took the last copy of something that matters.
     pub is_fatal: bool,
@@ -55,8 +63,16 @@ impl Oracle {
         self.setup.everyone().filter(|member| self.holds(member, entry))
     }
 
-    /// What a disk holds, for [`Oracle::weigh`] to compare with after a fault.
-    pub fn survey(&self, member: Member) -> Vec<Rc<Written>> {
+    /// For [`Oracle::weigh`] to compare with after a fault.
+    pub fn before_fault(&self, member: Member) -> Before {
+        Before { entries: self.survey(member), saved_open_end: self.has_saved_open_end(member) }
+    }
+
+    fn has_saved_open_end(&self, member: Member) -> bool {
+        platter::metadata(self.host(member)).saved_head.is_some_and(|head| head.term == Head::OPEN_ENDED.term)
+    }
+
+    fn survey(&self, member: Member) -> Vec<Rc<Written>> {
         self.intact(member, 0..Offset::MAX)
     }
 
@@ -73,10 +89,11 @@ impl Oracle {
         self.nodes[member].synced = synced;
     }
 
-    pub fn weigh(&self, member: Member, before: &[Rc<Written>], cause: Cause) -> Effect {
+    pub fn weigh(&self, member: Member, before: &Before, cause: Cause) -> Effect {
         let after = self.survey(member);
         let key = |entry: &Rc<Written>| (entry.identity.end, entry.identity.hash);
         let lost: Vec<_> = before
+            .entries
             .iter()
             .filter(|entry| after.binary_search_by_key(&key(entry), key).is_err())
             .cloned()
@@ -90,10 +107,11 @@ impl Oracle {
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
             || matches!(cause, Cause::Injury(Injury::Wipe)) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild();
-        Effect { cause, lost, is_fatal }
+        let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
+        Effect { cause, reopened_end, lost, is_fatal }
     }
 
-    pub fn handle_fault(&mut self, member: Member, Effect { cause, lost, .. }: Effect) {
+    pub fn handle_fault(&mut self, member: Member, Effect { cause, reopened_end, lost, .. }: Effect) {
         // Zeros or a misplaced block can happen to complete an entry that was torn.
         if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _)) = cause {
             let extent = platter::extent(self.host(member));
@@ -130,6 +148,9 @@ impl Oracle {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
             Cause::Injury(_) => is_silent && known.end_hidden_at.is_some(),
         };
+        if reopened_end && known.end_hidden_at.is_some() {
+            known.end_blurred = Some(Excuse::OldMetadata);
+        }
         if is_silent || is_damage {
             known.confessed.clear();
             known.synced.clear();
@@ -149,10 +170,10 @@ impl Oracle {
 
     /// A fault can take away the newer metadata, and leave what the older said, or nothing.
     fn look_at_old_evidence(&mut self, member: Member, is_silent: bool) {
-        let (metadata, top) = (platter::metadata(self.host(member)), self.ledger.top());
+        let top = self.ledger.top();
         let is_lacked = |entry: &Rc<Written>| !self.holds(member, entry);
         let has_gap_before = |end| self.ledger.branch(end).any(is_lacked);
-        let Some(mark) = metadata.mark else {
+        let Some(mark) = platter::mark(self.host(member)) else {
             // With no mark, fill before an intact entry may as well be a finished write that was dropped.
             let last = self.survey(member).pop().map(|entry| entry.identity);
             if last.is_some_and(|last| last.rank() > top.rank() && has_gap_before(last)) {
@@ -162,11 +183,6 @@ impl Oracle {
         };
         if is_silent && mark.rank() > top.rank() && has_gap_before(mark) {
             self.revived_marks.push(mark);
-        }
-        let known = &mut self.nodes[member];
-        let is_open = metadata.saved_head.is_some_and(|head| head.term == Head::OPEN_ENDED.term);
-        if is_open && known.end_hidden_at.is_some() {
-            known.end_blurred = Some(Excuse::OldMetadata);
         }
     }
 
