@@ -36,8 +36,9 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A late append made a node record a permit that it had dropped, and so wait after a rack outage | `late_append_for_an_abandoned_trio` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
 
-The three without a script need a crash or a late job at one exact moment, which the scripts cannot say. The other
-scripts were written after their fixes, and were not run against the code before them.
+The three without a script need a crash or a late job at one exact moment, which the scripts cannot say. Of the other
+scripts, four were seen to fail with their fix taken out again. `read_errors_that_pass` passed without the second look, so it tells the
+story and does not guard that fix; `loss_that_is_ruled_out` was not tried.
 
 ## Wrong guesses
 
@@ -50,5 +51,10 @@ scripts were written after their fixes, and were not run against the code before
 - *An entry is owed until its trim is committed.* It is owed until some node has heard of that.
 - *A write is lost without trace only if its whole quorum drops it.* It is enough that some drop it, and the rest lose it
   together with their marks. That is counted apart.
+- *Random faults reach everything in time.* The planted `no-heads` took 67,000 crashes, until one seed in 16
+  was made to attack every copy of the newest commit; then 3,400. A missing mend journal went unseen in 120,000,
+  until repairs were torn on purpose; then 20,000.
+- *Every broken rule is a bug that can be seen.* A memo that outlives a failed sync went unseen in 120,000 crashes, and is not among the
+  planted bugs. Our disk loses such writes at once, so the node finds them as holes. A script checks the rule instead.
 - *A planted bug is caught when some seed fails.* At first several were "caught" by bugs that were not planted. Checking only the
   failing seed without the bug was not enough either, since the bug changes the run. All seeds up to it must now pass.
