@@ -246,7 +246,9 @@ impl Oracle {
             return Ok(());
         }
         for entry in std::mem::take(&mut self.nodes[member].synced) {
-            let is_owed = entry.identity.index > self.ledger.trim.index && !self.nodes[member].misread;
+            // One that lies past the end of its log is a stray, which a boot may cut on purpose.
+            let owed = self.ledger.trim.index.0 + 1..=status.last_index;
+            let is_owed = owed.contains(&entry.identity.index.0) && !self.nodes[member].misread;
             require!(
                 !is_owed || self.holds(member, &entry),
                 "a torn write has ruined {:?} on {member:?}",
