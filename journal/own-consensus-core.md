@@ -32,3 +32,6 @@ the moment a node is unproven. The design's "open-ended" flag is the infinite ca
 - `lost` was reported as soon as two rounds agreed. The first chaos runs showed all five reporting it for 100 ms, while one
   proven node fetched a checkpoint chunk, after which R5's second row applied. `DATA_LOSS` ends an etcd watch for good, so an
   answer now says whether the node is still mending, and the verdict waits.
+- The memo was believed whenever its run id matched the disk's. The simulator moved a disk to a second machine, let it promise there,
+  and then put a *copy* from the first run back on the first machine, whose memo still matched. The node voted with old permits, and the
+  cluster halted over two histories (1 seed in 182,000). A copy is now never the disk that a memo speaks of.

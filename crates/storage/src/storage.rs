@@ -149,7 +149,7 @@ impl Storage {
         };
 
         storage.log.replay_journal()?;
-        storage.shorten_overlong_segments(files)?;
+        storage.restore_lengths(files)?;
         let slice = storage.settings.slice_bytes;
         let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
         let depth = match storage.settings.effort {
@@ -177,11 +177,14 @@ impl Storage {
         Ok(Boot { storage, found, remembered, damage, blemishes, bytes_read: segments.bytes_read() })
     }
 
-    fn shorten_overlong_segments(&mut self, files: &[(String, u64)]) -> Result<(), Failure> {
-        let segments = &self.log.segments;
+    /// A second look lengthens short ones too, now that their damage is known: what was cut off may have been zeros.
+    fn restore_lengths(&mut self, files: &[(String, u64)]) -> Result<(), Failure> {
+        let (segments, lengthen) = (&self.log.segments, self.settings.effort == Effort::SecondLook);
         for segment in segments.all() {
             let (name, length) = (segments.name(&segment), segment.end - segment.start);
-            if scan::file_length(files, &name).is_some_and(|actual| actual > length) {
+            if scan::file_length(files, &name)
+                .is_some_and(|actual| actual > length || actual < length && lengthen)
+            {
                 segments.disk.open(&name)?.set_len(length)?;
             }
         }

@@ -11,7 +11,8 @@ impl Consensus {
     pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: Remembered) -> Consensus {
         let record = found.record.clone().unwrap_or_else(|| Record::founding(&[]));
         let remembered = match remembered {
-            Remembered::ThisDisk(Some(memo)) if !accounts_for(&memo, &found) => {
+            // A copy has the run id of its original, which may have run elsewhere since this memo was written.
+            Remembered::ThisDisk(Some(memo)) if found.copied || !accounts_for(&memo, &found) => {
                 Remembered::AnotherDisk(Some(memo))
             }
             remembered => remembered,

@@ -145,6 +145,7 @@ impl Oracle {
 
     pub fn handle_start(&mut self, member: Member) {
         self.nodes[member].leads = None;
+        self.forget_reign(member);
         let leaders =
             self.setup.everyone().iter().filter_map(|other| Some((other, self.nodes[other].leads?)));
         let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
@@ -227,8 +228,12 @@ impl Oracle {
 
     /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
     fn check_vote(&mut self, member: Member, before: &Status, status: &Status) -> Check {
-        self.nodes[member].leads = (status.role == Role::Leader).then_some(status.term);
+        let leads = (status.role == Role::Leader).then_some(status.term);
+        if std::mem::replace(&mut self.nodes[member].leads, leads) != leads {
+            self.forget_reign(member);
+        }
         if let Some((leader, term)) = self.nodes[member].led_at_start
+            && status.counters.recoveries > 0
             && status.counters.votes_cast > before.counters.votes_cast
         {
             let still_leads = self.nodes[leader].leads == Some(term) && !self.nodes[leader].unproven;
@@ -238,6 +243,13 @@ impl Oracle {
             );
         }
         Ok(())
+    }
+
+    /// Once a reign is over, every disk may forget its term, and that may be won again.
+    fn forget_reign(&mut self, leader: Member) {
+        for known in &mut self.nodes.0 {
+            known.led_at_start.take_if(|(member, _)| *member == leader);
+        }
     }
 
     /// A torn write harms no entry that was synced, once the node has opened its disk again.
