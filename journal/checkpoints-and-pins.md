@@ -27,3 +27,6 @@ uncommitted. It is now taken only when there is no metadata, where it is safe fo
 An offered checkpoint was gone before the first fetch could pin it, so an offer now pins. Each jump forgot which checkpoints were
 hopeless, and then which peers had refused, so a dead transfer was never given up; only a new target forgets now. And a jump replaced the
 chain with one that began after the checkpoint in transit; chains are now joined where they meet.
+
+**Measured.** With 100 MB retained, a wiped node behind 12 MB/s links was whole in 10 s, while 83,000 entries were trimmed under it. With
+2 GB it took 132 s, all of it without a vote: that is the price of fetching the old log too. It can acknowledge only once it has recovered.

@@ -176,6 +176,7 @@ impl Story {
             "power-loss" => world.strike(member, Blow::PowerLoss { forget, remains: Remains::Nothing })?,
             "tear" => self.tear(member, args.number("keep")?.ok_or("keep how many bytes?")? as usize)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
+            "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
             "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
             "unwrite" => {
