@@ -43,3 +43,13 @@ counts each kind apart:
   write that the disk dropped looks the same, and only the mark told them apart.
 - A lying disk keeps a cut and forgets that the mark was lowered first (1 seed). That looks like a finished entry that is gone. Waiting
   W between the two would close it, and would add W to each recovery that cuts below its mark.
+
+**What a second ten million crashes found**, one seed each.
+- A disk forgot that the mend journal had been emptied, but kept a later repair of the same block. The replay then destroyed the last
+  copy of a committed entry. A replay now goes around whatever is intact.
+- A repair could not read the block that it shared, three times over, wrote over its neighbour, and the node served with that hole
+  unknown. Failing the write instead would never mend a bad sector, so the node now checks what such a write has cost.
+- "Fill proves that nothing after it was acknowledged" is false on a disk that drops writes. Of two copies, one was corrupt at the log's
+  end, and the other corrupt behind a dropped write: one head was too few, and history was rewritten. A corrupt entry now raises the
+  head wherever it lies. Counting intact ones too was tried, but then an honest tear whose later blocks land raises it.
+  In one more seed the header behind the gap was destroyed as well. That is the same bytes as damage to unwritten space, and is a limit.

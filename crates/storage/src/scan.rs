@@ -65,6 +65,8 @@ pub struct Scan {
     pub holdings: Holdings,
     pub findings: Findings,
     pub tail: Tail,
+    /// The highest corrupt entry that the search met. Fill may lie before it, so that the tail stops short of it.
+    pub corrupt: Head,
     /// The highest trim point that any entry found names.
     pub trim: Identity,
     /// No byte from here on was seen to be anything but fill.
@@ -84,6 +86,7 @@ pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>
         holdings,
         findings: Findings::default(),
         tail: Tail { head: Head::default(), rows: Vec::new() },
+        corrupt: Head::default(),
         trim: Identity::GENESIS,
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
@@ -144,7 +147,12 @@ impl Scan {
                 }
                 at = match cursor.intact(at, segments.end()).filter(|entry| !is_built_over(cursor, entry)) {
                     Some(entry) => self.collect(cursor, &entry),
-                    None => at + WORD as u64,
+                    None => {
+                        let corrupt = cursor.header(at).filter(|header| tail::is_corrupt(cursor, header));
+                        self.corrupt = corrupt
+                            .map_or(self.corrupt, |header| self.corrupt.max(Head::of(header.identity)));
+                        at + WORD as u64
+                    }
                 };
                 fill_from = at;
                 self.written_to = self.written_to.max(at);

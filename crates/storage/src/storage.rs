@@ -163,11 +163,14 @@ impl Storage {
         scan.findings.smudges.iter().try_for_each(|smudge| storage.log.restore_padding(smudge.clone()))?;
         storage.log.sync()?;
 
+        // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
+        // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
+        let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
         let found = Found {
             copied: newest.as_ref().is_some_and(|copy| copy.copied),
             moved: newest.as_ref().is_some_and(|copy| copy.metadata.machine != memory.machine()),
             holdings: scan.holdings,
-            head: scan.tail.head,
+            head: if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) },
             searched_to: scan.searched_to,
             trim: scan.trim,
             checkpoints: storage.find_checkpoints(files, record.map_or(&[], |record| &record.checkpoints)),
@@ -358,6 +361,22 @@ impl Storage {
         findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.clone()))?;
         self.log.sync()?;
         Ok((findings.holes, !findings.smudges.is_empty()))
+    }
+
+    /// Whether a write has gone over a block that could not be read, so that `take_overwritten` is due.
+    pub fn has_overwritten(&self) -> bool {
+        !self.log.overwritten.is_empty()
+    }
+
+    /// The entries that such writes have cost. No write may be under way.
+    pub fn take_overwritten(&mut self, holdings: &Holdings) -> Vec<Run> {
+        let mut findings = Findings::default();
+        for block in std::mem::take(&mut self.log.overwritten) {
+            for run in holdings.runs() {
+                scan::check(&self.log.segments, run, block.clone(), &mut findings);
+            }
+        }
+        findings.holes
     }
 
     /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.

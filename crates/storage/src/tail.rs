@@ -82,6 +82,11 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: Head)
     }
 }
 
+/// Row B.
+pub fn is_corrupt(cursor: &mut Cursor, header: &Header) -> bool {
+    classify_entry(cursor, header) == Row::Corrupt
+}
+
 fn classify_entry(cursor: &mut Cursor, header: &Header) -> Row {
     // A tear inside an entry's last word leaves no whole word of fill in it, but does in the next.
     let end = header.identity.end.min(cursor.segments.end());

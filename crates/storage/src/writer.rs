@@ -5,6 +5,8 @@
 //! the next boot does it again.
 
 use crate::File;
+use crate::cluster::WORD;
+use crate::cursor::Cursor;
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
@@ -30,13 +32,24 @@ pub struct Writer {
     pending: (Offset, Vec<u8>),
     /// The files in use, by their segment's start, and whether each awaits a sync.
     open: Vec<(Offset, Box<dyn File>, bool)>,
+    /// Blocks that had to be rewritten though they could not be read, until someone has looked at what that cost.
+    pub overwritten: Vec<Range<Offset>>,
     rng: Rng,
 }
 
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
-        let (pending, open) = Default::default();
-        Writer { segments, segment_bytes, end: 0, written_to: 0, pending, open, rng: Rng::new(seed) }
+        let (pending, open, overwritten) = Default::default();
+        Writer {
+            segments,
+            segment_bytes,
+            end: 0,
+            written_to: 0,
+            pending,
+            open,
+            overwritten,
+            rng: Rng::new(seed),
+        }
     }
 
     pub fn end(&self) -> Offset {
@@ -179,10 +192,30 @@ impl Writer {
         let blocks: Option<Vec<(Offset, Bytes)>> =
             blocks.and_then(|bytes| envelope::open(Purpose::Mend(self.segments.cluster), &bytes));
         for (start, block) in blocks.into_iter().flatten() {
+            let block = self.keeping_intact_entries(start, block.into());
             self.write_blocks(start, &block)?;
         }
         self.clear_journal(&*journal)?;
         sync_names(&*disk)
+    }
+
+    /// A disk can forget that the journal was emptied, and yet keep a later repair of the same block. So the
+    /// journal's image gives way to whatever is intact there now.
+    fn keeping_intact_entries(&self, start: Offset, mut image: Vec<u8>) -> Vec<u8> {
+        let (mut cursor, end) = (Cursor::new(&self.segments), start + image.len() as u64);
+        let first = cursor
+            .starts(0..start)
+            .rev()
+            .find(|&at| cursor.holds_any_fill(at..at + WORD as u64) || cursor.header(at).is_some());
+        for at in first.into_iter().chain(cursor.starts(start..end)) {
+            let Some(entry) = cursor.intact(at, self.segments.end()) else { continue };
+            let kept = at.max(start)..(at + entry.header.padding_from() as u64).min(end);
+            if !kept.is_empty() {
+                let place = (kept.start - start) as usize..(kept.end - start) as usize;
+                image[place].copy_from_slice(cursor.bytes(kept));
+            }
+        }
+        image
     }
 
     fn clear_journal(&mut self, journal: &dyn File) -> Result<(), Failure> {
@@ -247,6 +280,9 @@ impl Writer {
         let file = self.file_to_write(&segment)?;
         let read = (0..READ_ATTEMPTS).find_map(|_| file.read(at - segment.start, block).ok());
         block[read.unwrap_or(0)..].fill(UNREADABLE);
+        if read.is_none() {
+            self.overwritten.push(at..at + block.len() as u64);
+        }
         Ok(())
     }
 

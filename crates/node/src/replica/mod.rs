@@ -375,12 +375,14 @@ impl Open {
 
     /// Makes all that consensus has decided durable, and only then lets its messages and tasks out.
     fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
-        while self.consensus.has_writes() {
+        while self.consensus.has_writes() || self.storage.has_overwritten() {
             while let Some(write) = self.consensus.poll_write() {
                 self.storage.write(write, &mut *context.machine.memory)?;
             }
             self.storage.sync()?;
+            let holes = self.storage.take_overwritten(self.consensus.log().holdings());
             self.consensus.handle_synced(context.now());
+            holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
         }
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();

@@ -1,7 +1,8 @@
 //! Repairs and cuts rewrite blocks that hold other entries, and must never cost them.
 
-use super::{Node, REIGN, each, reopen};
-use crate::{HEADER_BYTES, checkpoint};
+use super::{BLOCK, CLUSTER, Node, REIGN, each, reopen};
+use crate::envelope::{self, Purpose};
+use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
 use caulk_consensus::{Head, Identity, Reign, Run, Write};
 
@@ -56,6 +57,29 @@ fn a_read_error_that_passes_does_not_cost_the_neighbours() {
     let (mut node, _, mend) = holed();
     node.disk.state().read_errors = 1;
     node.write(mend).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+}
+
+#[test]
+fn neighbours_that_a_lasting_read_error_has_cost_are_reported() {
+    let (mut node, hole, mend) = holed();
+    node.disk.state().read_errors = 3;
+    node.write(mend).unwrap();
+    let holes = node.storage.take_overwritten(&node.record.holdings);
+    assert!(holes.iter().any(|lost| lost.after.end < hole.after.end));
+    assert_eq!(reopen(&node.disk).found.holdings, node.holdings_without(&holes));
+}
+
+#[test]
+fn a_journal_that_comes_back_does_not_undo_a_later_mend() {
+    let (mut node, hole, mend) = holed();
+    let start = hole.after.end / BLOCK * BLOCK;
+    let mut block = vec![0; BLOCK as usize];
+    node.disk.open(&node.segment(0)).unwrap().read(start, &mut block).unwrap();
+    node.write(mend).unwrap();
+
+    let stale = envelope::seal(Purpose::Mend(CLUSTER), &vec![(start, Bytes::from(block))], BLOCK);
+    node.disk.open(crate::writer::MEND).unwrap().write(0, &stale).unwrap();
     assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
 }
 

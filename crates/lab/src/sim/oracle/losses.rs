@@ -85,6 +85,8 @@ impl Oracle {
         );
         lose_power(&*disk, loss, &mut Rng::with_seed(0)).expect("memory does not fail");
         synced.retain(|entry| self.ledger.is_committed(entry.identity) && self.holds(member, entry));
+        // Taking back the write that mended an unreadable block shows its old bytes, which no reader could have had.
+        synced.retain(|entry| !self.nodes[member].unreadable.contains(&entry.identity));
         disk.revert(image);
         self.nodes[member].synced = synced;
     }
@@ -120,11 +122,15 @@ impl Oracle {
         let is_silent =
             matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::Injury(Injury::OlderCopy));
         let is_damage = matches!(cause, Cause::Injury(_)) && !is_silent;
+        if let Cause::Injury(Injury::Unreadable(_)) = cause {
+            self.nodes[member].unreadable.extend(lost.iter().map(|entry| entry.identity));
+        }
         for entry in lost {
             let fate = entry.fate.get();
             // A tear can leave less than a word of the fill, and then looks just like damage.
             let is_ambiguous =
                 matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_fill(member, &entry);
+            let is_silent = is_silent || is_damage && self.is_hidden_by_a_drop(member, &entry);
             let (dropped, destroyed) =
                 (fate.dropped || is_silent, fate.destroyed || is_damage || is_ambiguous);
             let extinct = fate.extinct || (dropped || destroyed) && self.copies(&entry).is_empty();
@@ -224,6 +230,20 @@ impl Oracle {
         let is_mixed = dropped.fate.get().destroyed || !self.copies(dropped).is_empty();
         let excuse = if is_mixed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
         self.forgiven = self.forgiven.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
+    }
+
+    /// A ruined header beyond a write that the disk dropped is, byte for byte, damage to unwritten space.
+    fn is_hidden_by_a_drop(&self, member: Member, entry: &Written) -> bool {
+        let host = self.host(member);
+        let header = platter::read_log(host, entry.start()..entry.start() + HEADER_BYTES as u64);
+        if !self.nodes[member].unproven || entry.bytes.starts_with(&header) {
+            return false;
+        }
+        let Some(mark) = platter::mark(host) else { return false };
+        let since_mark = self.ledger.committed_after(mark.index).iter();
+        let mut before = since_mark.take_while(|earlier| earlier.identity.index < entry.identity.index);
+        self.ledger.is_committed(entry.identity)
+            && before.any(|earlier| earlier.fate.get().dropped && self.shows_fill(member, earlier))
     }
 
     fn shows_fill(&self, member: Member, entry: &Written) -> bool {

@@ -73,6 +73,8 @@ struct Known {
     wiped: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
     synced: Vec<Rc<Written>>,
+    /// Entries in blocks that have become unreadable since it last served. Only a write can bring them back.
+    unreadable: Vec<Identity>,
     /// The term in which it leads.
     leads: Option<u32>,
     /// Who led, and in which term, when it last started with nobody's word for it.
@@ -202,6 +204,7 @@ impl Oracle {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();
+            known.unreadable.clear();
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
