@@ -55,6 +55,14 @@ fn row_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
 }
 
 #[test]
+fn row_b_counts_beyond_a_write_that_the_disk_may_have_dropped() {
+    let (node, [first, last]) = log();
+    node.unwrite(first.after.end..first.after.end + BLOCK);
+    node.flip(last.after.end + HEADER);
+    assert_tail(&node, first.after.end, &[Unwritten], Head::of(last.last));
+}
+
+#[test]
 fn row_e_a_garbled_header_is_bounded_by_the_next() {
     let (node, [first, last]) = log();
     node.flip(first.after.end);
