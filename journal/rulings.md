@@ -35,6 +35,9 @@ For moves, the two machines take turns in one member's place. Messages first wen
 which by itself keeps the machines apart, and so would have tested little. In half the runs they now reach either. With the
 refusal of the old machine taken out, 46 of 3,000 seeds rewrite history.
 
+One seed in a run of 10 million crashes never resumed: a member's first fetch reached its source just before the ruling did, and was dropped.
+The silence counted as a refusal, so it said `waiting`, and the operator ruled again. It now asks again once it has passed the ruling on.
+
 **Given up.** If a majority is replaced and the old majority lives on, out of reach, it can continue the old history. No
 protocol can prevent that, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
 later entries hold the effects of transactions whose guards read what was lost.

@@ -80,7 +80,14 @@ impl Consensus {
             }
             Body::Note(Note::Ruling(_)) if message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
-            _ => self.note(from, Note::Ruling(self.ruling.clone().map(Box::new))),
+            body => {
+                self.note(from, Note::Ruling(self.ruling.clone().map(Box::new)));
+                // It has dropped what this node sent. A fetch is made again, since waiting it out is a refusal.
+                if matches!(body, Body::Note(Note::Ruling(_))) && self.repair.fetcher.was_sent(from).is_some()
+                {
+                    self.repair.fetcher.delivered(from);
+                }
+            }
         }
         false
     }
