@@ -53,3 +53,8 @@ counts each kind apart:
   end, and the other corrupt behind a dropped write: one head was too few, and history was rewritten. A corrupt entry now raises the
   head wherever it lies. Counting intact ones too was tried, but then an honest tear whose later blocks land raises it.
   In one more seed the header behind the gap was destroyed as well. That is the same bytes as damage to unwritten space, and is a limit.
+- After a torn batch the log ends inside a block. Three failed reads of it made the next append write over its entries. The append now
+  fails, and the disk is opened again; fill and padding skip such a block. A repair still gives up a shared block after three reads.
+- An append tore over older entries, which showed through its padding, so the last copy of a commit was taken for a stray that a repair
+  had built on. It now counts if it is of the node's newest term, above theirs, and beyond all that the node was repairing.
+- A node without metadata died during its boot, and so used up its memo. That is R6 as written; the oracle had not seen it begin.

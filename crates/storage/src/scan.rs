@@ -4,7 +4,7 @@ use crate::cluster::WORD;
 use crate::cursor::{Cursor, Intact};
 use crate::segments::Segments;
 use crate::tail::{self, Tail};
-use caulk_consensus::{Head, Holdings, Identity, Offset, Record, Run};
+use caulk_consensus::{Head, Holdings, Identity, Offset, Record, Run, Term};
 use std::ops::Range;
 
 #[derive(Debug, Default)]
@@ -93,7 +93,7 @@ pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>
         unlisted: Vec::new(),
     };
     let owed_from = record.map_or(0, |record| record.trim.end);
-    scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
+    scan.search(segments, record, listed_to.max(owed_from)..segments.end(), depth);
 
     // What was written since the metadata counts towards the newest bytes.
     let newest =
@@ -105,7 +105,7 @@ pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>
         scan.findings.holes[known..].iter().for_each(|hole| scan.holdings.remove(hole));
     }
     for gap in gaps(scan.holdings.runs().iter().map(Run::span), owed_from..listed_to) {
-        scan.search(segments, gap, depth);
+        scan.search(segments, record, gap, depth);
     }
     scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
     scan.tail = scan.read_tail(segments, record);
@@ -135,7 +135,7 @@ impl Scan {
     }
 
     /// Collects every intact entry that begins in `span`, of whatever history.
-    fn search(&mut self, segments: &Segments, span: Range<Offset>, depth: Depth) {
+    fn search(&mut self, segments: &Segments, record: Option<&Record>, span: Range<Offset>, depth: Depth) {
         let (cursor, mut at) = (&mut Cursor::new(segments), span.start);
         for segment in segments.within(span.clone()) {
             at = at.max(segment.start);
@@ -145,7 +145,10 @@ impl Scan {
                     at += WORD as u64;
                     continue;
                 }
-                at = match cursor.intact(at, segments.end()).filter(|entry| !is_built_over(cursor, entry)) {
+                at = match cursor
+                    .intact(at, segments.end())
+                    .filter(|entry| !is_built_over(cursor, entry, record))
+                {
                     Some(entry) => self.collect(cursor, &entry),
                     None => {
                         let corrupt = cursor.header(at).filter(|header| tail::is_corrupt(cursor, header));
@@ -182,10 +185,20 @@ impl Scan {
 
 /// A repair can put another history's entries where a stray has only padding. Taking the stray for an entry
 /// would hide them, and mending its padding would destroy them.
-fn is_built_over(cursor: &mut Cursor, Intact { header, .. }: &Intact) -> bool {
+///
+/// But an append that replaces older entries can tear, and leave them showing through its padding. That is what
+/// has happened to an entry of the node's newest term, beyond all that it was repairing.
+fn is_built_over(cursor: &mut Cursor, Intact { header, .. }: &Intact, record: Option<&Record>) -> bool {
+    let term = header.identity.reign.term;
+    let is_appended = record.is_some_and(|record| {
+        term >= record.promises.term && header.start >= record.to_mark.end().end.max(record.refilling.end)
+    });
+    let may_be_newer = |other: Term| !is_appended || other >= term;
     let padding = header.start + header.padding_from() as u64..header.identity.end;
     !header.has_clean_padding(cursor.entry(header))
-        && cursor.starts(padding).any(|start| cursor.header(start).is_some())
+        && cursor
+            .starts(padding)
+            .any(|start| cursor.header(start).is_some_and(|other| may_be_newer(other.identity.reign.term)))
 }
 
 /// The parts of `within` that none of `covered`, which are in order, has.

@@ -13,6 +13,7 @@ use crate::failure::{Failure, sync_file, sync_names};
 use crate::segments::{Segments, Spare, TEMPORARY, UNREADABLE};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
+use std::io;
 use std::ops::Range;
 
 pub const MEND: &str = "mend";
@@ -21,6 +22,13 @@ const MAX_OPEN_FILES: usize = 32;
 /// How often a block that is about to be rewritten is read before it is given up.
 const READ_ATTEMPTS: usize = 3;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    Entries,
+    /// Fill or padding. It is not worth an entry, so a shared block that cannot be read is left for the scrubber.
+    Blank,
+}
+
 pub struct Writer {
     pub segments: Segments,
     segment_bytes: u64,
@@ -28,6 +36,8 @@ pub struct Writer {
     end: Offset,
     /// Nothing has been written from here on.
     written_to: Offset,
+    /// The block inside which the last cut ended, if it could be read then. The next append must share it.
+    sound_end: Option<Offset>,
     /// Adjoining puts, gathered so that they are one write.
     pending: (Offset, Vec<u8>),
     /// The files in use, by their segment's start, and whether each awaits a sync.
@@ -39,12 +49,13 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
-        let (pending, open, overwritten) = Default::default();
+        let (pending, open, overwritten, sound_end) = Default::default();
         Writer {
             segments,
             segment_bytes,
             end: 0,
             written_to: 0,
+            sound_end,
             pending,
             open,
             overwritten,
@@ -86,6 +97,9 @@ impl Writer {
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;
         self.written_to = end;
+        let block = self.segments.block_bytes();
+        let at = end - end % block;
+        self.sound_end = (at < end && self.read_to_rewrite(at, &mut vec![0; block as usize])?).then_some(at);
         self.sync()
     }
 
@@ -96,7 +110,7 @@ impl Writer {
         for span in &spoiled {
             let mut fill = vec![0; (span.end - span.start) as usize];
             self.segments.cluster.fill(span.start, &mut fill);
-            self.write(span.start, &fill)?;
+            self.write(span.start, &fill, Content::Blank)?;
         }
         Ok(!spoiled.is_empty())
     }
@@ -108,7 +122,7 @@ impl Writer {
         }
         self.flush()?;
         self.provide(span.clone())?;
-        self.write(span.start, &vec![0; (span.end - span.start) as usize])
+        self.write(span.start, &vec![0; (span.end - span.start) as usize], Content::Blank)
     }
 
     /// Sees to it that the log can grow to `end`, and that the fill after that will prove where it ends.
@@ -242,10 +256,10 @@ impl Writer {
 
     fn flush(&mut self) -> Result<(), Failure> {
         let (start, bytes) = std::mem::take(&mut self.pending);
-        if bytes.is_empty() { Ok(()) } else { self.write(start, &bytes) }
+        if bytes.is_empty() { Ok(()) } else { self.write(start, &bytes, Content::Entries) }
     }
 
-    fn write(&mut self, start: Offset, bytes: &[u8]) -> Result<(), Failure> {
+    fn write(&mut self, start: Offset, bytes: &[u8], content: Content) -> Result<(), Failure> {
         let (block, end) = (self.segments.block_bytes(), start + bytes.len() as u64);
         self.found_written_to(end);
         let mut shared: Vec<Offset> = [start, end].into_iter().filter(|edge| edge % block != 0).collect();
@@ -260,7 +274,18 @@ impl Writer {
             |offset: Offset, length: u64| (offset - first) as usize..(offset - first + length) as usize;
         let mut image = vec![0; (end.next_multiple_of(block) - first) as usize];
         for &at in &shared {
-            self.read_to_rewrite(at, &mut image[place(at, block)])?;
+            if self.read_to_rewrite(at, &mut image[place(at, block)])? {
+                continue;
+            } else if content == Content::Blank {
+                return match bytes.get((at + block - start) as usize..) {
+                    None | Some([]) => Ok(()),
+                    Some(rest) => self.write(at + block, rest, content),
+                };
+            } else if self.sound_end == Some(at) {
+                // Its entries count as held. If the error lasts, the next opening finds that they are not.
+                return Err(Failure::Write(io::Error::other("the log's last block cannot be read")));
+            }
+            self.overwritten.push(at..at + block);
         }
         image[place(start, end - start)].copy_from_slice(bytes);
 
@@ -274,16 +299,13 @@ impl Writer {
     }
 
     /// A passing error must not cost the block's other entries. One that lasts has cost them already, and only
-    /// writing the block can mend it.
-    fn read_to_rewrite(&mut self, at: Offset, block: &mut [u8]) -> Result<(), Failure> {
-        let Some(segment) = self.segments.at(at) else { return Ok(()) };
+    /// writing the block can mend it. Returns false if the error lasted.
+    fn read_to_rewrite(&mut self, at: Offset, block: &mut [u8]) -> Result<bool, Failure> {
+        let Some(segment) = self.segments.at(at) else { return Ok(true) };
         let file = self.file_to_write(&segment)?;
         let read = (0..READ_ATTEMPTS).find_map(|_| file.read(at - segment.start, block).ok());
         block[read.unwrap_or(0)..].fill(UNREADABLE);
-        if read.is_none() {
-            self.overwritten.push(at..at + block.len() as u64);
-        }
-        Ok(())
+        Ok(read.is_some())
     }
 
     fn write_blocks(&mut self, start: Offset, blocks: &[u8]) -> Result<(), Failure> {

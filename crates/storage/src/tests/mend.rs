@@ -4,7 +4,7 @@ use super::{BLOCK, CLUSTER, Node, REIGN, each, reopen};
 use crate::envelope::{self, Purpose};
 use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
-use caulk_consensus::{Head, Identity, Reign, Run, Write};
+use caulk_consensus::{Head, Identity, Reign, Run, Term, Write};
 
 /// A log with a hole that shares both its first and its last block, and the write that mends it.
 fn holed() -> (Node, Run, Write) {
@@ -81,6 +81,43 @@ fn a_journal_that_comes_back_does_not_undo_a_later_mend() {
     let stale = envelope::seal(Purpose::Mend(CLUSTER), &vec![(start, Bytes::from(block))], BLOCK);
     node.disk.open(crate::writer::MEND).unwrap().write(0, &stale).unwrap();
     assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+}
+
+#[test]
+fn a_cut_leaves_alone_a_shared_block_that_it_cannot_read() {
+    for read_errors in 0..20 {
+        let mut node = Node::new();
+        let kept = each(&node.append(&[30, 30]))[1].last;
+        node.disk.state().read_errors = read_errors;
+        node.write(Write::Cut(kept.end)).unwrap();
+        node.disk.state().read_errors = 0;
+        assert!(reopen(&node.disk).found.holdings.bytes() >= kept.end, "{read_errors} errors");
+    }
+}
+
+#[test]
+fn an_append_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read() {
+    let mut node = Node::new();
+    let batch = node.append(&[30, 30]);
+    let rest = each(&batch)[2];
+    node.write(Write::Cut(rest.after.end)).unwrap();
+    node.disk.state().read_errors = usize::MAX;
+    node.write(Write::Put(batch.within(&rest).unwrap())).unwrap_err();
+    node.disk.state().read_errors = 0;
+    assert_eq!(reopen(&node.disk).found.holdings.bytes(), rest.after.end);
+}
+
+#[test]
+fn an_append_counts_though_what_it_replaced_shows_through_its_padding() {
+    let (mut source, mut node) = (Node::new(), Node::new());
+    let mut newer = node.storage.draft(Identity::GENESIS, Reign { term: Term(2), ..REIGN });
+    newer.push(&[]);
+    let newer = newer.finish();
+    node.write(Write::Put(newer.clone())).unwrap();
+    let older = source.append(&[8, 8]);
+    assert!(each(&newer)[1].span().contains(&each(&older)[2].after.end));
+    node.write(Write::Put(older.within(&each(&older)[2]).unwrap())).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings.runs(), [newer.run]);
 }
 
 #[test]
