@@ -155,9 +155,10 @@ impl Oracle {
         known.led_at_start = leader;
         known.injured_while_running = false;
         known.memo_lost |= known.recovering;
-        known.recovering |= known.unproven;
-        known.fell_back |=
-            known.injured && platter::metadata(&self.hosts[member.position()]).metadata_copies == 1;
+        let copies = known.injured.then(|| platter::metadata(&self.hosts[member.position()]).metadata_copies);
+        // With no metadata it begins to recover, even if it dies before it is seen to.
+        known.recovering |= known.unproven || copies == Some(0);
+        known.fell_back |= copies == Some(1);
         self.look_for_metadata(member);
     }
 
