@@ -9,13 +9,14 @@ use crate::{ClusterId, Disk, File};
 use bytes::Bytes;
 use caulk_consensus::{Hash, Identity, Pieces};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 pub const PREFIX: &str = "checkpoint-";
 /// Chunks are gathered into writes of about this size.
 const WRITE_BYTES: usize = 256 << 10;
+const READ_BYTES: u64 = 1 << 20;
 /// What a chunk's hash is bound to. Its place is the manifest's business, so that it can be reused.
 const CHUNK_PLACE: u64 = 6;
 
@@ -135,13 +136,17 @@ impl Checkpoints {
         let opened = self.manifest(at).zip(self.disk.open(&name(at)).ok());
         let count =
             opened.as_ref().map_or(pieces.start.saturating_add(1), |(m, _)| m.chunks.len() as u32 + 1);
-        (pieces.start..pieces.end.min(count)).map(move |piece| match (&opened, piece) {
+        let (end, mut ahead) = (pieces.end.min(count), VecDeque::new());
+        (pieces.start..end).map(move |piece| match (&opened, piece) {
             (None, _) => Err(0),
             (Some((manifest, _)), 0) => {
                 Ok(envelope::seal(Purpose::Manifest(this.cluster), manifest, 1).into())
             }
             (Some((manifest, file)), _) => {
-                this.read_chunk(&**file, &manifest.chunks[piece as usize - 1]).ok_or(piece)
+                if ahead.is_empty() {
+                    ahead = this.read_ahead(&**file, &manifest.chunks[piece as usize - 1..end as usize - 1]);
+                }
+                ahead.pop_front().flatten().ok_or(piece)
             }
         })
     }
@@ -250,11 +255,36 @@ impl Checkpoints {
         manifest.chunks.last().map_or(0, |chunk| chunk.offset + self.extent(chunk.length as usize))
     }
 
+    /// The first few of `chunks`, in one read. With a read for each, a large state on a busy disk took longer to
+    /// load than promise 5 allows.
+    fn read_ahead(&self, file: &dyn File, chunks: &[Chunk]) -> VecDeque<Option<Bytes>> {
+        let start = chunks[0].offset;
+        let end_of = |chunk: &Chunk| chunk.offset + self.extent(chunk.length as usize);
+        let near = |chunk: &&Chunk| chunk.offset >= start && end_of(chunk) - start <= READ_BYTES;
+        let chunks = &chunks[..1 + chunks[1..].iter().take_while(near).count()];
+        let end = chunks.iter().map(end_of).max().unwrap_or(start);
+        match envelope::read_exactly(file, start, end - start).map(Bytes::from) {
+            Some(bytes) => chunks
+                .iter()
+                .map(|chunk| self.check(chunk, bytes.slice((chunk.offset - start) as usize..)))
+                .collect(),
+            None => chunks.iter().map(|chunk| self.read_chunk(file, chunk)).collect(),
+        }
+    }
+
     fn read_chunk(&self, file: &dyn File, chunk: &Chunk) -> Option<Bytes> {
+        self.check(
+            chunk,
+            envelope::read_exactly(file, chunk.offset, self.extent(chunk.length as usize))?.into(),
+        )
+    }
+
+    /// `bytes` begin where the chunk does, and include its padding.
+    fn check(&self, chunk: &Chunk, mut bytes: Bytes) -> Option<Bytes> {
         let length = chunk.length as usize;
-        let mut bytes = envelope::read_exactly(file, chunk.offset, self.extent(length))?;
-        let clean = bytes.drain(length..).all(|padding| padding == 0);
-        (clean && self.cluster.hash(CHUNK_PLACE, &bytes) == chunk.hash).then(|| bytes.into())
+        let clean = bytes[length..self.extent(length) as usize].iter().all(|&padding| padding == 0);
+        bytes.truncate(length);
+        (clean && self.cluster.hash(CHUNK_PLACE, &bytes) == chunk.hash).then_some(bytes)
     }
 
     /// Each chunk has blocks of its own, so mending one cannot tear another.

@@ -252,7 +252,7 @@ impl Applier {
 
 impl Loading {
     fn go_on(mut self: Box<Self>, slice: u64, pace: &mut dyn Pace) -> Progress {
-        let (at, mut bytes) = (self.at, 0);
+        let (at, mut bytes) = (self.at, 0u64);
         let failed = |failure| Progress { failure: Some(failure), ..Progress::default() };
         while bytes < SLICES_PER_JOB * slice {
             let chunk = match self.chunks.next() {
@@ -263,8 +263,12 @@ impl Loading {
                     return Progress { state: Some(Box::new(State::new(store, at))), ..Progress::default() };
                 }
             };
-            pace.spend(chunk.len() as u64);
+            // A slice at a time: between small turns, less urgent work would take most of the budget.
+            let slices_paid = bytes.div_ceil(slice);
             bytes += chunk.len() as u64;
+            if bytes > slices_paid * slice {
+                pace.spend((bytes.div_ceil(slice) - slices_paid) * slice);
+            }
             if self.loader.push(&chunk).is_err() {
                 return failed(Failure::Malformed(at));
             }
