@@ -50,6 +50,7 @@ pub struct Activity {
     pub renamed: bool,
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
+    pub sync_failed: bool,
     pub read_failed: bool,
     pub memo_deleted: bool,
     pub calls: Option<Vec<String>>,
@@ -172,6 +173,7 @@ impl Gremlin for Host {
         let was_alive = !state.blown;
         let fate = state.decide(call, &self.disk);
         state.activity.renamed |= matches!(call, Call::Rename(..));
+        state.activity.sync_failed |= call.is_sync() && matches!(fate, Fate::Botched(_) | Fate::Refused(_));
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call
             && !matches!(fate, Fate::Refused(_))

@@ -77,8 +77,15 @@ impl Process {
         let outputs = std::iter::from_fn(|| node.poll_output()).collect();
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
-        let sighting =
-            Sighting { before, era, commit, end: node.end(), trim: node.trim(), time: Duration::ZERO };
+        let sighting = Sighting {
+            before,
+            era,
+            commit,
+            end: node.end(),
+            trim: node.trim(),
+            sync_failed: false,
+            time: Duration::ZERO,
+        };
         (outputs, sighting, heard)
     }
 }

@@ -364,7 +364,7 @@ impl World {
         process.due = host.when(process.due);
         process.busy_steps = if process.due <= process.busy_until { process.busy_steps + 1 } else { 0 };
         require!(process.busy_steps < MAX_BUSY_STEPS, "{member:?} spins: {}", standing(&process.status));
-        sighting.time = host.time;
+        (sighting.time, sighting.sync_failed) = (host.time, activity.sync_failed);
         drop(host);
         if self.trace.detail > Detail::Off {
             self.note_changes(member, &sighting, &outputs);

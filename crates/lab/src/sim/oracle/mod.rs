@@ -2,13 +2,15 @@
 //!
 //! The oracle sees every byte that is written and every fault. It asks no node what it holds: it compares the
 //! disks with what was written. From that it knows whether an acknowledged entry still has a copy, and so
-//! whether the cluster must recover or must refuse. It knows nothing of surveys, permits or stamps.
+//! whether the cluster must recover or must refuse. It knows nothing of surveys or stamps.
 //!
 //! - `ledger`: every entry ever written, and the chain of those that were committed.
 //! - `losses`: what each fault destroyed, and what follows from that.
+//! - `duties`: that permits are kept, and that a failed sync is not forgiven.
 //! - `rulings`: what `caulk recover` should keep.
 //! - `platter`, `format`: how it reads a disk, and the little that it must know about the bytes.
 
+mod duties;
 mod format;
 mod ledger;
 mod losses;
@@ -23,6 +25,7 @@ use crate::disk::Rng;
 use crate::disk::damage::Spot;
 use caulk_consensus::{Identity, Index, Member, Members, PerMember, Reign, Term};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
+use duties::Duties;
 use ledger::Ledger;
 pub use ledger::Written;
 pub use losses::Cause;
@@ -35,6 +38,7 @@ pub struct Oracle {
     setup: Setup,
     hosts: Vec<Arc<Host>>,
     ledger: Ledger,
+    duties: Duties,
     nodes: PerMember<Known>,
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
@@ -92,6 +96,7 @@ pub struct Sighting {
     pub commit: Identity,
     pub end: Identity,
     pub trim: Identity,
+    pub sync_failed: bool,
     /// When the step ended.
     pub time: Duration,
 }
@@ -102,6 +107,7 @@ impl Oracle {
             setup: setup.clone(),
             hosts,
             ledger: Ledger::new(cluster),
+            duties: Duties::default(),
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
@@ -146,6 +152,7 @@ impl Oracle {
     }
 
     pub fn handle_start(&mut self, member: Member) {
+        self.duties.handle_new_process(member);
         self.nodes[member].leads = None;
         self.forget_reign(member);
         let leaders =
@@ -164,6 +171,7 @@ impl Oracle {
 
     /// The member's other machine has taken its turn. For all that the oracle knows, that is a blank one.
     pub fn handle_other_machine(&mut self, member: Member, host: Arc<Host>) {
+        self.duties.handle_new_process(member);
         self.hosts[member.position()] = host;
         self.nodes[member] = Known { unproven: true, memo_lost: true, end_hidden: true, ..Known::default() };
     }
@@ -221,6 +229,9 @@ impl Oracle {
             return Err(self.judge_rewrite(index, format!("{member:?} committed {:?}", seen.commit)));
         }
         let entries = self.ledger.commit(seen.commit);
+        let new_commit = entries.last().map(|entry| entry.identity);
+        self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
+        self.duties.check_memo(&self.setup, member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);
         if self.ledger.trim.index < seen.trim.index && seen.trim.index <= self.trim_without_metadata.index {
             self.ledger.trim = seen.trim;

@@ -1,0 +1,89 @@
+//! Two rules that are checked for themselves, since breaking one loses a write only after a rare run of faults.
+//!
+//! Both err towards silence: they follow a node only while its process lives, and on one machine.
+
+use super::Sighting;
+use crate::sim::outcome::{Check, require};
+use crate::sim::setup::Setup;
+use caulk_consensus::{Identity, Member, Members, PerMember, Rank};
+use caulk_node::{Damage, Status};
+
+#[derive(Default)]
+pub struct Duties(PerMember<Duty>);
+
+#[derive(Default)]
+struct Duty {
+    /// The highest that its log has ever been, so a bound on all that it has acknowledged.
+    reached: Rank,
+    /// It has been proven, in one process, since before it had any entry above this.
+    steady_above: Rank,
+    /// The newest entry that it helped a trio to commit, and that trio.
+    debt: Option<(Identity, Members)>,
+    /// A sync on its own thread has failed, and it has not opened its disk since.
+    sync_failed: bool,
+}
+
+impl Duties {
+    pub fn handle_new_process(&mut self, member: Member) {
+        let reached = self.0[member].reached;
+        self.0[member] = Duty { reached, steady_above: reached, ..Duty::default() };
+    }
+
+    /// R3: a node that helped a trio to commit an entry keeps that permit until a fourth has got as far.
+    pub fn check_permits(
+        &mut self,
+        setup: &Setup,
+        member: Member,
+        seen: &Sighting,
+        status: &Status,
+        new_commit: Option<Identity>,
+    ) -> Check {
+        let mut reached = self.0[member].reached.max(seen.end.rank());
+        if !status.proven && seen.before.proven {
+            // It may have acknowledged anything earlier in this step, and its log no longer shows what.
+            reached = self.0.0.iter().map(|duty| duty.reached).fold(reached, Rank::max);
+        }
+        let duty = &mut self.0[member];
+        duty.reached = reached;
+        if !status.proven
+            || !seen.before.proven
+            || status.counters.recoveries > seen.before.counters.recoveries
+        {
+            (duty.steady_above, duty.debt) = (reached, None);
+        }
+
+        if let Some(entry) = new_commit
+            && let trio = self.as_far_as(setup, entry)
+            && (trio.len(), setup.everyone().len()) == (3, 5)
+        {
+            for helper in trio.filter(|helper| self.0[helper].steady_above < entry.rank()).iter() {
+                self.0[helper].debt = Some((entry, trio));
+            }
+        }
+        let Some((entry, trio)) = self.0[member].debt else { return Ok(()) };
+        let names = || trio.iter().map(|helper| &status.members[helper.position()]);
+        require!(
+            self.as_far_as(setup, entry) != trio || status.permits.iter().any(|held| held.iter().eq(names())),
+            "{member:?} has dropped its permit for {trio:?}, who alone hold the committed {entry:?}"
+        );
+        Ok(())
+    }
+
+    fn as_far_as(&self, setup: &Setup, entry: Identity) -> Members {
+        setup.everyone().filter(|member| self.0[member].reached >= entry.rank())
+    }
+
+    /// R6: a node whose sync failed is unproven when it opens its disk again.
+    pub fn check_memo(&mut self, setup: &Setup, member: Member, seen: &Sighting, status: &Status) -> Check {
+        let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
+        let duty = &mut self.0[member];
+        // An honest disk needs no memo, and a lone member may recover within the step.
+        let needs_peers = !setup.config.fsync_window.is_zero() && setup.everyone().len() > 1;
+        require!(
+            !(duty.sync_failed && needs_peers && status.proven),
+            "{member:?} is proven by a memo that has outlived a failed sync"
+        );
+        duty.sync_failed = has_failed && (duty.sync_failed || seen.sync_failed);
+        Ok(())
+    }
+}
