@@ -54,7 +54,9 @@ story and does not guard that fix; `loss_that_is_ruled_out` was not tried.
 - *Random faults reach everything in time.* The planted `no-heads` took 67,000 crashes, until one seed in 16
   was made to attack every copy of the newest commit; then 3,400. A missing mend journal went unseen in 120,000,
   until repairs were torn on purpose; then 20,000.
-- *Every broken rule is a bug that can be seen.* A memo that outlives a failed sync went unseen in 120,000 crashes, and is not among the
-  planted bugs. Our disk loses such writes at once, so the node finds them as holes. A script checks the rule instead.
+- *Every broken rule is a bug that can be seen.* A memo that outlives a failed sync went unseen in 120,000 crashes: our disk loses such
+  writes at once, so the node finds them as holes. Permits that are dropped early went unseen in 445,000. We did not try sharper
+  schedules: the oracle now checks those two rules themselves, and catches them in 185 and 2,619. It follows a node only while
+  its process lives, so a permit that is lost across a restart is still seen only by its consequences.
 - *A planted bug is caught when some seed fails.* At first several were "caught" by bugs that were not planted. Checking only the
   failing seed without the bug was not enough either, since the bug changes the run. All seeds up to it must now pass.
