@@ -216,15 +216,13 @@ impl World {
             return Ok(());
         }
         let (reports, nodes) = (self.reports_refusal(), self.describe(group));
+        let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
         match self.oracle.why_refuse() {
-            Some(reason) if reports => Err(reason),
+            Some(reason) if reports => Err(self.oracle.judge_refusal(reason, loss, &nodes)),
             Some(reason) => {
                 Err(Stop::Violation(format!("no loss is reported, though due ({reason}): {nodes}")))
             }
-            None if reports => {
-                let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
-                Err(self.oracle.deny_loss(loss, &nodes))
-            }
+            None if reports => Err(self.oracle.deny_loss(loss, &nodes)),
             None => Err(Stop::NeedlessRefusal(format!(
                 "no write, or some node did not {goal}, in {RESUME_WITHIN:?}: {nodes}"
             ))),

@@ -40,7 +40,11 @@ fn read(story: &Story, node: usize, revision: i64) -> Result<RangeResponse> {
 /// Each of these nodes has the `kept` writes and not the `gone` ones, far ahead, with nothing before.
 fn expect_history(story: &Story, nodes: &[usize], kept: &[&Landmark], gone: &[&Landmark]) -> Result<()> {
     story.wait_until_serving(nodes)?;
-    // A node's own state may be behind until it has applied all that a leader holds.
+    // A node's own state may be behind until it has applied all that a leader holds, but never of the old era.
+    for answer in nodes.iter().filter_map(|&node| read(story, node, 0).ok()) {
+        let has = |landmark: &&Landmark| answer.kvs.iter().any(|kv| kv.value == landmark.value);
+        ensure!(!gone.iter().any(has), "a node shows a write that the ruling gave up");
+    }
     let end = story[story.wait_for_leader()?].status()?.last_index;
     story.wait_for(nodes, "applied", PROMISED_RECOVERY, |status| status.applied_index >= end)?;
     for &node in nodes {

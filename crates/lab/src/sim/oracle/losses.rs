@@ -1,7 +1,7 @@
 //! What a fault destroyed, and whether that is a reason to refuse, or an excuse for going on without it.
 
 use super::ledger::Fate;
-use super::{Oracle, Written, format, platter};
+use super::{Known, Oracle, Written, format, platter};
 use crate::disk::damage::Harm;
 use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::sim::faults::Injury;
@@ -157,6 +157,9 @@ impl Oracle {
         if reopened_end && known.end_hidden_at.is_some() {
             known.end_blurred = Some(Excuse::OldMetadata);
         }
+        if is_silent {
+            known.reached = Rank::default();
+        }
         if is_silent || is_damage {
             known.confessed.clear();
             known.synced.clear();
@@ -217,6 +220,11 @@ impl Oracle {
         let committed = self.ledger.committed_after(Index(0));
         let unwitnessed = &committed[committed.partition_point(|entry| entry.identity.rank() <= witnessed)..];
         let Some(dropped) = unwitnessed.iter().find(is_dropped) else { return };
+        // A majority that lost it to damage alone must refuse, whatever the others dropped.
+        let scarred = self.setup.everyone().filter(|m| self.nodes[m].reached >= dropped.identity.rank());
+        if scarred.len() >= self.setup.majority() {
+            return;
+        }
         // A disk that goes back in time also takes back the checkpoints for which earlier entries were deleted.
         let checkpointed = self.whole_checkpoints().next().unwrap_or_default();
         let was_deleted = |entry: &&Rc<Written>| {
@@ -353,7 +361,9 @@ impl Oracle {
             self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.identity.rank() > top.rank());
         let was_finished_and_is_gone =
             |entry: &Rc<Written>| (entry.fate.get().dropped || entry.fate.get().destroyed) && is_gone(entry);
-        if beyond.any(|entry| self.ledger.branch(entry.identity).any(was_finished_and_is_gone)) {
+        if beyond.any(|entry| {
+            self.ledger.branch(entry.identity).any(was_finished_and_is_gone) && self.is_pointed_to(entry)
+        }) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
         let names_the_gone =
@@ -363,6 +373,19 @@ impl Oracle {
             return Some(Stop::Excused(Excuse::MarkCameBack));
         }
         self.why_tails_are_unknown().map(Stop::Excused)
+    }
+
+    /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished
+    /// writing that far, or a majority that cannot rule it out.
+    fn is_pointed_to(&self, entry: &Written) -> bool {
+        let (everyone, rank) = (self.setup.everyone(), entry.identity.rank());
+        let knows = |member| self.nodes[member].end.rank().max(self.witnesses_up_to(member)) >= rank;
+        let doubts = |member| {
+            let known: &Known = &self.nodes[member];
+            let holds_more = || self.survey(member).iter().any(|held| held.identity.rank() >= rank);
+            known.end_hidden || known.end_blurred.is_some() || known.reached >= rank || holds_more()
+        };
+        everyone.iter().any(knows) || everyone.filter(doubts).len() >= self.setup.majority()
     }
 
     fn why_tails_are_unknown(&self) -> Option<Excuse> {

@@ -23,7 +23,7 @@ use super::setup::Setup;
 use super::trace::standing;
 use crate::disk::Rng;
 use crate::disk::damage::Spot;
-use caulk_consensus::{Identity, Index, Member, Members, PerMember, Reign, Term};
+use caulk_consensus::{Identity, Index, Member, Members, PerMember, Rank, Reign, Term};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use duties::Duties;
 use ledger::Ledger;
@@ -58,10 +58,12 @@ struct Known {
     /// Where its log ended when it was last seen.
     end: Identity,
     trim: Index,
+    /// Where its log ended when it last served, unless its disk has lied since. Damage cannot hide that it got so far.
+    reached: Rank,
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
-    /// It has begun to recover, so its memo will not say where its log ended when it next opens its disk.
+    /// It has begun to recover, so its memo will not say where its log ended when its process next starts.
     recovering: bool,
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
@@ -188,7 +190,7 @@ impl Oracle {
         }
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
-            (self.nodes[member].end_hidden, self.nodes[member].misread) = (true, true);
+            self.nodes[member].misread = true;
             self.forgive_the_traceless();
         }
         if activity.memo_deleted {
@@ -206,7 +208,6 @@ impl Oracle {
         let known = &mut self.nodes[member];
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
-        known.memo_lost |= has_failed && known.recovering;
         known.recovering = !status.proven && (known.recovering || !has_failed);
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
@@ -219,6 +220,9 @@ impl Oracle {
         check_standing(member, &seen.before, status)?;
         self.check_repairs(member, seen, status)?;
         self.check_neighbours(member, status)?;
+        if status.state == State::Serving {
+            self.nodes[member].reached = seen.end.rank();
+        }
         self.check_vote(member, &seen.before, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
         {
@@ -233,6 +237,10 @@ impl Oracle {
         self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
         self.duties.check_memo(&self.setup, member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);
+        // A commit on top of what was forgiven shows that it had a trace after all.
+        if !entries.is_empty() && self.forgiven.take().is_some() {
+            self.forgive_the_traceless();
+        }
         if self.ledger.trim.index < seen.trim.index && seen.trim.index <= self.trim_without_metadata.index {
             self.ledger.trim = seen.trim;
         }
@@ -273,8 +281,9 @@ impl Oracle {
             return Ok(());
         }
         for entry in std::mem::take(&mut self.nodes[member].synced) {
-            // One that lies past the end of its log is a stray, which a boot may cut on purpose.
-            let owed = self.ledger.trim.index.0 + 1..=status.last_index;
+            // One that lies past the end of its log, both then and now, is a stray, which a boot may cut on purpose.
+            let end = status.last_index.max(self.nodes[member].reached.index.0);
+            let owed = self.ledger.trim.index.0 + 1..=end;
             let is_owed = owed.contains(&entry.identity.index.0) && !self.nodes[member].misread;
             require!(
                 !is_owed || self.holds(member, &entry),
@@ -313,7 +322,7 @@ impl Oracle {
     /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
     fn check_winner(&self, member: Member, term: Term, end: Identity) -> Check {
         // A lone member proposes in the step in which it wins, and writes that in the next.
-        if self.ledger.get(end).is_none() {
+        if self.setup.size() == 1 && self.ledger.get(end).is_none() {
             return Ok(());
         }
         let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
@@ -365,6 +374,16 @@ impl Oracle {
         Stop::NeedlessRefusal(format!(
             "there is no loss ({top:?} is committed{copies}, {hidden:?} have lost their ends): {context}"
         ))
+    }
+
+    /// An excuse is for what may lie past the newest commit. It does not cover a report that names a committed entry.
+    pub fn judge_refusal(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
+        let names_a_commit = loss.is_some_and(|loss| loss.first <= self.ledger.top().index.0);
+        if matches!(reason, Stop::Excused(_)) && names_a_commit {
+            self.deny_loss(loss, context)
+        } else {
+            reason
+        }
     }
 
     /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.

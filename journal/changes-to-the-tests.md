@@ -1,0 +1,29 @@
+# Changes to the tests
+
+A failing fault test is answered by fixing the system. A test that is itself wrong may be replaced only by one as strict, and
+someone who did not write the change checks it. These are the changes that could make a test accept more.
+
+| The change | Why the old test was wrong | Verdict |
+|---|---|---|
+| Oracle: a hidden end is judged from the bytes, and comes back with an older disk | Where the damage fell does not say what a node can tell | Sound |
+| A failed read hid a node's end until it served | A failed read is damage | **Tightened.** It excused a refusal that outlasted the error. Now only while it lasts |
+| A tear with no word of fill is damage, and any lost entry past the commit excused a refusal | Such a tear looks like a flipped bit | **Tightened.** Some node must still record the entry, or a majority be unable to rule it out |
+| The memo is lost once recovery has begun | R6 lets an unproven node forget its head | **Tightened.** A restart loses it, a reopened disk no longer does |
+| Going on is excused when some dropped a write and the rest lost it, also below the trim point or behind failed reads | Those disks look the same as if it had never been written | **Tightened.** It covered one drop and three ruined copies, which R5 must refuse, and once given it covered every later entry. Now neither. Added to the README |
+| Three more refusals: old metadata, a tear with no mark, a mark that came back | R5's third row gives `lost` on that evidence | Narrow, and counted apart. Added to the README. The last could be closed, at W for each cut. No excuse now covers a report that names a committed entry |
+| An entry is owed until some node has heard of its trim; a node with no metadata may take an uncommitted trim | R9 | Sound |
+| A winner whose last entry is not yet written is not checked | A lone member writes it a step later | **Tightened** to one member |
+| A torn repair may cost an entry past the end of the log | A boot may cut a stray on purpose | **Tightened.** A tear that shortened the log excused itself. The end before it counts too |
+| A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
+| The fair phase has fast links and jobs | With 1 kB slices they moved less than the clients wrote | It hid an endless election. Sound now that two stages have slow links |
+| A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
+| The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails |
+| R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
+| Chaos: a `lost` for an unacknowledged entry is counted apart | R5's third row | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the README |
+| Chaos: a rack outage waits W before it demands service | A disk may forget that it dropped a permit | Sound. Added to the README |
+| The story of a vote during a repair has smaller slices | The node became unproven, which bars its vote anyway | Stricter |
+| The stories of rulings wait for a node to apply the log | A serializable read may be stale | **Tightened.** What a ruling gave up must not show before the wait either |
+| Rack drill: a doomed write that was not acknowledged no longer ends the drill | It hid every other cluster's result | Sound: the drill still fails |
+| Rack drill: the cut may be late by half the dark, not a quarter | It was timed before the kills, not after | Sound: the margin before a write counts as recovery is the same |
+| Rack drill: four copies of the metadata, not three | The format changed | Stricter: more nodes must recover |
+| Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/compatibility.md` |
