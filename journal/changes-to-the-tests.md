@@ -8,12 +8,17 @@ someone who did not write the change checks it. These are the changes that could
 | Oracle: a hidden end is judged from the bytes, and comes back with an older disk | Where the damage fell does not say what a node can tell | Sound |
 | A failed read hid a node's end until it served | A failed read is damage | **Tightened.** It excused a refusal that outlasted the error. Now only while it lasts |
 | A tear with no word of fill is damage, and any lost entry past the commit excused a refusal | Such a tear looks like a flipped bit | **Tightened.** Some node must still record the entry, or a majority be unable to rule it out |
-| The memo is lost once recovery has begun | R6 lets an unproven node forget its head | **Tightened.** A restart loses it, a reopened disk no longer does |
+| The memo is lost once recovery has begun | R6 lets an unproven node forget its head | **Tightened.** A restart loses it, a reopened disk no longer does. Added to the README |
 | Going on is excused when some dropped a write and the rest lost it, also below the trim point or behind failed reads | Those disks look the same as if it had never been written | **Tightened.** It covered one drop and three ruined copies, which R5 must refuse, and once given it covered every later entry. Now neither. Added to the README |
 | Three more refusals: old metadata, a tear with no mark, a mark that came back | R5's third row gives `lost` on that evidence | Narrow, and counted apart. Added to the README. The last could be closed, at W for each cut. No excuse now covers a report that names a committed entry |
 | An entry is owed until some node has heard of its trim; a node with no metadata may take an uncommitted trim | R9 | Sound |
 | A winner whose last entry is not yet written is not checked | A lone member writes it a step later | **Tightened** to one member |
 | A torn repair may cost an entry past the end of the log | A boot may cut a stray on purpose | **Tightened.** A tear that shortened the log excused itself. The end before it counts too |
+| Nor need it spare an entry in a block that could not be read | No reader could have had those bytes | Sound |
+| A ruined header beyond a dropped write counts as dropped | It is, byte for byte, damage to unwritten space | Sound: the disk must have lied first |
+| Only a node that has recovered is barred from voting, and only while the reign lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
+| Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | Sound: no check changed |
+| A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Written by the author of this table, so it needs another reader |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
 | The fair phase has fast links and jobs | With 1 kB slices they moved less than the clients wrote | It hid an endless election. Sound now that two stages have slow links |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |

@@ -232,6 +232,7 @@ impl Oracle {
         if let Some(index) = self.ledger.fork(seen.commit)? {
             return Err(self.judge_rewrite(index, format!("{member:?} committed {:?}", seen.commit)));
         }
+        self.notice_forgiven_rewrite()?;
         let entries = self.ledger.commit(seen.commit);
         let new_commit = entries.last().map(|entry| entry.identity);
         self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
@@ -332,6 +333,20 @@ impl Oracle {
             }
             _ => Ok(()),
         }
+    }
+
+    /// A leader that never heard of a forgiven commit needs no election and no commit to go on without it. Once a
+    /// majority is proven without it, that leader answers reads.
+    fn notice_forgiven_rewrite(&self) -> Check {
+        let Some((from, excuse)) = self.forgiven else { return Ok(()) };
+        let first_lacked = |member: Member| {
+            let end = self.nodes[member].end;
+            let first = self.ledger.fork(end).ok()?.unwrap_or(Index(end.index.0 + 1));
+            (first <= self.ledger.top().index).then_some(first)
+        };
+        let lacked: Vec<_> = self.proven().iter().filter_map(first_lacked).collect();
+        let has_gone_on = lacked.len() >= self.setup.majority() && lacked.iter().any(|&first| from <= first);
+        if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }
     }
 
     fn judge_rewrite(&self, index: Index, deed: String) -> Stop {
