@@ -11,8 +11,8 @@ acknowledged one that rotted, which must. etcd takes any zeroed sector for a tea
 | Old contents of a recycled segment | No writes in advance | A tear inside a sector cannot be recognised, so plain tears could be reported as a loss |
 | A fill that depends on cluster and offset | Zeroed, flipped and misplaced blocks are never mistaken for it; a tear shows to within 8 bytes | Every byte of log is written twice |
 
-**Chosen:** the fill, because it is the only one under which "unfinished" is a proof. Its price is in the disk bytes of
-[docs/performance.md](../docs/performance.md).
+**Chosen:** the fill, because it is the only one under which "unfinished" is a proof. It is part of why a node writes about
+22 bytes to its disk for each byte of value, at 8,000 writes a second.
 
 **Details that were wrong at first.**
 - Padding was going to be left as fill, to save writing it. Then fill after a garbled block could be either padding or the log's
@@ -58,3 +58,9 @@ counts each kind apart:
 - An append tore over older entries, which showed through its padding, so the last copy of a commit was taken for a stray that a repair
   had built on. It now counts if it is of the node's newest term, above theirs, and beyond all that the node was repairing.
 - A node without metadata died during its boot, and so used up its memo. That is R6 as written; the oracle had not seen it begin.
+
+**A third ten million** found that the metadata's term is no bound on a garbled entry's. One member lost the three copies that
+had its term, and the block with its last commit. The resting copy was from before that term, so the garbled entry ranked
+*below* the intact ones, and history was rewritten (seed 3106346). The resting copy had been added as a cure for a needless wait,
+and we had asked only whether it had every permit. Raising the term to that of the entry before was enough for this seed, but not for
+a garbled entry that opens a term. So a copy that is left alone now gives no bound at all.

@@ -64,7 +64,9 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         report.notes.push("a repair was interrupted; the next start finishes it".into());
     }
     let segments = Segments::new(disk.clone(), cluster, &files);
-    let scan = scan::scan(&segments, record.as_ref(), &scan::short_parts(&segments, &files), Depth::FULL);
+    let term = record.as_ref().map(|record| record.promises.term);
+    let scan =
+        scan::scan(&segments, record.as_ref(), term, &scan::short_parts(&segments, &files), Depth::FULL);
     report.check_log(&segments, &files, record.as_ref(), &scan);
     report.check_checkpoints(disk, cluster, &files, record.as_ref());
     Ok(report)

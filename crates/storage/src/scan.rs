@@ -78,8 +78,14 @@ pub struct Scan {
 }
 
 /// Checks part of what `record` lists, and searches everywhere else for entries that it does not.
-/// `short` are the parts of segments that their files do not reach.
-pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>], depth: Depth) -> Scan {
+/// `short` are the parts of segments that their files do not reach. `term` is the node's last, if that is known.
+pub fn scan(
+    segments: &Segments,
+    record: Option<&Record>,
+    term: Option<Term>,
+    short: &[Range<Offset>],
+    depth: Depth,
+) -> Scan {
     let holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
     let listed_to = holdings.runs().last().map_or(0, |run| run.last.end);
     let mut scan = Scan {
@@ -108,14 +114,14 @@ pub fn scan(segments: &Segments, record: Option<&Record>, short: &[Range<Offset>
         scan.search(segments, record, gap, depth);
     }
     scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
-    scan.tail = scan.read_tail(segments, record);
+    scan.tail = scan.read_tail(segments, record, term.unwrap_or(Head::OPEN_ENDED.term));
     scan
 }
 
 impl Scan {
-    fn read_tail(&self, segments: &Segments, record: Option<&Record>) -> Tail {
+    fn read_tail(&self, segments: &Segments, record: Option<&Record>, term: Term) -> Tail {
         let lasts = self.holdings.runs().iter().map(|run| run.last);
-        let (known, term): (Vec<Identity>, _) = match record {
+        let known: Vec<Identity> = match record {
             // Nothing can raise it, and the mark may lie a whole refilled log away.
             Some(Record { head: Some(Head::OPEN_ENDED), .. }) => {
                 return Tail { head: Head::OPEN_ENDED, rows: Vec::new() };
@@ -123,12 +129,13 @@ impl Scan {
             // Entries that lead on from the mark have been read once already.
             Some(record) => {
                 let next = |&entry: &Identity| Some(self.holdings.after(entry)?.last);
-                (std::iter::successors(Some(record.to_mark.end()), next).collect(), record.promises.term)
+                std::iter::successors(Some(record.to_mark.end()), next).collect()
             }
-            // With no mark, any entry may have been acknowledged, in any term.
-            None => (lasts.collect(), Head::OPEN_ENDED.term),
+            // With no mark, any entry may have been acknowledged.
+            None => lasts.collect(),
         };
-        let start = known.last().map_or(0, |last| last.end);
+        // A disk that lies can keep a term's entries and forget the term.
+        let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.reign.term)));
         let refilling = record.map_or(Head::default(), |record| record.refilling);
         let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);
         Tail { head: known.into_iter().map(Head::of).fold(tail.head, Head::max), ..tail }

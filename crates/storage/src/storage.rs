@@ -157,7 +157,10 @@ impl Storage {
             Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };
-        let scan = scan::scan(&segments, record, &scan::short_parts(&segments, files), depth);
+        // A copy that is left alone may be the one that rested through the last elections.
+        let may_be_old = copies.len() == 1 && storage.settings.may_lie;
+        let term = record.filter(|_| !may_be_old).map(|record| record.promises.term);
+        let scan = scan::scan(&segments, record, term, &scan::short_parts(&segments, files), depth);
         storage.log.found_written_to(scan.written_to);
         scan.unlisted.iter().try_for_each(|run| storage.log.distrust(run.span()))?;
         scan.findings.smudges.iter().try_for_each(|smudge| storage.log.restore_padding(smudge.clone()))?;

@@ -62,7 +62,8 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: Head)
             Some(header) => (classify_entry(cursor, &header), Head::of(header.identity)),
             None => {
                 let (row, end) = classify_gap(cursor, start);
-                (row, Head { term: if end <= refilling.end { refilling.term } else { term }, end })
+                let term = if end <= refilling.end { refilling.term } else { term.max(named.term) };
+                (row, Head { term, end })
             }
         };
         if tail.rows.last() != Some(&row) {

@@ -3,8 +3,8 @@
 use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, reopen};
 use crate::cursor::Cursor;
 use crate::tail::Row::{self, *};
-use crate::{Disk, Draft, HEADER_BYTES, tail};
-use caulk_consensus::{Head, Offset, Run};
+use crate::{Disk, Draft, HEADER_BYTES, metadata, tail};
+use caulk_consensus::{Head, Offset, Run, Term};
 
 const HEADER: u64 = HEADER_BYTES as u64;
 
@@ -74,6 +74,24 @@ fn row_e_a_zeroed_batch_is_bounded_by_the_fill_after_it() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
     assert_tail(&node, first.after.end, &[Garbled, Unwritten], Head::of(last.last));
+}
+
+#[test]
+fn row_e_may_be_of_any_term_if_one_copy_of_the_metadata_is_all_that_is_left() {
+    let (node, [first, last]) = log();
+    node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
+    (1..metadata::COPIES).for_each(|copy| node.disk.change(&metadata::name(copy), Vec::clear));
+    assert_eq!(reopen(&node.disk).found.head, Head { end: last.last.end, ..Head::OPEN_ENDED });
+}
+
+#[test]
+fn row_e_is_of_no_lower_term_than_the_entry_before_it() {
+    let (mut node, [_, last]) = log();
+    node.record.promises.term = Term(0);
+    node.save();
+    let batch = node.append(&[300]);
+    node.harm(last.last.end..batch.run.last.end, |bytes| bytes.fill(0));
+    assert_eq!(reopen(&node.disk).found.head, Head::of(batch.run.last));
 }
 
 #[test]
