@@ -18,7 +18,7 @@ someone who did not write the change checks it. These are the changes that could
 | A ruined header beyond a dropped write counts as dropped | It is, byte for byte, damage to unwritten space | Sound: the disk must have lied first |
 | Only a node that has recovered is barred from voting, and only while the reign lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | Sound: no check changed |
-| A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Written by the author of this table, so it needs another reader |
+| A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Sound, by a second reader: it only ends a run in which that loss was already excused |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
 | The fair phase has fast links and jobs | With 1 kB slices they moved less than the clients wrote | It hid an endless election. Sound now that two stages have slow links |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
