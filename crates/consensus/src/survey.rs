@@ -5,8 +5,8 @@
 use crate::permits::Trios;
 use crate::seats::Moves;
 use crate::{
-    Chain, Checkpoint, Config, Head, Holdings, Identity, Index, MAX_MEMBERS, Members, Offset, PerMember,
-    Pieces, Rank,
+    Chain, Checkpoint, Config, Head, Holdings, Identity, Index, MAX_MEMBERS, Member, Members, Offset,
+    PerMember, Pieces, Rank,
 };
 use serde::{Deserialize, Serialize};
 
@@ -173,6 +173,18 @@ fn may_be_completed<'a>(held: impl Iterator<Item = &'a Checkpoint> + Clone, at: 
     let lacking = lacking_everywhere(held.clone(), at);
     let mut copies = held.filter(|copy| copy.at == at).filter_map(Checkpoint::lacking);
     lacking.is_empty() || !lacking.contains(0) && copies.any(|lacking| lacking.contains(0))
+}
+
+/// The checkpoints whose manifest `me` lacks, each with a peer that has it.
+pub fn manifests_to_fetch(me: Member, answers: &PerMember<Option<Answer>>) -> Vec<(Member, Identity)> {
+    let held = |member: Member| answers[member].iter().flat_map(|answer| &answer.checkpoints);
+    let lacks_it = |copy: &Checkpoint| copy.lacking().is_some_and(|lacking| lacking.contains(0));
+    let mut offers = Vec::new();
+    for at in held(me).filter(|copy| lacks_it(copy)).map(|copy| copy.at) {
+        let has_it = |peer| held(peer).any(|copy| copy.at == at && !lacks_it(copy));
+        offers.extend(Members::all(MAX_MEMBERS).filter(has_it).iter().map(|peer| (peer, at)));
+    }
+    offers
 }
 
 pub fn lacking_everywhere<'a>(held: impl Iterator<Item = &'a Checkpoint>, at: Identity) -> Pieces {

@@ -207,7 +207,12 @@ impl Consensus {
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
         let Some(survey) = &mut recovery.survey else { return };
         survey.answers[self.config.me] = Some(own);
-        match survey::decide(&self.config, &survey.answers, self.permits.held()) {
+        let verdict = survey::decide(&self.config, &survey.answers, self.permits.held());
+        let manifests = match verdict {
+            Verdict::Lost(_) => survey::manifests_to_fetch(self.config.me, &survey.answers),
+            _ => Vec::new(),
+        };
+        match verdict {
             Verdict::Target { chain, grounds } => self.take_target(chain, grounds),
             Verdict::Lost(loss) if recovery.loss == Some(loss) => {}
             Verdict::Lost(loss) if survey.suspected.replace(loss) == Some(loss) => {
@@ -231,6 +236,9 @@ impl Consensus {
                     self.out.tell(Event::Waiting(members));
                 }
             }
+        }
+        if !manifests.is_empty() {
+            self.fetch_manifests(manifests);
         }
     }
 

@@ -207,6 +207,25 @@ impl Consensus {
         self.drop_needless_checkpoints();
     }
 
+    /// Without its manifest a node cannot tell which chunks of a checkpoint it has, and a ruling would count
+    /// none of them. So a node with no target to repair towards still fetches that, from those who answered.
+    pub(super) fn fetch_manifests(&mut self, offers: Vec<(Member, Identity)>) {
+        if self.log.is_anchored() {
+            return;
+        }
+        self.repair.fetcher.expire(self.config.peers(), self.now);
+        for (peer, at) in offers {
+            let (fetcher, want) = (&mut self.repair.fetcher, Want::Pieces { at, pieces: 0..1 });
+            let is_willing = fetcher.willing(self.config.peers(), &want).contains(peer);
+            if is_willing && !fetcher.is_busy(peer) && !fetcher.is_asked_for(&want) {
+                fetcher.reserve(peer, want.clone());
+                fetcher.send(peer, self.now);
+                let pin = Pin { log_after: at, checkpoint: Some(at) };
+                self.note(peer, Note::Fetch { want, pin, urgent: true });
+            }
+        }
+    }
+
     /// Whether this node is on its way to serving, as far as it can tell.
     pub(super) fn is_mending(&self) -> bool {
         let progressing = self.now < self.repair.progress_at + self.config.election_timeout / 2;

@@ -2,7 +2,7 @@
 
 use super::{chain, config, e, holdings, members};
 use crate::permits::{Permits, Trios};
-use crate::survey::{Answer, Verdict, decide};
+use crate::survey::{Answer, Verdict, decide, manifests_to_fetch};
 use crate::{Chain, Checkpoint, Config, Grounds, Head, Index, Loss, LossCause, PerMember, Pieces, Stage};
 
 /// A node that lost power, holds these entries intact, and whose tail shows that it wrote no more.
@@ -172,6 +172,16 @@ fn row_4_takes_a_checkpoint_in_pieces_or_a_state_in_memory_for_the_trimmed_log()
 fn row_4_hopes_for_the_chunks_of_a_node_that_lacks_only_the_manifest() {
     let answers = [[1], [1], [1], [1], [0]].map(|bad| trimmed(&bad));
     assert_eq!(verdict(answers), by_everyone(chain(4).starting_at(e(2))));
+}
+
+#[test]
+fn a_lost_manifest_is_fetched_from_those_who_have_it() {
+    let mut answers = PerMember::<Option<Answer>>::default();
+    let answered = [trimmed(&[0]), trimmed(&[1]), trimmed(&[0]), wiped(), trimmed(&[])];
+    answers.0.iter_mut().zip(answered).for_each(|(place, answer)| *place = Some(answer));
+    let offers = |me| Vec::from_iter(members(&[me]).iter().flat_map(|me| manifests_to_fetch(me, &answers)));
+    assert_eq!(offers(1), Vec::from_iter(members(&[2, 5]).iter().map(|peer| (peer, e(2)))));
+    assert_eq!((offers(2), offers(4)), (Vec::new(), Vec::new()));
 }
 
 #[test]
