@@ -86,7 +86,9 @@ impl Oracle {
         lose_power(&*disk, loss, &mut Rng::with_seed(0)).expect("memory does not fail");
         synced.retain(|entry| self.ledger.is_committed(entry.identity) && self.holds(member, entry));
         // Taking back the write that mended an unreadable block shows its old bytes, which no reader could have had.
-        synced.retain(|entry| !self.nodes[member].unreadable.contains(&entry.identity));
+        synced.retain(|entry| {
+            self.nodes[member].unreadable.iter().all(|other| other.identity != entry.identity)
+        });
         disk.revert(image);
         self.nodes[member].synced = synced;
     }
@@ -123,7 +125,7 @@ impl Oracle {
             matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::Injury(Injury::OlderCopy));
         let is_damage = matches!(cause, Cause::Injury(_)) && !is_silent;
         if let Cause::Injury(Injury::Unreadable(_)) = cause {
-            self.nodes[member].unreadable.extend(lost.iter().map(|entry| entry.identity));
+            self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
         for entry in lost {
             let fate = entry.fate.get();

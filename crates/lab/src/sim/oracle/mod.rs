@@ -79,8 +79,8 @@ struct Known {
     wiped: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
     synced: Vec<Rc<Written>>,
-    /// Entries in blocks that have become unreadable since it last served. Only a write can bring them back.
-    unreadable: Vec<Identity>,
+    /// Entries in blocks that have become unreadable, until it serves with them mended. Only a write does that.
+    unreadable: Vec<Rc<Written>>,
     /// The term in which it leads.
     leads: Option<u32>,
     /// Who led, and in which term, when it last started with nobody's word for it.
@@ -214,7 +214,6 @@ impl Oracle {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();
-            known.unreadable.clear();
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
@@ -222,6 +221,7 @@ impl Oracle {
         self.check_neighbours(member, status)?;
         if status.state == State::Serving {
             self.nodes[member].reached = seen.end.rank();
+            self.forget_mended_blocks(member);
         }
         self.check_vote(member, &seen.before, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
@@ -293,6 +293,14 @@ impl Oracle {
             );
         }
         Ok(())
+    }
+
+    /// A node may serve without having met a block that cannot be read, so serving alone does not show it mended.
+    fn forget_mended_blocks(&mut self, member: Member) {
+        let mut unreadable = std::mem::take(&mut self.nodes[member].unreadable);
+        unreadable
+            .retain(|entry| entry.identity.index > self.nodes[member].trim && !self.holds(member, entry));
+        self.nodes[member].unreadable = unreadable;
     }
 
     /// Known damage stays known until it is mended, also across a crash.
