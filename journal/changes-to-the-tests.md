@@ -23,7 +23,7 @@ someone who did not write the change checks it. These are the changes that could
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
 | The fair phase has fast links and jobs | With 1 kB slices they moved less than the clients wrote | It hid an endless election. Sound now that two stages have slow links |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
-| The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails |
+| The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails. It is back since 8b3e9dc, whose check catches it |
 | R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
 | Chaos: a `lost` for an unacknowledged entry is counted apart | R5's third row | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the README |
 | Chaos: a rack outage waits W before it demands service | A disk may forget that it dropped a permit | Sound. Added to the README |
