@@ -145,8 +145,8 @@ pub enum Write {
     SetAside(Vec<Run>),
     /// The log now ends here, which may be further than before.
     Cut(Offset),
-    /// Replace the memo.
-    Remember(Option<Box<Memo>>),
+    /// Replace the memo. An unproven node has none, and leaves its head instead.
+    Remember(Option<Box<Memo>>, Option<Head>),
     /// Write the metadata so that it outlives the loss of any one copy.
     Save(Box<Record>),
     /// Write one copy, for nothing depends on it yet. With `refresh`, W has passed since any other was written,

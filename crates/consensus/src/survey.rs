@@ -20,6 +20,7 @@ pub struct Answer {
     pub floor: Rank,
     /// The highest that it may have acknowledged.
     pub head: Head,
+    pub permits: Trios,
     pub holdings: Holdings,
     /// From here on it may hold more than it knows.
     pub searched_to: Offset,
@@ -78,26 +79,30 @@ pub enum LossCause {
     Fenced,
 }
 
-/// `answers` includes the asker's own, and `permits` are the asker's.
-pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>, permits: Trios) -> Verdict {
+/// `answers` includes the asker's own.
+pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
     let everyone = config.everyone();
     let chain_of = |member| answers[member].as_ref().and_then(|answer| answer.serving.as_ref());
     let witnesses = everyone.filter(|member| chain_of(member).is_some());
     let silent = everyone.filter(|member| answers[member].is_none());
 
-    let mending = who(answers, |answer| answer.mending);
     let unsearched = |best: &Chain| who(answers, |answer| answer.searched_to <= best.end().end);
 
     // Row 1: every quorum has a member in any majority.
     let majority = witnesses.len() >= config.majority();
-    // Row 2: the one quorum without these two is a trio that this node is in, and it gave no permit.
-    let pair = config.has_trios()
-        && witnesses.len() == 2
-        && !config.strict_recovery
-        && !permits.contains(everyone.except(witnesses));
+    // Row 2: the one quorum without these two is the trio of the others, so they suffice for any of those
+    // that gave no permit for it.
+    let is_pair = config.has_trios() && witnesses.len() == 2 && !config.strict_recovery;
+    let trio = everyone.except(witnesses);
+    let vouched_for =
+        who(answers, |answer| is_pair && answer.serving.is_none() && !answer.permits.contains(trio));
+    // Those will be mending as soon as they hear from the two.
+    let mending = everyone.filter(|member| {
+        vouched_for.contains(member) || answers[member].as_ref().is_some_and(|answer| answer.mending)
+    });
 
     match witnesses.iter().filter_map(chain_of).max_by_key(|chain| chain.end().rank()) {
-        Some(chain) if majority || pair => {
+        Some(chain) if majority || vouched_for.contains(config.me) => {
             Verdict::Target { chain: chain.clone(), grounds: Grounds::Witnesses(witnesses) }
         }
         _ if !silent.is_empty() => Verdict::Waiting(silent),

@@ -2,7 +2,7 @@
 
 use crate::envelope::{self, Purpose};
 use crate::{ClusterId, Memory};
-use caulk_consensus::{Memo, Remembered};
+use caulk_consensus::{Head, Memo, Remembered};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -15,6 +15,8 @@ pub struct Note {
     /// change of disk.
     pub previous_run: Option<u64>,
     pub memo: Option<Memo>,
+    /// The most that an unproven node may have acknowledged.
+    pub head: Option<Head>,
 }
 
 impl Note {

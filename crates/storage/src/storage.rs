@@ -114,6 +114,7 @@ impl Storage {
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         let newest = copies.iter().max_by_key(|copy| copy.metadata.sequence);
         let last_run = newest.as_ref().map(|copy| copy.metadata.run);
+        let noted_head = note.as_ref().and_then(|note| note.head);
         let remembered = note.map_or(Remembered::Nothing, |note| note.about(last_run));
         let record = newest.as_ref().map(|copy| &copy.metadata.record);
 
@@ -137,7 +138,7 @@ impl Storage {
                 settings.may_lie,
             ),
             checkpoints: Checkpoints::new(disk, cluster),
-            note: Note { cluster, member, run, previous_run, memo: None },
+            note: Note { cluster, member, run, previous_run, memo: None, head: None },
             condemned: files
                 .iter()
                 .map(|(name, _)| name.clone())
@@ -169,11 +170,15 @@ impl Storage {
         // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
         let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
+        let head = if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) };
+        // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
+        let copied = newest.as_ref().is_some_and(|copy| copy.copied);
+        let noted_head = noted_head.filter(|_| !copied && matches!(remembered, Remembered::ThisDisk(None)));
         let found = Found {
-            copied: newest.as_ref().is_some_and(|copy| copy.copied),
+            copied,
             moved: newest.as_ref().is_some_and(|copy| copy.metadata.machine != memory.machine()),
             holdings: scan.holdings,
-            head: if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) },
+            head: noted_head.map_or(head, |noted| head.min(noted)),
             searched_to: scan.searched_to,
             trim: scan.trim,
             checkpoints: storage.find_checkpoints(files, record.map_or(&[], |record| &record.checkpoints)),
@@ -318,9 +323,9 @@ impl Storage {
                 self.deletable_to = self.deletable_to.min(end);
                 self.log.cut(end)?;
             }
-            Write::Remember(memo) => {
+            Write::Remember(memo, head) => {
                 self.log.sync()?;
-                self.note.memo = memo.map(|memo| *memo);
+                (self.note.memo, self.note.head) = (memo.map(|memo| *memo), head);
                 self.note.store(memory)?;
             }
             Write::Save(record) => {

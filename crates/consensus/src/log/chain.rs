@@ -1,6 +1,6 @@
 //! One history, named without naming each of its entries.
 
-use crate::{Identity, Run};
+use crate::{Head, Identity, Run};
 use serde::{Deserialize, Serialize};
 
 /// A stretch of history: where it starts, then the last entry of each reign in it.
@@ -43,6 +43,12 @@ impl Chain {
     pub fn shared(&self, other: &Chain) -> Option<Identity> {
         let newest_in = |a: &Chain, b: &Chain| a.0.iter().rev().copied().find(|&corner| b.contains(corner));
         [newest_in(self, other), newest_in(other, self)].into_iter().flatten().max_by_key(|entry| entry.end)
+    }
+
+    /// `head`, lowered as far as it can be without passing an entry of this chain.
+    pub fn highest_within(&self, head: Head) -> Head {
+        let corner = self.0.iter().rev().find(|corner| corner.reign.term <= head.term);
+        corner.map_or(head, |&corner| head.min(Head::of(corner)))
     }
 
     /// The entries of `run` that are in this chain.

@@ -114,7 +114,7 @@ impl Consensus {
                 *mark = shared.unwrap_or(Identity::GENESIS);
             }
             if *head != Head::OPEN_ENDED {
-                *head = (*head).min(Head::of(chain.end()));
+                *head = chain.highest_within(*head);
             }
             (*saved_head, self.refilling) = (*head, Head::of(chain.end()));
         }

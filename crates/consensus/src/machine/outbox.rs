@@ -57,7 +57,7 @@ impl Consensus {
             if self.out.record_is_stale {
                 self.save_now();
             } else if std::mem::take(&mut self.out.memo_is_stale) {
-                self.out.write(Write::Remember(self.memo()));
+                self.out.write(Write::Remember(self.memo(), self.unproven_head()));
             }
         }
         let write = self.out.writes.pop_front()?;
@@ -99,7 +99,7 @@ impl Consensus {
     /// Queues the memo and the metadata as they are now, for when a later write must not overtake them.
     pub(super) fn save_now(&mut self) {
         (self.out.memo_is_stale, self.out.record_is_stale) = (false, false);
-        self.out.write(Write::Remember(self.memo()));
+        self.out.write(Write::Remember(self.memo(), self.unproven_head()));
         self.out.write(Write::Save(self.record()));
         self.retention.saved(self.now, &self.config);
     }
@@ -107,7 +107,7 @@ impl Consensus {
     /// The memo goes first: after a crash, its chain must have all that the metadata calls committed.
     pub(super) fn mark_now(&mut self, refresh: bool) {
         if std::mem::take(&mut self.out.memo_is_stale) || self.out.record_is_stale {
-            self.out.write(Write::Remember(self.memo()));
+            self.out.write(Write::Remember(self.memo(), self.unproven_head()));
         }
         self.out.write(Write::Mark { record: self.record(), refresh });
     }

@@ -114,6 +114,7 @@ impl Consensus {
             floor: floor.rank(),
             // This is not saved until the seat moves, so that a start at a wrong address can be undone.
             head: if self.config.is_displaced(&self.seats) { Head::OPEN_ENDED } else { head },
+            permits: self.permits.held(),
             holdings: self.log.holdings().clone(),
             searched_to: if self.log.is_anchored() { Offset::MAX } else { self.repair.searched_to },
             checkpoints: self.log.checkpoints().to_vec(),
@@ -207,7 +208,7 @@ impl Consensus {
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
         let Some(survey) = &mut recovery.survey else { return };
         survey.answers[self.config.me] = Some(own);
-        let verdict = survey::decide(&self.config, &survey.answers, self.permits.held());
+        let verdict = survey::decide(&self.config, &survey.answers);
         let manifests = match verdict {
             Verdict::Lost(_) => survey::manifests_to_fetch(self.config.me, &survey.answers),
             _ => Vec::new(),

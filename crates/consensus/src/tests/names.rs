@@ -1,7 +1,7 @@
 //! Runs, chains, holdings and pieces name many things by their ends. Here each is held to a list of them all.
 
 use super::history::{chain_of, histories};
-use crate::{Chain, Holdings, Identity, Pieces, Run};
+use crate::{Chain, Head, Holdings, Identity, Pieces, Run};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::collections::BTreeSet;
@@ -35,6 +35,13 @@ proptest! {
         let (chain, at) = (chain_of(&stretch), at.index(stretch.len()));
         assert_eq!(chain.up_to(stretch[at]), chain_of(&stretch[..=at]));
         assert_eq!(chain.starting_at(stretch[at]), chain_of(&stretch[at..]));
+    }
+
+    #[test]
+    fn a_lowered_head_passes_no_entry_of_the_chain(history in histories(), ends: (Pick, Pick), at: Pick) {
+        let (stretch, head) = (history.stretch(ends), Head::of(history.pick(at)));
+        let highest = stretch.iter().map(|&entry| Head::of(entry)).filter(|&entry| entry <= head).max();
+        assert_eq!(chain_of(&stretch).highest_within(head), highest.unwrap_or(head));
     }
 
     #[test]

@@ -13,6 +13,7 @@ fn holding(intact: &[u64]) -> Answer {
         mending: false,
         floor: e(0).rank(),
         head: Head::of(e(unbroken)),
+        permits: Trios::default(),
         holdings: holdings(intact),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
@@ -52,7 +53,8 @@ fn trimmed(bad_pieces: &[u32]) -> Answer {
 fn verdict_with<const N: usize>(config: Config, permits: Trios, answered: [Answer; N]) -> Verdict {
     let mut answers = PerMember::<Option<Answer>>::default();
     answers.0.iter_mut().zip(answered).for_each(|(place, answer)| *place = Some(answer));
-    decide(&config, &answers, permits)
+    answers[config.me].iter_mut().for_each(|own| own.permits = permits);
+    decide(&config, &answers)
 }
 
 fn verdict<const N: usize>(answered: [Answer; N]) -> Verdict {
@@ -215,4 +217,14 @@ fn one_member_trusts_its_disk_but_not_a_corrupt_tail() {
         verdict_with(config(1), none, [corrupt_after(2)]),
         lost(3, None, false, LossCause::Heads(members(&[1])))
     );
+}
+
+#[test]
+fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
+    let permits = permit_for(&[1, 4, 5]);
+    let bound = || Answer { permits, ..whole(2) };
+    let finished = |permits| Answer { floor: e(3).rank(), permits, ..corrupt_after(2) };
+    let with = |last| verdict_with(config(5), permits, [bound(), serving(2), serving(2), bound(), last]);
+    assert_eq!(with(finished(Trios::default())), Verdict::Doubtful(members(&[5])));
+    assert!(matches!(with(finished(permits)), Verdict::Lost(_)));
 }

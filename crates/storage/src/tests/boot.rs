@@ -77,7 +77,7 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
     let mut start = |disk: &TestDisk, seed| {
         let opened = Storage::open(Arc::new(disk.clone()), &mut node.memory, settings(), seed, None);
         let mut boot = opened.unwrap().unwrap();
-        for write in [Write::Remember(None), Write::Save(Box::new(node.record.clone()))] {
+        for write in [Write::Remember(None, None), Write::Save(Box::new(node.record.clone()))] {
             boot.storage.write(write, &mut node.memory).unwrap();
         }
         boot.remembered
@@ -85,6 +85,17 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
     assert!(matches!(start(&node.disk, 2), Remembered::Nothing));
     assert!(matches!(start(&node.disk, 3), Remembered::ThisDisk(_)));
     assert!(matches!(start(&backup, 4), Remembered::AnotherDisk(_)));
+}
+
+#[test]
+fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
+    let mut node = filled(1);
+    let end = node.record.to_mark.end();
+    node.write(Write::Remember(None, Some(Head::of(end)))).unwrap();
+    node.harm(end.end..end.end + BLOCK, |bytes| bytes.fill(0));
+    let crashed = Storage::open(Arc::new(node.disk.clone()), &mut node.memory, settings(), 2, None);
+    assert_eq!(crashed.unwrap().unwrap().found.head, Head::of(end));
+    assert!(reopen(&node.disk).found.head > Head::of(end));
 }
 
 #[test]

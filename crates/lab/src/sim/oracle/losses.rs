@@ -127,6 +127,9 @@ impl Oracle {
         if let Cause::Injury(Injury::Unreadable(_)) = cause {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
+        let known = &mut self.nodes[member];
+        let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.identity.rank());
+        known.taken_back = taken_back.fold(known.taken_back, Rank::max);
         for entry in lost {
             let fate = entry.fate.get();
             // A tear can leave less than a word of the fill, and then looks just like damage.
@@ -385,7 +388,15 @@ impl Oracle {
         let doubts = |member| {
             let known: &Known = &self.nodes[member];
             let holds_more = || self.survey(member).iter().any(|held| held.identity.rank() >= rank);
-            known.end_hidden || known.end_blurred.is_some() || known.reached >= rank || holds_more()
+            // Its memo, or an earlier start, saw the entry before the disk took it back, and it has saved that.
+            // A saved head is no excuse alone: the node must really have written so far.
+            let saved_head = || platter::metadata(self.host(member)).saved_head;
+            let remembers = || known.taken_back >= rank && saved_head() >= Some(Head::of(entry.identity));
+            known.end_hidden
+                || known.end_blurred.is_some()
+                || known.reached >= rank
+                || holds_more()
+                || remembers()
         };
         everyone.iter().any(knows) || everyone.filter(doubts).len() >= self.setup.majority()
     }

@@ -60,6 +60,8 @@ struct Known {
     trim: Index,
     /// Where its log ended when it last served, unless its disk has lied since. Damage cannot hide that it got so far.
     reached: Rank,
+    /// The highest entry that its disk held whole and then silently lost, since it last served.
+    taken_back: Rank,
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
@@ -214,6 +216,7 @@ impl Oracle {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();
+            known.taken_back = Rank::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
