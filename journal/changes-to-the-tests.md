@@ -16,6 +16,7 @@ someone who did not write the change checks it. These are the changes that could
 | A torn repair may cost an entry past the end of the log | A boot may cut a stray on purpose | **Tightened.** A tear that shortened the log excused itself. The end before it counts too |
 | Nor need it spare an entry in a block that could not be read | No reader could have had those bytes | Sound |
 | That holds until the entry is mended, and not only until its node serves | A node can serve without meeting the block (seed 3109038) | Sound: it ends as soon as the disk shows the entry |
+| A node also doubts an entry that it had written whole, that its disk then took back, and up to which it has saved its head | Its memo had shown it that entry. With a majority in doubt, no node can tell this from a commit of which the others dropped their copies, so any safe system refuses | Sound. Alone on 64ab23f, it passes the six seeds in question and still fails the three whose refusals were needless. It trusts a saved head only as far as the node truly wrote, and only until it serves |
 | A ruined header beyond a dropped write counts as dropped | It is, byte for byte, damage to unwritten space | Sound: the disk must have lied first |
 | Only a node that has recovered is barred from voting, and only while the reign lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | Sound: no check changed |

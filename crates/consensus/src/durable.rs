@@ -124,7 +124,7 @@ pub struct Found {
     pub record: Option<Record>,
     /// The record's files are copies of the ones that it was written to.
     pub copied: bool,
-    /// The record was written on another machine.
+    /// The node has not been proven on this machine since the disk was on another.
     pub moved: bool,
     pub holdings: Holdings,
     /// How far past the mark the log may have been acknowledged.

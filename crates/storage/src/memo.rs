@@ -31,10 +31,15 @@ impl Note {
 
     /// What this says of a disk whose metadata has `run`.
     pub fn about(self, run: Option<u64>) -> Remembered {
-        if run.is_some() && (run == Some(self.run) || run == self.previous_run) {
-            Remembered::ThisDisk(self.memo)
-        } else {
-            Remembered::AnotherDisk(self.memo)
-        }
+        if self.is_of(run) { Remembered::ThisDisk(self.memo) } else { Remembered::AnotherDisk(self.memo) }
+    }
+
+    /// The head that a node left in mid-recovery, if that was on a disk whose metadata has `run`.
+    pub fn head_of(&self, run: Option<u64>) -> Option<Head> {
+        self.head.filter(|_| self.is_of(run))
+    }
+
+    fn is_of(&self, run: Option<u64>) -> bool {
+        run.is_some() && (run == Some(self.run) || run == self.previous_run)
     }
 }

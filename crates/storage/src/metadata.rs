@@ -14,6 +14,8 @@ use std::io;
 pub const COPIES: usize = 4;
 /// The copy that takes every write, marks included.
 const BUSY: usize = 3;
+/// No machine. A restart must not end the wait that follows a move (R6).
+const IN_TRANSIT: u64 = 0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Metadata {
@@ -24,6 +26,7 @@ pub struct Metadata {
     pub sequence: u64,
     /// Drawn at each start, and kept in the memo too (R6).
     pub run: u64,
+    /// Where the disk is at home. After a move it is [`IN_TRANSIT`] until the node is proven again.
     pub machine: u64,
     /// The file that this was written to (R3).
     pub origin: Origin,
@@ -65,6 +68,7 @@ pub struct Writer {
     copies: [Option<Summary>; COPIES],
     /// With honest disks, term and vote are not taken from peers either, so every copy needs them.
     rests_one: bool,
+    machine: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -86,12 +90,17 @@ impl Summary {
 
 impl Writer {
     /// `metadata.record` is never written: `save` comes first, and replaces it.
-    pub fn new(metadata: Metadata, found: &[Copy], rests_one: bool) -> Writer {
-        let mut copies = [None; COPIES];
-        for copy in found.iter().filter(|copy| copy.is_sound()) {
-            copies[copy.number] = Some(Summary::of(&copy.metadata, None));
+    pub fn new(mut metadata: Metadata, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
+        let (machine, mut copies) = (metadata.machine, [None; COPIES]);
+        if moved {
+            // No copy may rest, for the other machine's memo would take it for the disk as it left there.
+            metadata.machine = IN_TRANSIT;
+        } else {
+            for copy in found.iter().filter(|copy| copy.is_sound()) {
+                copies[copy.number] = Some(Summary::of(&copy.metadata, None));
+            }
         }
-        Writer { metadata, copies, rests_one }
+        Writer { metadata, copies, rests_one, machine }
     }
 
     /// Begins with the oldest and the bad, so that the newest good copy is the last at risk.
@@ -138,6 +147,9 @@ impl Writer {
     }
 
     fn set(&mut self, record: Record) {
+        if record.head.is_none() {
+            self.metadata.machine = self.machine;
+        }
         self.metadata.record = record;
         self.metadata.sequence += 1;
     }

@@ -114,7 +114,10 @@ impl Storage {
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         let newest = copies.iter().max_by_key(|copy| copy.metadata.sequence);
         let last_run = newest.as_ref().map(|copy| copy.metadata.run);
-        let noted_head = note.as_ref().and_then(|note| note.head);
+        let moved = newest.is_some_and(|copy| copy.metadata.machine != memory.machine());
+        let copied = newest.is_some_and(|copy| copy.copied);
+        // A copy has its original's run id, and a disk that ran elsewhere may have forgotten the one that it got there.
+        let noted_head = note.as_ref().filter(|_| !copied && !moved).and_then(|note| note.head_of(last_run));
         let remembered = note.map_or(Remembered::Nothing, |note| note.about(last_run));
         let record = newest.as_ref().map(|copy| &copy.metadata.record);
 
@@ -135,6 +138,7 @@ impl Storage {
                     record: Record::founding(&[]),
                 },
                 &copies,
+                moved,
                 settings.may_lie,
             ),
             checkpoints: Checkpoints::new(disk, cluster),
@@ -171,13 +175,11 @@ impl Storage {
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
         let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
         let head = if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) };
-        // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
-        let copied = newest.as_ref().is_some_and(|copy| copy.copied);
-        let noted_head = noted_head.filter(|_| !copied && matches!(remembered, Remembered::ThisDisk(None)));
         let found = Found {
             copied,
-            moved: newest.as_ref().is_some_and(|copy| copy.metadata.machine != memory.machine()),
+            moved,
             holdings: scan.holdings,
+            // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
             head: noted_head.map_or(head, |noted| head.min(noted)),
             searched_to: scan.searched_to,
             trim: scan.trim,

@@ -105,7 +105,7 @@ impl Consensus {
         self.follow_nobody("an operator has ruled on the history");
         (self.term, self.vote, self.halted) = (self.term.max(ruling.era.term), Vote::Spent, None);
         self.permits = Permits::new(Trios::ALL);
-        self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now));
+        self.recovery = Some(Recovery::new(&mut self.rng, self.now));
         self.retention = Retention::new(self.now);
         self.forget_reported_losses();
         self.raise_seats(ruling.seats.clone());

@@ -51,6 +51,8 @@ pub struct Consensus {
     rounds: Rounds,
     /// Set from the first survey until the node serves again. Meanwhile it acknowledges nothing.
     recovery: Option<Recovery>,
+    /// No recovery ends before this, whatever begins it anew: the disk or the seat has moved (R6, R7).
+    quiet_until: Time,
     repair: Repair,
     retention: Retention,
     peers: PerMember<Peer>,

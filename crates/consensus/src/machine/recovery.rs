@@ -20,7 +20,6 @@ pub struct Recovery {
     waiting_for: Option<Members>,
     /// When the survey last gave a target.
     since: Time,
-    quiet_until: Time,
 }
 
 #[derive(Default)]
@@ -36,14 +35,14 @@ struct Survey {
 }
 
 impl Recovery {
-    pub fn new(rng: &mut Rng, now: Time, quiet_until: Time) -> Recovery {
+    pub fn new(rng: &mut Rng, now: Time) -> Recovery {
         let (id, survey) = (RecoveryId::draw(rng), Some(Survey::default()));
-        Recovery { id, survey, loss: None, waiting_for: None, since: now, quiet_until }
+        Recovery { id, survey, loss: None, waiting_for: None, since: now }
     }
 
     /// For a node that has been told its target.
     pub fn with_target(rng: &mut Rng, now: Time) -> Recovery {
-        Recovery { survey: None, ..Recovery::new(rng, now, now) }
+        Recovery { survey: None, ..Recovery::new(rng, now) }
     }
 
     pub fn obstacle(&self) -> Option<Condition> {
@@ -93,7 +92,7 @@ impl Consensus {
         self.repair.has_looked_again = true;
         if loss.is_some() && !self.is_serving() {
             let (rng, now) = (&mut self.rng, self.now);
-            self.recovery.get_or_insert_with(|| Recovery::new(rng, now, now)).loss = loss;
+            self.recovery.get_or_insert_with(|| Recovery::new(rng, now)).loss = loss;
         }
     }
 }
@@ -128,7 +127,7 @@ impl Consensus {
     /// Nobody has what this node lacks: it is time to ask whether it is needed at all.
     pub(super) fn on_repair_stalled(&mut self) {
         match &mut self.recovery {
-            None => self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now)),
+            None => self.recovery = Some(Recovery::new(&mut self.rng, self.now)),
             Some(recovery) if recovery.survey.is_some() => return,
             Some(recovery) if self.now < recovery.since + self.config.election_timeout / 2 => return,
             Some(recovery) => recovery.survey = Some(Survey::default()),
@@ -142,7 +141,8 @@ impl Consensus {
         let (mark, head) = (self.mark_and_head().0, Head::OPEN_ENDED);
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.permits = Permits::new(Trios::ALL);
-        self.recovery = Some(Recovery::new(&mut self.rng, self.now, self.now + self.config.fsync_window));
+        self.recovery = Some(Recovery::new(&mut self.rng, self.now));
+        self.quiet_until = self.now + self.config.fsync_window;
         self.resign("its seat has moved");
         self.new_stamp();
     }
@@ -162,7 +162,7 @@ impl Consensus {
             self.stand_soon();
         } else if recovery.survey.is_some() {
             self.advance_survey();
-        } else if self.log.is_whole() && recovery.quiet_until <= self.now {
+        } else if self.log.is_whole() && self.quiet_until <= self.now {
             self.finish_recovery();
         }
     }

@@ -1,6 +1,6 @@
 //! What a start makes of files that are missing, short, ruined or someone else's.
 
-use super::disk::TestDisk;
+use super::disk::{TestDisk, TestMemory};
 use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, open, reopen, settings};
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
@@ -96,6 +96,18 @@ fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
     let crashed = Storage::open(Arc::new(node.disk.clone()), &mut node.memory, settings(), 2, None);
     assert_eq!(crashed.unwrap().unwrap().found.head, Head::of(end));
     assert!(reopen(&node.disk).found.head > Head::of(end));
+}
+
+#[test]
+fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows() {
+    let (node, mut memory) = (filled(1), TestMemory::default());
+    memory.is_elsewhere = true;
+    let runs = || (0..COPIES).map(|copy| metadata::read(&node.disk, copy).unwrap().metadata.run);
+    let old_run = runs().next_back().unwrap();
+    let opened = Storage::open(Arc::new(node.disk.clone()), &mut memory, settings(), 2, None);
+    let save = Write::Save(Box::new(node.record.clone()));
+    opened.unwrap().unwrap().storage.write(save, &mut memory).unwrap();
+    assert!(runs().all(|run| run != old_run));
 }
 
 #[test]

@@ -130,24 +130,27 @@ impl File for TestFile {
 }
 
 #[derive(Default)]
-pub struct TestMemory(pub Option<Vec<u8>>);
+pub struct TestMemory {
+    memo: Option<Vec<u8>>,
+    pub is_elsewhere: bool,
+}
 
 impl Memory for TestMemory {
     fn machine(&self) -> u64 {
-        1
+        1 + u64::from(self.is_elsewhere)
     }
 
     fn load(&mut self) -> Option<Vec<u8>> {
-        self.0.clone()
+        self.memo.clone()
     }
 
     fn store(&mut self, memo: &[u8]) -> io::Result<()> {
-        self.0 = Some(memo.into());
+        self.memo = Some(memo.into());
         Ok(())
     }
 
     fn delete(&mut self) -> io::Result<()> {
-        self.0 = None;
+        self.memo = None;
         Ok(())
     }
 }
