@@ -185,12 +185,7 @@ fn older_images_of_three_disks() -> Result<()> {
         newer.try_for_each(std::fs::remove_file)?;
         image.iter().try_for_each(|(path, bytes)| std::fs::write(path, bytes))?;
     }
-    story.cut_off(&[d, e]);
-    story.start(&[a, b, c])?;
-    story.expect_waiting(&[a, b, c], &[d, e])?;
-    story.heal();
-    story.expect_writes("the survivors were back")?;
-    story.finish()
+    story.finish_needing_the_survivors([a, b, c], [d, e])
 }
 
 #[test]

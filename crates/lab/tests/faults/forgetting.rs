@@ -18,12 +18,7 @@ fn three_that_forgot_their_newest_writes_do_not_elect_among_themselves() -> Resu
     let value = story.clients.write(a)?;
     story.forgetful_power_loss(&[a, b, c], WINDOW, Remains::Nothing)?;
     [a, b, c].iter().try_for_each(|&node| expect_forgotten(&story, node, &value))?;
-    story.cut_off(&[d, e]);
-    story.start(&[a, b, c])?;
-    story.expect_waiting(&[a, b, c], &[d, e])?;
-    story.heal();
-    story.expect_writes("the survivors were back")?;
-    story.finish()
+    story.finish_needing_the_survivors([a, b, c], [d, e])
 }
 
 /// In plain Raft the three would have acknowledged writes that then exist nowhere.

@@ -160,6 +160,16 @@ impl Story {
         self.end()
     }
 
+    /// The three come back by themselves, and must wait until they hear the two.
+    pub fn finish_needing_the_survivors(mut self, three: [usize; 3], survivors: [usize; 2]) -> Result<()> {
+        self.cut_off(&survivors);
+        self.start(&three)?;
+        self.expect_waiting(&three, &survivors)?;
+        self.heal();
+        self.expect_writes("the survivors were back")?;
+        self.finish()
+    }
+
     /// For a story that rightly ends in refusal.
     pub fn end(mut self) -> Result<()> {
         self.all().into_iter().try_for_each(|i| self[i].check_alive())?;
