@@ -2,8 +2,8 @@
 
 use crate::permits::Trios;
 use crate::{
-    Batch, Chain, Checkpoint, Holdings, Identity, Index, Loss, LossCause, Member, Offset, Ruling, Run, Seats,
-    Term,
+    Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Loss, LossCause, Member, Offset, Ruling, Run,
+    Seats, Term,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,23 +44,6 @@ impl Halt {
             }
             Halt::Fenced => Loss { first: Index(0), last: None, certain: false, cause: LossCause::Fenced },
         }
-    }
-}
-
-/// A bound on the entries that a node may have acknowledged. It is in bytes, not indexes, because that
-/// much can still be told of entries that are ruined.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Head {
-    pub term: Term,
-    pub end: Offset,
-}
-
-impl Head {
-    /// The node cannot tell where its log ended.
-    pub const OPEN_ENDED: Head = Head { term: Term(u32::MAX), end: Offset::MAX };
-
-    pub fn of(entry: Identity) -> Head {
-        Head { term: entry.reign.term, end: entry.end }
     }
 }
 

@@ -159,3 +159,20 @@ impl fmt::Debug for Batch {
         self.run.fmt(f)
     }
 }
+
+/// A bound on the entries that a node may have acknowledged. It is in bytes, not indexes, because that
+/// much can still be told of entries that are ruined.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Head {
+    pub term: Term,
+    pub end: Offset,
+}
+
+impl Head {
+    /// The node cannot tell where its log ended.
+    pub const OPEN_ENDED: Head = Head { term: Term(u32::MAX), end: Offset::MAX };
+
+    pub fn of(entry: Identity) -> Head {
+        Head { term: entry.reign.term, end: entry.end }
+    }
+}

@@ -25,16 +25,16 @@ mod survey;
 mod tests;
 
 pub use config::Config;
-pub use durable::{Found, Head, Memo, Promises, Record, Remembered, Write};
+pub use durable::{Found, Memo, Promises, Record, Remembered, Write};
 pub use event::{Event, Task};
-pub use identity::{Batch, Hash, Identity, Index, Offset, Rank, Reign, Run, Term};
-pub use log::{Chain, Checkpoint, Holdings, Log, Pieces, Stage};
+pub use identity::{Batch, Hash, Head, Identity, Index, Offset, Rank, Reign, Run, Term};
+pub use log::{Chain, Checkpoint, Holdings, Log, Pieces, Ruling, Stage};
 pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{Goods, Message, Want};
 pub use permits::Trios;
 pub use rng::Rng;
-pub use ruling::{Ruling, Salvage, Testimony, next_era, salvage};
+pub use ruling::{Salvage, Testimony, next_era, salvage};
 pub use seats::Seats;
 pub use survey::{Grounds, Loss, LossCause};
 

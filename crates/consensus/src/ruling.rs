@@ -4,37 +4,14 @@
 //! belongs to the history if it is in the ruling's chain or of such a term, and a member that turns up
 //! later can sort its own disk.
 
-use crate::seats::Moves;
 use crate::survey::{Answer, lacking_everywhere};
-use crate::{Chain, Head, Identity, Index, Member, Members, PerMember, Reign, Run, Seats, Term};
+use crate::{Chain, Head, Identity, Index, Member, Members, PerMember, Reign, Ruling, Run, Seats, Term};
 use serde::{Deserialize, Serialize};
 
 /// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
 pub(crate) const TERM_JUMP: u32 = 100_000;
 /// Nor can they have written this many entries that no one else has heard of.
 const UNHEARD_OF: u64 = 1_000_000_000;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ruling {
-    /// The era's first term, and a nonce that orders two rulings made at once.
-    pub era: Reign,
-    /// What is kept of the old history.
-    pub chain: Chain,
-    pub trim: Identity,
-    /// More than all the entries of all earlier eras together, so a counter that goes on from here never falls.
-    pub ceiling: u64,
-    pub(crate) seats: Moves,
-}
-
-impl Ruling {
-    pub fn admits(&self, entry: Identity) -> bool {
-        entry.reign.term >= self.era.term || self.chain.contains(entry)
-    }
-
-    pub(crate) fn admitted_part(&self, run: &Run) -> Option<Run> {
-        if run.reign().term >= self.era.term { Some(*run) } else { self.chain.overlap(run) }
-    }
-}
 
 /// What one member tells `caulk recover`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

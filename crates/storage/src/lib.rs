@@ -34,6 +34,7 @@ pub use draft::Draft;
 pub use entry::{Content, Entry, HEADER_BYTES, MAX_PAYLOAD_BYTES, entries, verify};
 pub use failure::Failure;
 pub use inspect::{Inspection, inspect};
+pub use metadata::ANY_MEMBER;
 pub use reader::{ReadError, Reader, Suspect};
 pub use segments::Spare;
-pub use storage::{ANY_MEMBER, Boot, Effort, OpenError, Settings, Storage};
+pub use storage::{Boot, Effort, OpenError, Settings, Storage};

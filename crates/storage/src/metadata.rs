@@ -11,6 +11,9 @@ use caulk_consensus::{Offset, Record, Trios};
 use serde::{Deserialize, Serialize};
 use std::io;
 
+/// The owner of a restored directory that no member has run on yet.
+pub const ANY_MEMBER: &str = "";
+
 pub const COPIES: usize = 4;
 /// The copy that takes every write, marks included.
 const BUSY: usize = 3;
@@ -45,7 +48,7 @@ pub struct Copy {
 
 impl Copy {
     fn is_sound(&self) -> bool {
-        !self.copied && !self.overlong && self.metadata.member != crate::ANY_MEMBER
+        !self.copied && !self.overlong && self.metadata.member != ANY_MEMBER
     }
 }
 

@@ -15,9 +15,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-/// The owner of a restored directory that no member has run on yet.
-pub const ANY_MEMBER: &str = "";
-
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub member: String,
@@ -433,7 +430,7 @@ pub(crate) fn identify(
     member: &str,
 ) -> Result<(Option<ClusterId>, Vec<Copy>), OpenError> {
     let (mut own, others): (Vec<Copy>, Vec<Copy>) =
-        copies.into_iter().partition(|c| [member, ANY_MEMBER].contains(&c.metadata.member.as_str()));
+        copies.into_iter().partition(|c| [member, crate::ANY_MEMBER].contains(&c.metadata.member.as_str()));
     if let [first, second, ..] = &others[..]
         && first.metadata.member == second.metadata.member
     {

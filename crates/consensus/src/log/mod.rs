@@ -6,12 +6,14 @@
 mod chain;
 mod checkpoint;
 mod holdings;
+mod kept;
 
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, Pieces, Stage};
 pub use holdings::Holdings;
+pub use kept::Ruling;
 
-use crate::{Batch, Identity, Ruling, Run};
+use crate::{Batch, Identity, Run};
 use std::collections::VecDeque;
 
 #[derive(Debug)]

@@ -4,6 +4,7 @@
 //! its place. A seed fixes a cluster's settings and its faults, though not their timing against the load.
 
 mod ailment;
+mod course;
 mod life;
 mod refusal;
 mod rounds;
@@ -72,7 +73,7 @@ pub fn run(args: Args) -> Result<Report> {
     let next_seed = AtomicU64::new(seed);
     let work = || loop {
         let seed = next_seed.fetch_add(1, Ordering::Relaxed);
-        if let Err(failure) = life::live(seed, &dir, end.min(Instant::now() + LIFETIME), &report) {
+        if let Err(failure) = course::live(seed, &dir, end.min(Instant::now() + LIFETIME), &report) {
             report.lock().count(seed, failure);
         }
         if Instant::now() >= end || report.lock().failures.len() >= MAX_FAILURES {

@@ -65,7 +65,7 @@ pub async fn run(args: Args) -> Result<Report> {
         for run in 1..=args.runs {
             for &system in systems {
                 let name = format!("{scenario}, run {run}, {system}");
-                let mut cluster = system.start(scenario, &args).await.context(name.clone())?;
+                let mut cluster = system.start(scenario.setting(), &args).await.context(name.clone())?;
                 let measured = scenario.measure(&mut cluster, system, &args, &threads).await;
                 let run = cluster.keep_on_error(measured).context(name.clone())?;
                 eprintln!("== {name}\n{}\nchecks   {}", run.window, run.checks);

@@ -1,6 +1,7 @@
 //! The work that both systems are given, and what goes wrong while they do it.
 
-use super::{Args, System, tls};
+use super::system::{Setting, System};
+use super::{Args, tls};
 use crate::cluster::Cluster;
 use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
 use crate::usage::Usage;
@@ -54,6 +55,14 @@ pub struct Run {
 }
 
 impl Scenario {
+    pub fn setting(self) -> Setting {
+        match self {
+            Scenario::SlowFsync => Setting::SlowFsync,
+            Scenario::Tls => Setting::Tls,
+            _ => Setting::Usual,
+        }
+    }
+
     fn mix(self) -> Mix {
         match self {
             Scenario::ReadHeavy => Mix::ReadHeavy,

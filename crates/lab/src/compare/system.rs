@@ -1,6 +1,6 @@
 //! The two systems: how each is installed, tuned and started.
 
-use super::{Args, Scenario, tls};
+use super::{Args, tls};
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program};
 use crate::load::{self, Endpoint};
 use anyhow::{Context, Result, ensure};
@@ -33,9 +33,17 @@ impl std::fmt::Display for System {
     }
 }
 
+/// What a scenario asks of a cluster before it starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Setting {
+    Usual,
+    SlowFsync,
+    Tls,
+}
+
 impl System {
     /// A new cluster of five, with a leader.
-    pub async fn start(self, scenario: Scenario, args: &Args) -> Result<Cluster> {
+    pub async fn start(self, setting: Setting, args: &Args) -> Result<Cluster> {
         let (program, flags, mut launcher) = match self {
             System::Caulk => {
                 let retain = format!("--retain-bytes={}", args.log_size);
@@ -48,14 +56,14 @@ impl System {
                 (Program::Etcd(etcd), ETCD_FLAGS.map(String::from).into(), launcher)
             }
         };
-        if scenario == Scenario::SlowFsync {
+        if setting == Setting::SlowFsync {
             Command::new("strace").arg("-V").output().context("this scenario needs strace")?;
             launcher.extend(SLOW_FSYNC.split_whitespace().map(String::from));
         }
         let options = Options { program, args: flags, parent: args.dir.clone(), ..Options::default() };
         let mut cluster = Cluster::new(&options)?;
         cluster.all().into_iter().for_each(|i| cluster[i].launcher = launcher.clone());
-        if scenario == Scenario::Tls {
+        if setting == Setting::Tls {
             tls::secure(&mut cluster)?;
         }
         let started = self.found(&mut cluster).await;

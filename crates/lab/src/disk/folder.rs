@@ -1,20 +1,24 @@
 //! A real data directory as a medium. Its journal is kept in files, because the process may be killed.
 
+use super::faults::Faults;
 use super::journal::{Gauge, Medium, Record};
-use super::layer::FaultyDisk;
-use super::steering::{Faults, Steered, wall_clock};
 use caulk_storage::{Disk, File, Origin};
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime};
 
 /// The journal is a series of files, its pages, that each span at most this long.
 const PAGE_SPAN: Duration = Duration::from_secs(1);
 /// How far back it reaches: beyond the default fsync window. An older change is durable, synced or not.
 const REACH: Duration = Duration::from_secs(3);
+
+/// The clock that real processes and their harness share.
+pub fn wall_clock() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
 
 /// Each process that touches a node's disk makes one of these, from the same two paths.
 pub struct Folder {
@@ -31,12 +35,6 @@ impl Folder {
         let held = data.with_added_extension("held");
         [data, side, &held].into_iter().try_for_each(fs::create_dir_all)?;
         Ok(Folder { data: data.into(), side: side.into(), held, page: Mutex::new(None) })
-    }
-
-    /// Puts the faulty layer over `device`, which is the product's own view of the data directory.
-    pub fn wrap(self, device: Arc<dyn Disk>) -> Arc<dyn Disk> {
-        let folder = Arc::new(self);
-        Arc::new(FaultyDisk::new(device, folder.clone(), Arc::new(Steered::new(folder))))
     }
 
     /// Takes effect within a few milliseconds, and lasts across restarts until it is called again.

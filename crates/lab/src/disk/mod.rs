@@ -12,6 +12,7 @@
 //! [`damage`] works on a medium directly, whether its node runs or not.
 
 pub mod damage;
+mod faults;
 mod folder;
 mod journal;
 mod layer;
@@ -20,12 +21,13 @@ mod power;
 mod steering;
 
 pub use fastrand::Rng;
-pub use folder::Folder;
+pub use faults::Faults;
+pub use folder::{Folder, wall_clock};
 pub use journal::{Change, Gauge, Medium, Record};
 pub use layer::{Call, Fate, FaultyDisk, Gremlin};
 pub use memory::{Image, MemoryDisk};
 pub use power::{Aftermath, PowerLoss, Remains, lose_power};
-pub use steering::{Faults, Steered, wall_clock};
+pub use steering::Steered;
 
 #[cfg(test)]
 mod tests;

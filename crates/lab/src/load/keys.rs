@@ -3,9 +3,9 @@
 //! A full linearizability check cannot keep up with a benchmark. etcd's revisions allow a cheap one: each answer
 //! names the revision that it shows, and a value ends with a digest of its key and its random bytes.
 
-use super::mix::Shape;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::Serialize;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -16,6 +16,13 @@ const WORD: usize = 8;
 /// Versions kept for a key that always has calls under way. Answers older than these are only partly checked.
 const VERSIONS_KEPT: usize = 64;
 const EXAMPLES_KEPT: usize = 10;
+
+/// How many keys there are, and how long their values are on average.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Shape {
+    pub keys: u32,
+    pub value_bytes: usize,
+}
 
 pub struct Keys {
     pub shape: Shape,

@@ -1,16 +1,9 @@
 //! What a load is made of: the state that it works on, and the blend of its calls.
 
-use super::Keys;
+use super::keys::{Keys, Shape};
 use clap::ValueEnum;
 use serde::Serialize;
 use std::time::Duration;
-
-/// How many keys there are, and how long their values are on average.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Shape {
-    pub keys: u32,
-    pub value_bytes: usize,
-}
 
 /// The two reference states. With its name, a key takes 430 B in one and 2 kB in the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]

@@ -16,9 +16,9 @@ mod watch;
 pub use bulk::{fill_log, first_read, gather, leader, populate, put_once, reachable};
 pub use checks::Checks;
 pub use grpc::{Endpoint, plain};
-pub use keys::Keys;
+pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};
-pub use mix::{Blend, Mix, Shape, State};
+pub use mix::{Blend, Mix, State};
 pub use threads::Threads;
 
 use calls::Client;

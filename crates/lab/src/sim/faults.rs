@@ -1,35 +1,17 @@
 //! The faults themselves. Which to apply, and when, is up to a schedule or a script.
 
 use super::dice::Dice;
+use super::mishap::{Blow, Injury};
 use super::oracle::Cause;
 use super::outcome::Check;
 use super::setup::BLOCK_BYTES;
 use super::trace::note;
 use super::world::World;
-use crate::disk::damage::{self, Harm, Spot};
+use crate::disk::damage::{self, Harm};
 use crate::disk::{PowerLoss, Remains, lose_power};
 use caulk_consensus::Member;
 use caulk_storage::Disk;
 use std::time::Duration;
-
-/// How a process ends.
-#[derive(Clone, Copy, Debug)]
-pub enum Blow {
-    Crash,
-    PowerLoss { forget: Duration, remains: Remains },
-}
-
-/// What can happen to a disk, whether its node runs or not.
-#[derive(Clone, Debug)]
-pub enum Injury {
-    At(Harm, Spot),
-    /// Reading that block fails until it is written.
-    Unreadable(Spot),
-    AllMetadata,
-    Wipe,
-    /// The site's backup is put back.
-    OlderCopy,
-}
 
 impl World {
     /// The power can also fail on a machine whose node is already down.

@@ -3,7 +3,7 @@
 //! Random bytes never get past a checksum. So an input is a list of edits to something real, taken from a
 //! simulated cluster in mid-work, and the checksum is then made good. `fuzz/` runs these under libFuzzer.
 
-use super::faults::Blow;
+use super::mishap::Blow;
 use super::outcome::{Check, Stop};
 use super::panics;
 use super::process::Input;

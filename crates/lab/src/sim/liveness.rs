@@ -1,7 +1,7 @@
 //! The fair part of a run: once the faults have stopped, the cluster must resume, or refuse for a true reason.
 
 use super::dice::{Dice, millis};
-use super::faults::{Blow, Injury};
+use super::mishap::{Blow, Injury};
 use super::outcome::{Check, Stop, require};
 use super::process::Deed;
 use super::trace::{note, standing};

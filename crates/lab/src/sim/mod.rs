@@ -4,13 +4,14 @@
 //! |---|---|
 //! | `setup` | what a seed switches on |
 //! | `world`, `process`, `host`, `network` | how time passes, and how a node is fed |
-//! | `faults` | what can go wrong |
+//! | `mishap`, `faults` | what can go wrong |
 //! | `schedule`, `liveness` | when it does, and what the cluster owes once it has stopped |
 //! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
 //! | `clients` | what the answers must be |
-//! | `moving`, `ruling` | what an operator does: replace a machine, or rule on a refusal |
+//! | `moving`, `ruling`, `aftermath` | what an operator does: replace a machine, or rule on a refusal |
 //! | `script`, `fuzz` | stories that are written by hand instead, and forged bytes |
 
+mod aftermath;
 mod campaign;
 mod clients;
 mod dice;
@@ -19,6 +20,7 @@ mod faults;
 pub mod fuzz;
 mod host;
 mod liveness;
+mod mishap;
 mod moving;
 mod network;
 mod oracle;

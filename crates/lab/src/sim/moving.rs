@@ -5,22 +5,13 @@
 //! node in common would commit different entries, and the oracle would see history rewritten.
 
 use super::dice::{Dice, union};
-use super::faults::Blow;
 use super::host::Host;
+use super::mishap::Blow;
 use super::outcome::Check;
 use super::setup::address;
 use super::trace::note;
-use super::world::{Event, Site, World};
-use caulk_consensus::{Member, Members};
-
-pub struct Twin {
-    pub member: Member,
-    /// Messages reach either machine whichever address they are sent to, so that only the seats keep order.
-    pub hears_all: bool,
-    /// The machine that stands still, and what was on its way to it from its own jobs.
-    site: Site,
-    events: Vec<Event>,
-}
+use super::world::{Site, Twin, World};
+use caulk_consensus::Members;
 
 impl World {
     pub fn machine_is_replaced(&mut self) -> Check {

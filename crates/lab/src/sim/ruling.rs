@@ -3,6 +3,7 @@
 //! The usual judges know of one history, so they retire here and [`Aftermath`] takes over. It demands that
 //! each era has one history, that the revision never falls, and that in the end every node serves the same.
 
+use super::aftermath::Aftermath;
 use super::dice::Dice;
 use super::oracle::Sighting;
 use super::outcome::{Check, Stop, require};
@@ -10,28 +11,14 @@ use super::process::Input;
 use super::trace::note;
 use super::world::World;
 use caulk_consensus::{Identity, Member, Members, Reign};
-use caulk_node::kv::{Command, Keys, Op, Put, Range, Response, Revision};
+use caulk_node::kv::{Command, Keys, Op, Put, Range};
 use caulk_node::{Error, Plan, RecoverError, RecoverStep, Reply, Request, RequestId, State, Statement};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// For all the rulings that hidden damage may call for, one after another.
 const RESUME_WITHIN: Duration = Duration::from_secs(60);
 /// Above the ids of the clients that went before.
 const FIRST_ID: u64 = 1 << 32;
-
-#[derive(Default)]
-pub struct Aftermath {
-    /// The era that each node was last seen in.
-    eras: BTreeMap<Member, Reign>,
-    commits: BTreeMap<Reign, Identity>,
-    /// The highest revision that a client has had from each era.
-    shown: BTreeMap<Reign, Revision>,
-    /// For each request, its node's era and the time when it was sent, and its answer.
-    calls: Vec<(Reign, Duration, Option<Response>)>,
-    newest_write: Option<Duration>,
-    has_ruled: bool,
-}
 
 fn everything(serializable: bool) -> Request {
     let range = Range { keys: Keys { key: "a".into(), end: "z".into() }, ..Range::default() };

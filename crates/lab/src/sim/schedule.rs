@@ -4,7 +4,7 @@
 //! a commit), and the next often belongs to those who know least about it.
 
 use super::dice::{Dice, millis, union};
-use super::faults::{Blow, Injury};
+use super::mishap::{Blow, Injury};
 use super::network::Weather;
 use super::outcome::Check;
 use super::process::{Deed, Input};

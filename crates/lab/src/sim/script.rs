@@ -5,7 +5,7 @@
 
 use super::clients::{linearizable, signed};
 use super::dice::millis;
-use super::faults::{Blow, Injury};
+use super::mishap::{Blow, Injury};
 use super::oracle::Written;
 use super::outcome::Stop;
 use super::process::Input;

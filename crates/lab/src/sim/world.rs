@@ -1,14 +1,14 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
+use super::aftermath::Aftermath;
 use super::clients::Clients;
 use super::dice::Dice;
 use super::host::{Activity, Host};
-use super::moving::Twin;
+use super::mishap::Blow;
 use super::network::{Network, Packet};
 use super::oracle::{Oracle, Sighting};
 use super::outcome::{Check, Stop, Tally, require};
 use super::process::{Deed, Input, Process, deeds};
-use super::ruling::Aftermath;
 use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note, standing};
 use crate::disk::Rng;
@@ -54,7 +54,7 @@ pub struct Site {
     pub process: Option<Process>,
     pub backup: Option<Backup>,
     /// What happens when the host's fuse blows.
-    pub doom: Option<super::faults::Blow>,
+    pub doom: Option<Blow>,
     /// Counts the processes that have run here.
     pub life: u64,
     pub address: String,
@@ -66,6 +66,16 @@ impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
         Site { host, process: None, backup: None, doom: None, life: 0, address, dials: BTreeMap::new() }
     }
+}
+
+/// The other machine of a member that has two. See `moving`.
+pub struct Twin {
+    pub member: Member,
+    /// Messages reach either machine whichever address they are sent to, so that only the seats keep order.
+    pub hears_all: bool,
+    /// The machine that stands still, and what was on its way to it from its own jobs.
+    pub site: Site,
+    pub events: Vec<Event>,
 }
 
 pub enum Event {

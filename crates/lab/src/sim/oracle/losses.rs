@@ -4,7 +4,7 @@ use super::ledger::Fate;
 use super::{Known, Oracle, Written, format, platter};
 use crate::disk::damage::Harm;
 use crate::disk::{PowerLoss, Remains, Rng, lose_power};
-use crate::sim::faults::Injury;
+use crate::sim::mishap::Injury;
 use crate::sim::outcome::{Excuse, Stop};
 use crate::sim::setup::BLOCK_BYTES;
 use caulk_consensus::{Head, Identity, Index, Member, Members, Offset, Rank};

@@ -1,0 +1,125 @@
+//! The course of one cluster's life: its founding, round after round, the check of its record, and a catastrophe.
+
+use super::life::{Failure, Life, Round, pick};
+use super::{Report, rounds};
+use crate::clients::Clients;
+use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use crate::disk::Rng;
+use anyhow::{Context, anyhow, ensure};
+use caulk_node::State;
+use parking_lot::Mutex;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+const CLIENT_REST: Duration = Duration::from_millis(50);
+
+pub fn live(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
+    let mut rng = Rng::with_seed(seed);
+    let window = Duration::from_millis(pick(&mut rng, &[0, 300, 300, 300, 2000, 2000]));
+    let cluster = Cluster::found(&options(&mut rng, window, dir))?;
+    let clients = Clients::idle(&cluster, CLIENT_REST)?;
+    let (backups, round) = Default::default();
+    let mut life = Life { cluster, rng, window, backups, round, clients, report };
+    let result = life.play_until(end);
+
+    let (progress, mut report) = (life.clients.progress(), report.lock());
+    report.clusters += 1;
+    report.operations += progress.answered;
+    report.acknowledged_writes += progress.writes_acknowledged;
+    drop(report);
+    result.map_err(|failure| life.explain(failure))
+}
+
+/// Small segments and little retention, so that checkpoints and trimming never rest.
+fn options(rng: &mut Rng, window: Duration, dir: &Path) -> Options {
+    let flags = [
+        ("--fsync-window", format!("{}ms", window.as_millis())),
+        ("--segment-bytes", pick(rng, &["64KiB", "256KiB", "256KiB"]).into()),
+        ("--retain-bytes", pick(rng, &["512KiB", "2MiB", "8MiB"]).into()),
+        ("--pin-bytes", pick(rng, &["2MiB", "1GiB"]).into()),
+        ("--slice-bytes", pick(rng, &["64KiB", "1MiB"]).into()),
+        ("--verify-on-start", pick(rng, &["tail", "budget", "full"]).into()),
+    ];
+    let args = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]).collect();
+    let nodes = pick(rng, &[3, 5, 5, 5, 5, 5]);
+    Options { nodes, program: Program::Lab, args, links: true, parent: dir.into(), ..Options::default() }
+}
+
+impl Life<'_> {
+    fn play_until(&mut self, end: Instant) -> Result<(), Failure> {
+        self.clients.start();
+        self.settle()?;
+        loop {
+            rounds::play_one(self)?;
+            self.settle()?;
+            if Instant::now() >= end {
+                break;
+            }
+        }
+        self.check_record()?;
+        self.face_catastrophe()
+    }
+
+    fn check_record(&mut self) -> anyhow::Result<()> {
+        let violations = self.clients.finish(&self.cluster)?;
+        ensure!(violations.is_empty(), "{}", violations.join("\n"));
+        self.cluster.stop_and_inspect()
+    }
+
+    /// Promise 2. No one knows what has survived, so the cluster may mend itself, with every write, or report a
+    /// loss. It may not go on without a write, or just wait.
+    fn face_catastrophe(&mut self) -> Result<(), Failure> {
+        self.clients.start();
+        self.settle()?;
+        self.linger(1000)?;
+        rounds::catastrophe(self)?;
+        let is_lost = |node| self.cluster[node].status().is_ok_and(|status| status.state == State::Lost);
+        let verdict = || match self.cluster.all().into_iter().all(is_lost) {
+            true => Some(true),
+            false => self.cluster.is_whole().then_some(false),
+        };
+        let lost = poll(PROMISED_RECOVERY, verdict).context("after a catastrophe, neither whole nor lost");
+        if lost.map_err(Failure::NeedlessRefusal)? {
+            self.tally("catastrophe: loss reported");
+            let since = Instant::now();
+            std::thread::sleep(self.window + Duration::from_secs(1));
+            if self.clients.wrote_since(since) {
+                return Err(anyhow!("a write was acknowledged after every node had reported a loss").into());
+            }
+            return Ok(());
+        }
+        self.tally("catastrophe: mended");
+        self.demand_writes("it had mended itself")?;
+        Ok(self.check_record()?)
+    }
+
+    /// Ends every fault, and demands that the cluster become whole. The next round can count on five good copies.
+    fn settle(&mut self) -> Result<(), Failure> {
+        self.cluster.heal();
+        self.cluster.all().into_iter().try_for_each(|node| self.cure(node))?;
+        self.demand_writes("all were back")?;
+        let unaware = Vec::from_iter(self.round.unaware.iter().copied());
+        self.crash(&unaware)?;
+        self.cluster.start(&unaware)?;
+        self.cluster.wait_until_whole().map_err(Failure::NeedlessRefusal)?;
+        let losses_reported = self.clients.progress().losses_reported;
+        if losses_reported > self.round.losses_reported_before && self.round.excused.is_empty() {
+            return Err(Failure::NeedlessRefusal(anyhow!("clients were told of a loss, and there was none")));
+        }
+        self.round = Round { losses_reported_before: losses_reported, ..Round::default() };
+        Ok(())
+    }
+
+    /// A process that has ended by itself explains whatever else went wrong.
+    fn explain(&mut self, failure: Failure) -> Failure {
+        let ended = self.cluster.all().into_iter().try_for_each(|node| self.cluster[node].check_alive());
+        let (flags, nodes) = (self.cluster[0].args.join(" "), self.cluster.describe());
+        let kept = self.cluster.keep().display();
+        let explain =
+            |error: anyhow::Error| anyhow!("{error:#}\nflags: {flags}\n{nodes}\nlogs and files: {kept}");
+        match (ended, failure) {
+            (Err(error), _) | (Ok(()), Failure::Violation(error)) => Failure::Violation(explain(error)),
+            (Ok(()), Failure::NeedlessRefusal(error)) => Failure::NeedlessRefusal(explain(error)),
+        }
+    }
+}

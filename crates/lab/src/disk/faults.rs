@@ -1,0 +1,47 @@
+//! The orders that a faulty disk can be given, and the fate that they deal each call.
+
+use super::layer::{Call, Fate};
+use caulk_storage::Disk;
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::time::Duration;
+
+/// How a disk misbehaves while its node runs. The default is a good disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Faults {
+    /// The share of calls that fail, from 0 to 1.
+    pub read_errors: f64,
+    pub write_errors: f64,
+    pub sync_errors: f64,
+    /// The share of syncs that are dropped. That shows only after a power loss that is told to `forget`.
+    pub dropped_syncs: f64,
+    /// No file may grow once all together are this large. Zero is a disk that stays full.
+    pub capacity: Option<u64>,
+    /// Every call hangs for as long as this is set.
+    pub stalled: bool,
+    /// Added to each read, write and sync.
+    pub latency: Duration,
+}
+
+impl Faults {
+    /// Leaves the waiting to the caller.
+    pub fn fate(&self, call: Call, files: &dyn Disk, rng: &mut Rng) -> Fate {
+        let used = || files.list().unwrap_or_default().iter().map(|(_, len)| len).sum::<u64>();
+        if call.growth() > 0 && self.capacity.is_some_and(|capacity| used() + call.growth() > capacity) {
+            return Fate::Refused(io::ErrorKind::StorageFull);
+        }
+        let errors = match call {
+            _ if call.is_read() => self.read_errors,
+            _ if call.is_sync() => self.sync_errors,
+            _ => self.write_errors,
+        };
+        if errors > 0.0 && rng.f64() < errors {
+            Fate::Botched(rng.u64(..))
+        } else if call.is_sync() && rng.f64() < self.dropped_syncs {
+            Fate::Dropped
+        } else {
+            Fate::Done
+        }
+    }
+}
