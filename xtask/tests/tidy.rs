@@ -1,5 +1,7 @@
 //! Rules about the tree itself, which the compiler does not check.
 
+mod modules;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -57,6 +59,18 @@ fn arrows_point_down() {
             assert!(allowed.contains(&used), "{name} must not use {used}");
         }
     }
+}
+
+#[test]
+fn modules_form_no_cycles() {
+    let folders = children(&root().join("crates")).into_iter().chain([root().join("xtask")]);
+    let roots = folders.flat_map(|folder| ["src/lib.rs", "src/main.rs"].map(|file| folder.join(file)));
+    let mut found = Vec::new();
+    for file in roots.filter(|file| file.exists()) {
+        let name = file.strip_prefix(root()).unwrap().display();
+        found.extend(modules::Crate::read(&file).cycles().iter().map(|arrow| format!("{name}: {arrow}")));
+    }
+    assert!(found.is_empty(), "these arrows form cycles:\n{}", found.join("\n"));
 }
 
 #[test]
