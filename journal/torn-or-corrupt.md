@@ -64,3 +64,13 @@ had its term, and the block with its last commit. The resting copy was from befo
 *below* the intact ones, and history was rewritten (seed 3106346). The resting copy had been added as a cure for a needless wait,
 and we had asked only whether it had every permit. Raising the term to that of the entry before was enough for this seed, but not for
 a garbled entry that opens a term. So a copy that is left alone now gives no bound at all.
+
+**Three ways to destroy a last copy** were then left, one seen and two reasoned. Each had been answered by a guess.
+- A proven node cut, at its start, an entry that it had written but never acknowledged, because damage had parted it from the log
+  (seed 3092465). Starting unproven would keep it, but then a mere crash could cost the cluster a healthy node. Taking it into the chain,
+  with a hole before it, would turn a visibly failed write into a `lost`. So it is kept as a *leftover*: offered, and not answered for.
+- Where one entry lies in another's padding, the metadata's term was used to guess which is newer, and a disk can forget that term.
+  The outer one is now a leftover too, so nothing is guessed.
+- A repair gave up a shared block after three failed reads. More reads, or a longer wait, are the same guess. Reporting the
+  neighbours after the write, as before, lets a vote out first. Now the node looks before it writes, keeps what it has fetched in memory,
+  and gives the block up only when every entry wanted of it has arrived. A write that meets such a block anyway fails.

@@ -2,10 +2,11 @@
 
 use crate::permits::Trios;
 use crate::{
-    Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Loss, LossCause, Member, Offset, Ruling, Run,
-    Seats, Term,
+    Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Leftovers, Loss, LossCause, Member, Offset,
+    Ruling, Run, Seats, Term,
 };
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
@@ -110,6 +111,7 @@ pub struct Found {
     /// The node has not been proven on this machine since the disk was on another.
     pub moved: bool,
     pub holdings: Holdings,
+    pub leftovers: Leftovers,
     /// How far past the mark the log may have been acknowledged.
     pub head: Head,
     /// Up to here no intact entry can have been overlooked.
@@ -126,6 +128,10 @@ pub enum Write {
     Put(Batch),
     /// Keep a copy of these entries, which are about to be cut or written over.
     SetAside(Vec<Run>),
+    /// These leftovers are held from now on, so whatever lies in their padding must go.
+    Claim(Vec<Run>),
+    /// If this block still cannot be read, make it writable, at the cost of all that is in it.
+    GiveUp(Range<Offset>),
     /// The log now ends here, which may be further than before.
     Cut(Offset),
     /// Replace the memo. An unproven node has none, and leaves its head instead.

@@ -84,6 +84,10 @@ impl Run {
         self.last.end - self.after.end
     }
 
+    pub fn touches(&self, span: &Range<Offset>) -> bool {
+        self.after.end < span.end && span.start < self.last.end
+    }
+
     /// Whether it has at least one entry, and its ends are in order.
     pub fn is_well_formed(&self) -> bool {
         self.after.index < self.last.index

@@ -105,7 +105,7 @@ struct Remains<'a> {
 impl<'a> Remains<'a> {
     fn new(testimonies: Vec<&'a Testimony>) -> Remains<'a> {
         let before = testimonies.iter().filter_map(|t| t.ruling.as_ref()).max_by_key(|ruling| ruling.era);
-        let held = testimonies.iter().flat_map(|testimony| testimony.answer.holdings.runs());
+        let held = testimonies.iter().flat_map(|testimony| testimony.answer.intact());
         let runs = held.filter_map(|run| before.map_or(Some(*run), |r| r.admitted_part(run))).collect();
         Remains { testimonies, before, runs }
     }

@@ -5,8 +5,8 @@
 use crate::permits::Trios;
 use crate::seats::Moves;
 use crate::{
-    Chain, Checkpoint, Config, Head, Holdings, Identity, Index, MAX_MEMBERS, Member, Members, Offset,
-    PerMember, Pieces, Rank,
+    Chain, Checkpoint, Config, Head, Holdings, Identity, Index, Leftovers, MAX_MEMBERS, Member, Members,
+    Offset, PerMember, Pieces, Rank, Run,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub struct Answer {
     pub head: Head,
     pub permits: Trios,
     pub holdings: Holdings,
+    pub leftovers: Leftovers,
     /// From here on it may hold more than it knows.
     pub searched_to: Offset,
     pub checkpoints: Vec<Checkpoint>,
@@ -30,6 +31,13 @@ pub struct Answer {
     pub trim: Identity,
     pub commit: Identity,
     pub seats: Moves,
+}
+
+impl Answer {
+    /// Every entry that the node can hand out.
+    pub fn intact(&self) -> impl Iterator<Item = &Run> + Clone {
+        self.holdings.runs().iter().chain(self.leftovers.runs())
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -120,7 +128,7 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
 /// Rows 3 and 4.
 fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
     let all = || answers.0.iter().flatten();
-    let runs = || all().flat_map(|answer| answer.holdings.runs()).copied();
+    let runs = || all().flat_map(Answer::intact).copied();
 
     let trim = highest_trim(answers);
     let best = Chain::piece_together(trim, runs());

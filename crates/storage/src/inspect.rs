@@ -65,8 +65,7 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     }
     let segments = Segments::new(disk.clone(), cluster, &files);
     let term = record.as_ref().map(|record| record.promises.term);
-    let scan =
-        scan::scan(&segments, record.as_ref(), term, &scan::short_parts(&segments, &files), Depth::FULL);
+    let scan = scan::scan(&segments, record.as_ref(), term, &files, Depth::FULL);
     report.check_log(&segments, &files, record.as_ref(), &scan);
     report.check_checkpoints(disk, cluster, &files, record.as_ref());
     Ok(report)
@@ -113,7 +112,7 @@ impl Inspection {
         let entries = |run: &Run| format!("entries {} to {}", run.after.index.0 + 1, run.last.index.0);
         self.damage.extend(holes.iter().map(|hole| format!("{} are damaged or missing", entries(hole))));
         for smudge in &scan.findings.smudges {
-            self.damage.push(format!("the padding at log offset {} is damaged", smudge.start));
+            self.damage.push(format!("the padding at log offset {} is damaged", smudge.padding.start));
         }
         let rest = segments.not_fill(end.end..segments.end());
         if scan.tail.rows.iter().any(|row| matches!(row, Row::Corrupt | Row::Garbled | Row::Endless)) {

@@ -4,27 +4,40 @@ use crate::cluster::WORD;
 use crate::cursor::{Cursor, Intact};
 use crate::segments::Segments;
 use crate::tail::{self, Tail};
-use caulk_consensus::{Head, Holdings, Identity, Offset, Record, Run, Term};
+use caulk_consensus::{Head, Holdings, Identity, Leftovers, Offset, Record, Run, Term};
 use std::ops::Range;
 
 #[derive(Debug, Default)]
 pub struct Findings {
     /// Entries that were thought to be held, and are not intact.
     pub holes: Vec<Run>,
-    /// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
-    pub smudges: Vec<Range<Offset>>,
+    pub smudges: Vec<Smudge>,
+}
+
+/// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
+#[derive(Debug)]
+pub struct Smudge {
+    entry: Run,
+    pub padding: Range<Offset>,
+}
+
+impl Smudge {
+    fn of(cursor: &mut Cursor, entry: &Intact) -> Option<Smudge> {
+        let header = &entry.header;
+        let padding = header.start + header.padding_from() as u64..header.identity.end;
+        (!header.has_clean_padding(cursor.entry(header))).then(|| Smudge { entry: entry.run(), padding })
+    }
+
+    /// A repair can put its entries where a stray has only padding, and a torn append can leave those that it
+    /// replaced showing through its own. Either may be the last copy of a commit, so neither may hide the other.
+    fn hides_an_entry(&self, cursor: &mut Cursor) -> bool {
+        cursor.starts(self.padding.clone()).any(|start| cursor.header(start).is_some())
+    }
 }
 
 impl Findings {
     pub fn is_empty(&self) -> bool {
         self.holes.is_empty() && self.smudges.is_empty()
-    }
-
-    fn look_at_padding(&mut self, cursor: &mut Cursor, entry: &Intact) {
-        let header = &entry.header;
-        if !header.has_clean_padding(cursor.entry(header)) {
-            self.smudges.push(header.start + header.padding_from() as u64..header.identity.end);
-        }
     }
 }
 
@@ -43,7 +56,7 @@ pub fn check(segments: &Segments, run: &Run, span: Range<Offset>, findings: &mut
             return findings.holes.push(Run { after, last: run.last });
         };
         findings.holes.extend(Run::between(after, entry.parent));
-        findings.look_at_padding(&mut cursor, &entry);
+        findings.smudges.extend(Smudge::of(&mut cursor, &entry));
         after = entry.header.identity;
     }
 }
@@ -63,6 +76,7 @@ impl Depth {
 
 pub struct Scan {
     pub holdings: Holdings,
+    pub leftovers: Leftovers,
     pub findings: Findings,
     pub tail: Tail,
     /// The highest corrupt entry that the search met. Fill may lie before it, so that the tail stops short of it.
@@ -78,18 +92,20 @@ pub struct Scan {
 }
 
 /// Checks part of what `record` lists, and searches everywhere else for entries that it does not.
-/// `short` are the parts of segments that their files do not reach. `term` is the node's last, if that is known.
+/// `term` is the node's last, if that is known.
 pub fn scan(
     segments: &Segments,
     record: Option<&Record>,
     term: Option<Term>,
-    short: &[Range<Offset>],
+    files: &[(String, u64)],
     depth: Depth,
 ) -> Scan {
+    let short = short_parts(segments, files);
     let holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
     let listed_to = holdings.runs().last().map_or(0, |run| run.last.end);
     let mut scan = Scan {
         holdings,
+        leftovers: Leftovers::default(),
         findings: Findings::default(),
         tail: Tail { head: Head::default(), rows: Vec::new() },
         corrupt: Head::default(),
@@ -99,7 +115,7 @@ pub fn scan(
         unlisted: Vec::new(),
     };
     let owed_from = record.map_or(0, |record| record.trim.end);
-    scan.search(segments, record, listed_to.max(owed_from)..segments.end(), depth);
+    scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
 
     // What was written since the metadata counts towards the newest bytes.
     let newest =
@@ -110,8 +126,16 @@ pub fn scan(
         scan.holdings.runs().iter().for_each(|run| check(segments, run, span.clone(), &mut scan.findings));
         scan.findings.holes[known..].iter().for_each(|hole| scan.holdings.remove(hole));
     }
+    // A listed entry with another in its padding is searched for afresh, so that both are found.
+    let cursor = &mut Cursor::new(segments);
+    let is_built_over =
+        |smudge: &mut Smudge| smudge.entry.after.end >= owed_from && smudge.hides_an_entry(cursor);
+    scan.findings
+        .smudges
+        .extract_if(.., is_built_over)
+        .for_each(|smudge| scan.holdings.remove(&smudge.entry));
     for gap in gaps(scan.holdings.runs().iter().map(Run::span), owed_from..listed_to) {
-        scan.search(segments, record, gap, depth);
+        scan.search(segments, gap, depth);
     }
     scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
     scan.tail = scan.read_tail(segments, record, term.unwrap_or(Head::OPEN_ENDED.term));
@@ -120,7 +144,9 @@ pub fn scan(
 
 impl Scan {
     fn read_tail(&self, segments: &Segments, record: Option<&Record>, term: Term) -> Tail {
-        let lasts = self.holdings.runs().iter().map(|run| run.last);
+        let mut lasts =
+            Vec::from_iter(self.holdings.runs().iter().chain(self.leftovers.runs()).map(|run| run.last));
+        lasts.sort_by_key(|last| last.end);
         let known: Vec<Identity> = match record {
             // Nothing can raise it, and the mark may lie a whole refilled log away.
             Some(Record { head: Some(Head::OPEN_ENDED), .. }) => {
@@ -132,7 +158,7 @@ impl Scan {
                 std::iter::successors(Some(record.to_mark.end()), next).collect()
             }
             // With no mark, any entry may have been acknowledged.
-            None => lasts.collect(),
+            None => lasts,
         };
         // A disk that lies can keep a term's entries and forget the term.
         let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.reign.term)));
@@ -142,7 +168,7 @@ impl Scan {
     }
 
     /// Collects every intact entry that begins in `span`, of whatever history.
-    fn search(&mut self, segments: &Segments, record: Option<&Record>, span: Range<Offset>, depth: Depth) {
+    fn search(&mut self, segments: &Segments, span: Range<Offset>, depth: Depth) {
         let (cursor, mut at) = (&mut Cursor::new(segments), span.start);
         for segment in segments.within(span.clone()) {
             at = at.max(segment.start);
@@ -152,10 +178,7 @@ impl Scan {
                     at += WORD as u64;
                     continue;
                 }
-                at = match cursor
-                    .intact(at, segments.end())
-                    .filter(|entry| !is_built_over(cursor, entry, record))
-                {
+                at = match cursor.intact(at, segments.end()) {
                     Some(entry) => self.collect(cursor, &entry),
                     None => {
                         let corrupt = cursor.header(at).filter(|header| tail::is_corrupt(cursor, header));
@@ -173,39 +196,28 @@ impl Scan {
         }
     }
 
-    /// Returns where the entry ends.
+    /// Returns where the next entry could begin.
     fn collect(&mut self, cursor: &mut Cursor, entry: &Intact) -> Offset {
         let identity = entry.header.identity;
-        match self.unlisted.last_mut() {
-            Some(run) if run.last == entry.parent && run.reign() == identity.reign => run.last = identity,
-            _ => self.unlisted.push(entry.run()),
-        }
+        self.written_to = self.written_to.max(identity.end);
         if let Some(trim) =
             entry.header.trim(cursor.entry(&entry.header)).filter(|trim| trim.end > self.trim.end)
         {
             self.trim = trim;
         }
-        self.findings.look_at_padding(cursor, entry);
+        match Smudge::of(cursor, entry) {
+            Some(smudge) if smudge.hides_an_entry(cursor) => {
+                self.leftovers.insert(smudge.entry);
+                return smudge.padding.start.next_multiple_of(WORD as u64);
+            }
+            smudge => self.findings.smudges.extend(smudge),
+        }
+        match self.unlisted.last_mut() {
+            Some(run) if run.last == entry.parent && run.reign() == identity.reign => run.last = identity,
+            _ => self.unlisted.push(entry.run()),
+        }
         identity.end
     }
-}
-
-/// A repair can put another history's entries where a stray has only padding. Taking the stray for an entry
-/// would hide them, and mending its padding would destroy them.
-///
-/// But an append that replaces older entries can tear, and leave them showing through its padding. That is what
-/// has happened to an entry of the node's newest term, beyond all that it was repairing.
-fn is_built_over(cursor: &mut Cursor, Intact { header, .. }: &Intact, record: Option<&Record>) -> bool {
-    let term = header.identity.reign.term;
-    let is_appended = record.is_some_and(|record| {
-        term >= record.promises.term && header.start >= record.to_mark.end().end.max(record.refilling.end)
-    });
-    let may_be_newer = |other: Term| !is_appended || other >= term;
-    let padding = header.start + header.padding_from() as u64..header.identity.end;
-    !header.has_clean_padding(cursor.entry(header))
-        && cursor
-            .starts(padding)
-            .any(|start| cursor.header(start).is_some_and(|other| may_be_newer(other.identity.reign.term)))
 }
 
 /// The parts of `within` that none of `covered`, which are in order, has.

@@ -9,7 +9,8 @@ use crate::segments::{self, Segments, Spare, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, Draft, HEADER_BYTES, Memory, Reader, aside};
 use caulk_consensus::{
-    Checkpoint, Found, Holdings, Identity, Offset, Pieces, Record, Reign, Remembered, Rng, Run, Stage, Write,
+    Checkpoint, Found, Holdings, Identity, Leftovers, Offset, Pieces, Record, Reign, Remembered, Rng, Run,
+    Stage, Write,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -162,10 +163,11 @@ impl Storage {
         // A copy that is left alone may be the one that rested through the last elections.
         let may_be_old = copies.len() == 1 && storage.settings.may_lie;
         let term = record.filter(|_| !may_be_old).map(|record| record.promises.term);
-        let scan = scan::scan(&segments, record, term, &scan::short_parts(&segments, files), depth);
+        let scan = scan::scan(&segments, record, term, files, depth);
         storage.log.found_written_to(scan.written_to);
-        scan.unlisted.iter().try_for_each(|run| storage.log.distrust(run.span()))?;
-        scan.findings.smudges.iter().try_for_each(|smudge| storage.log.restore_padding(smudge.clone()))?;
+        let mut unlisted = scan.unlisted.iter().chain(scan.leftovers.runs());
+        unlisted.try_for_each(|run| storage.log.distrust(run.span()))?;
+        storage.restore_padding(&scan.findings)?;
         storage.log.sync()?;
 
         // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
@@ -176,6 +178,7 @@ impl Storage {
             copied,
             moved,
             holdings: scan.holdings,
+            leftovers: scan.leftovers,
             // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
             head: noted_head.map_or(head, |noted| head.min(noted)),
             searched_to: scan.searched_to,
@@ -318,6 +321,8 @@ impl Storage {
                 let kept = aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes);
                 self.bytes_set_aside += kept.unwrap_or(0);
             }
+            Write::Claim(runs) => self.restore_padding(&self.check(&runs, 0..Offset::MAX))?,
+            Write::GiveUp(block) => self.log.give_up(block)?,
             Write::Cut(end) => {
                 self.deletable_to = self.deletable_to.min(end);
                 self.log.cut(end)?;
@@ -360,30 +365,31 @@ impl Storage {
     /// entries that need a peer, and whether any padding was bad.
     pub fn examine(&mut self, holdings: &Holdings, span: Range<Offset>) -> Result<(Vec<Run>, bool), Failure> {
         self.log.relist()?;
-        let mut findings = Findings::default();
-        holdings
-            .runs()
-            .iter()
-            .for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
-        findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.clone()))?;
+        let findings = self.check(holdings.runs(), span);
+        self.restore_padding(&findings)?;
         self.log.sync()?;
         Ok((findings.holes, !findings.smudges.is_empty()))
     }
 
-    /// Whether a write has gone over a block that could not be read, so that `take_overwritten` is due.
-    pub fn has_overwritten(&self) -> bool {
-        !self.log.overwritten.is_empty()
+    /// As `examine`, but what lies in a leftover's padding is another entry, and stays.
+    pub fn examine_leftovers(&self, leftovers: &Leftovers, span: Range<Offset>) -> Vec<Run> {
+        self.check(leftovers.runs(), span).holes
     }
 
-    /// The entries that such writes have cost. No write may be under way.
-    pub fn take_overwritten(&mut self, holdings: &Holdings) -> Vec<Run> {
+    fn check(&self, runs: &[Run], span: Range<Offset>) -> Findings {
         let mut findings = Findings::default();
-        for block in std::mem::take(&mut self.log.overwritten) {
-            for run in holdings.runs() {
-                scan::check(&self.log.segments, run, block.clone(), &mut findings);
-            }
-        }
-        findings.holes
+        runs.iter().for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
+        findings
+    }
+
+    fn restore_padding(&mut self, findings: &Findings) -> Result<(), Failure> {
+        findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.padding.clone()))
+    }
+
+    /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may
+    /// be under way.
+    pub fn unreadable_at(&self, edge: Offset) -> Option<Range<Offset>> {
+        self.log.unreadable_at(edge)
     }
 
     /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.

@@ -2,7 +2,7 @@
 //!
 //! An append covers whole blocks of its own. A repair or a cut may share its first and last block with
 //! other entries, so the new images of those two go through the *mend journal* first: if the write tears,
-//! the next boot does it again.
+//! the next boot does it again. A shared block that cannot be read is never written, until it is given up.
 
 use crate::File;
 use crate::cluster::WORD;
@@ -19,7 +19,7 @@ use std::ops::Range;
 pub const MEND: &str = "mend";
 /// Segments may be small, and a process may open only so many files.
 const MAX_OPEN_FILES: usize = 32;
-/// How often a block that is about to be rewritten is read before it is given up.
+/// How often a block that is about to be rewritten is read before it counts as unreadable.
 const READ_ATTEMPTS: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,31 +36,17 @@ pub struct Writer {
     end: Offset,
     /// Nothing has been written from here on.
     written_to: Offset,
-    /// The block inside which the last cut ended, if it could be read then. The next append must share it.
-    sound_end: Option<Offset>,
     /// Adjoining puts, gathered so that they are one write.
     pending: (Offset, Vec<u8>),
     /// The files in use, by their segment's start, and whether each awaits a sync.
     open: Vec<(Offset, Box<dyn File>, bool)>,
-    /// Blocks that had to be rewritten though they could not be read, until someone has looked at what that cost.
-    pub overwritten: Vec<Range<Offset>>,
     rng: Rng,
 }
 
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
-        let (pending, open, overwritten, sound_end) = Default::default();
-        Writer {
-            segments,
-            segment_bytes,
-            end: 0,
-            written_to: 0,
-            sound_end,
-            pending,
-            open,
-            overwritten,
-            rng: Rng::new(seed),
-        }
+        let (pending, open) = Default::default();
+        Writer { segments, segment_bytes, end: 0, written_to: 0, pending, open, rng: Rng::new(seed) }
     }
 
     pub fn end(&self) -> Offset {
@@ -97,10 +83,29 @@ impl Writer {
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;
         self.written_to = end;
-        let block = self.segments.block_bytes();
-        let at = end - end % block;
-        self.sound_end = (at < end && self.read_to_rewrite(at, &mut vec![0; block as usize])?).then_some(at);
         self.sync()
+    }
+
+    /// The block that a write which begins or ends at `edge` would share, if that cannot be read.
+    pub fn unreadable_at(&self, edge: Offset) -> Option<Range<Offset>> {
+        let block = self.segments.block_bytes();
+        Some(edge - edge % block..edge.next_multiple_of(block))
+            .filter(|shared| !shared.is_empty() && !self.can_read(shared))
+    }
+
+    pub fn give_up(&mut self, block: Range<Offset>) -> Result<(), Failure> {
+        self.flush()?;
+        if self.can_read(&block) {
+            return Ok(());
+        }
+        let mut image = vec![UNREADABLE; (block.end - block.start) as usize];
+        let fill_from = self.end.clamp(block.start, block.end);
+        self.segments.cluster.fill(fill_from, &mut image[(fill_from - block.start) as usize..]);
+        self.write_blocks(block.start, &image)
+    }
+
+    fn can_read(&self, block: &Range<Offset>) -> bool {
+        self.read_to_rewrite(block.start, &mut vec![0; (block.end - block.start) as usize]).unwrap_or(true)
     }
 
     /// Returns whether any of `span`, beyond the log's end, had to be rewritten.
@@ -281,11 +286,8 @@ impl Writer {
                     None | Some([]) => Ok(()),
                     Some(rest) => self.write(at + block, rest, content),
                 };
-            } else if self.sound_end == Some(at) {
-                // Its entries count as held. If the error lasts, the next opening finds that they are not.
-                return Err(Failure::Write(io::Error::other("the log's last block cannot be read")));
             }
-            self.overwritten.push(at..at + block);
+            return Err(Failure::Write(io::Error::other("a block that is to be rewritten cannot be read")));
         }
         image[place(start, end - start)].copy_from_slice(bytes);
 
@@ -298,11 +300,10 @@ impl Writer {
         self.clear_journal(&*journal)
     }
 
-    /// A passing error must not cost the block's other entries. One that lasts has cost them already, and only
-    /// writing the block can mend it. Returns false if the error lasted.
-    fn read_to_rewrite(&mut self, at: Offset, block: &mut [u8]) -> Result<bool, Failure> {
+    /// Returns false if the block cannot be read.
+    fn read_to_rewrite(&self, at: Offset, block: &mut [u8]) -> Result<bool, Failure> {
         let Some(segment) = self.segments.at(at) else { return Ok(true) };
-        let file = self.file_to_write(&segment)?;
+        let file = self.segments.disk.open(&self.segments.name(&segment))?;
         let read = (0..READ_ATTEMPTS).find_map(|_| file.read(at - segment.start, block).ok());
         block[read.unwrap_or(0)..].fill(UNREADABLE);
         Ok(read.is_some())

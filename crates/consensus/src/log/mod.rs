@@ -7,13 +7,15 @@ mod chain;
 mod checkpoint;
 mod holdings;
 mod kept;
+mod leftovers;
 
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, Pieces, Stage};
 pub use holdings::Holdings;
 pub use kept::Ruling;
+pub use leftovers::Leftovers;
 
-use crate::{Batch, Identity, Run};
+use crate::{Batch, Identity, Reign, Run};
 use std::collections::VecDeque;
 
 #[derive(Debug)]
@@ -24,6 +26,7 @@ pub struct Log {
     /// all within `chain`.
     anchored: bool,
     holdings: Holdings,
+    leftovers: Leftovers,
     /// Entries up to here are owed to no one. It is committed.
     trim: Identity,
     commit: Identity,
@@ -40,6 +43,7 @@ impl Log {
     pub(crate) fn new(
         to_mark: Chain,
         holdings: Holdings,
+        leftovers: Leftovers,
         trim: Identity,
         commit: Identity,
         checkpoints: Vec<Checkpoint>,
@@ -51,6 +55,7 @@ impl Log {
             chain: to_mark,
             anchored: false,
             holdings,
+            leftovers,
             trim,
             commit,
             checkpoints,
@@ -84,6 +89,22 @@ impl Log {
 
     pub fn holdings(&self) -> &Holdings {
         &self.holdings
+    }
+
+    pub fn leftovers(&self) -> &Leftovers {
+        &self.leftovers
+    }
+
+    /// All that is on the disk and can be handed out.
+    pub(crate) fn intact(&self) -> impl Iterator<Item = Run> + '_ {
+        self.holdings.runs().iter().chain(self.leftovers.runs()).copied()
+    }
+
+    /// As `intact`, of one reign.
+    pub fn intact_of(&self, reign: Reign) -> Holdings {
+        let mut holdings = Holdings::default();
+        self.intact().filter(|run| run.reign() == reign).for_each(|run| holdings.insert(run));
+        holdings
     }
 
     pub fn checkpoints(&self) -> &[Checkpoint] {
@@ -138,10 +159,12 @@ impl Log {
 
     pub(crate) fn lose(&mut self, run: &Run) {
         self.holdings.remove(run);
+        self.leftovers.remove(run);
         self.refresh();
     }
 
-    /// Answers for `chain` from now on. It must allow `commit`. Returns the held entries that are not in it.
+    /// Answers for `chain` from now on. It must allow `commit`. What is intact and not in it becomes a leftover.
+    /// Returns the leftovers that it has taken in.
     pub(crate) fn adopt(&mut self, mut chain: Chain, trim: Identity) -> Vec<Run> {
         // What this node knows or holds before the chain's start may link an older checkpoint to it.
         if self.anchored && self.chain.contains(chain.start()) {
@@ -158,11 +181,26 @@ impl Log {
             self.commit = self.trim;
         }
         let mut strays = self.holdings.keep(|run| chain.overlap(run));
+        let leftovers = self.leftovers.take();
+        let claimed: Vec<Run> = leftovers.iter().filter_map(|run| chain.overlap(run)).collect();
+        strays.extend(leftovers);
         strays.retain(|stray| stray.last.end > chain.start().end);
+        strays.into_iter().for_each(|stray| self.leftovers.insert(stray));
+        for &run in &claimed {
+            self.leftovers.remove(&run);
+            self.holdings.insert(run);
+        }
         self.chain = chain;
         self.anchored = true;
         self.recent.clear();
         self.refresh();
+        claimed
+    }
+
+    /// Forgets the leftovers, except those to `spare`, and returns them.
+    pub(crate) fn give_up_leftovers(&mut self, spare: impl Fn(&Run) -> bool) -> Vec<Run> {
+        let (spared, strays): (Vec<Run>, Vec<Run>) = self.leftovers.take().into_iter().partition(spare);
+        spared.into_iter().for_each(|run| self.leftovers.insert(run));
         strays
     }
 
@@ -170,6 +208,8 @@ impl Log {
     /// the entries and the checkpoints that are given up.
     pub(crate) fn overrule(&mut self, ruling: &Ruling) -> (Vec<Run>, Vec<Identity>) {
         let strays = self.holdings.keep(|run| ruling.admitted_part(run));
+        let admitted = self.leftovers.take().into_iter().filter_map(|run| ruling.admitted_part(&run));
+        admitted.for_each(|run| self.leftovers.insert(run));
         let ruled_out = self.checkpoints.extract_if(.., |checkpoint| !ruling.admits(checkpoint.at));
         let ruled_out = ruled_out.map(|checkpoint| checkpoint.at).collect();
         if !ruling.admits(self.trim) || self.trim.end < ruling.trim.end {

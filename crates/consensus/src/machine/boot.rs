@@ -69,7 +69,14 @@ impl Consensus {
             ruling: promises.ruling,
             standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
             refilling: record.refilling,
-            log: Log::new(record.to_mark, found.holdings, trim, record.commit, found.checkpoints),
+            log: Log::new(
+                record.to_mark,
+                found.holdings,
+                found.leftovers,
+                trim,
+                record.commit,
+                found.checkpoints,
+            ),
             role: Role::Follower(Following { leader: None, until: Time::MAX }),
             rounds: Default::default(),
             recovery: memo.is_none().then(|| Recovery::new(&mut rng, now)),
@@ -97,22 +104,25 @@ impl Consensus {
 
     /// Whether nothing shows that this cluster ever began an election.
     pub fn is_pristine(&self) -> bool {
-        self.term.0 == 0 && self.log.holdings().runs().is_empty() && self.log.commit() == Identity::GENESIS
+        self.term.0 == 0 && self.log.intact().next().is_none() && self.log.commit() == Identity::GENESIS
     }
 
     fn start(&mut self, memo: Option<Memo>) {
         self.new_stamp();
-        let on_disk = self.log.holdings().runs().iter().map(|run| run.last);
+        let on_disk = self.log.intact().map(|run| run.last);
         let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();
         self.raise_term(newest.unwrap_or(self.term));
         self.overrule_again();
         if let Some(mut memo) = memo {
             (self.standing, self.refilling) = (Standing::Proven, Head::default());
             // A crash can come between an entry's write and its memo. This node never acknowledged that entry,
-            // but others may have, and this may be the last copy.
-            let beyond = Chain::piece_together(memo.chain.end(), self.log.holdings().runs().iter().copied());
+            // but others may have, and this may be the last copy. So may one that damage has cut off from the rest.
+            let beyond = Chain::piece_together(memo.chain.end(), self.log.intact());
             beyond.runs().for_each(|run| memo.chain.push(run));
-            self.adopt(memo.chain, memo.trim);
+            let end = memo.chain.end();
+            if self.answer_for(memo.chain, memo.trim) {
+                self.cut(|run| run.after.end >= end.end && run.last.rank() > end.rank());
+            }
             self.owe_everything();
             self.log.holes().to_vec().into_iter().for_each(|hole| self.out.tell(Event::Damaged(hole)));
         }

@@ -3,7 +3,7 @@
 use super::{Consensus, Following, Role, Standing};
 use crate::durable::Halt;
 use crate::message::{Ack, Append, Cargo, Fitness, Reply};
-use crate::{Batch, Chain, Event, Head, Identity, Member, Run, Term, Write};
+use crate::{Batch, Chain, Event, Head, Identity, Member, Offset, Run, Term, Write};
 
 /// Committed batches kept in memory, in slices, for a follower that is a little behind.
 const RECENT_SLICES: u64 = 4;
@@ -63,7 +63,8 @@ impl Consensus {
         Fitness { serving: self.is_serving(), ..self.fitness }
     }
 
-    /// Returns the batch's last entry, or `None` if taking it would undo a commit.
+    /// Returns the batch's last entry, or `None` if taking it would undo a commit or cost a block that
+    /// cannot be read.
     fn take_entries(&mut self, batch: Batch) -> Option<Identity> {
         let Run { after, last } = batch.run;
         self.fill_holes(&batch);
@@ -72,12 +73,18 @@ impl Consensus {
             if shared != self.log.end() && !self.adopt(self.log.chain().up_to(shared), self.log.trim()) {
                 return None;
             }
+            if self.repair.unreadable.bars(&new.run) {
+                return None;
+            }
             self.append(new);
         }
         Some(last)
     }
 
     pub(super) fn append(&mut self, batch: Batch) {
+        if !self.log.leftovers().runs().is_empty() {
+            self.cut(|_| false);
+        }
         self.log.append(batch.clone(), RECENT_SLICES * self.config.slice_bytes);
         self.out.write(Write::Put(batch));
         self.out.remember();
@@ -104,6 +111,15 @@ impl Consensus {
     /// Answers for `chain` from now on: what is not in it is cut, and what is not held of it is a hole.
     /// Returns false, and halts, if that would give up an entry that is known to be committed (R7).
     pub(super) fn adopt(&mut self, chain: Chain, trim: Identity) -> bool {
+        let is_allowed = self.answer_for(chain, trim);
+        if is_allowed {
+            self.cut(|_| false);
+        }
+        is_allowed
+    }
+
+    /// The first half of `adopt`. The mark comes down first, or a crash during the cut would look like a loss.
+    pub(super) fn answer_for(&mut self, chain: Chain, trim: Identity) -> bool {
         if !chain.allows(self.log.commit()) {
             self.halt(Halt::Diverged(self.log.commit().index));
             return false;
@@ -118,11 +134,18 @@ impl Consensus {
             }
             (*saved_head, self.refilling) = (*head, Head::of(chain.end()));
         }
-        let strays = self.log.adopt(chain, trim);
-        // The mark comes down first, or a crash during the cut would look like a loss.
+        let claimed = self.log.adopt(chain, trim);
+        self.repair.unreadable = Default::default();
         self.save_now();
-        self.out.write(Write::SetAside(strays));
-        self.out.write(Write::Cut(self.log.end().end));
+        self.out.write(Write::Claim(claimed));
         true
+    }
+
+    /// The second half: the disk's log ends where the chain does, or after the leftovers to `spare`.
+    pub(super) fn cut(&mut self, spare: impl Fn(&Run) -> bool) {
+        let strays = self.log.give_up_leftovers(spare);
+        let spared = self.log.leftovers().runs().iter().map(|run| run.last.end);
+        self.out.write(Write::SetAside(strays));
+        self.out.write(Write::Cut(spared.fold(self.log.end().end, Offset::max)));
     }
 }

@@ -115,6 +115,7 @@ impl Consensus {
             head: if self.config.is_displaced(&self.seats) { Head::OPEN_ENDED } else { head },
             permits: self.permits.held(),
             holdings: self.log.holdings().clone(),
+            leftovers: self.log.leftovers().clone(),
             searched_to: if self.log.is_anchored() { Offset::MAX } else { self.repair.searched_to },
             checkpoints: self.log.checkpoints().to_vec(),
             loaded: self.fitness.loaded,

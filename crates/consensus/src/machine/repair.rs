@@ -3,6 +3,7 @@
 use super::Consensus;
 use crate::fetch::Fetcher;
 use crate::message::{Note, Offer, Pin};
+use crate::unreadable::Unreadable;
 use crate::{
     Batch, Config, Event, Goods, Identity, Member, Offset, Pieces, Run, Stage, Task, Term, Time, Want, Write,
 };
@@ -16,6 +17,7 @@ const MAX_UNFINISHED: usize = 3;
 
 pub struct Repair {
     pub fetcher: Fetcher,
+    pub unreadable: Unreadable,
     /// Checkpoints (or the empty state) that no peer could complete, or link to the trim point.
     hopeless: Vec<Identity>,
     /// When something last arrived, or repair began.
@@ -37,6 +39,7 @@ impl Repair {
         let fetcher = Fetcher::new(config.election_timeout / 2);
         Repair {
             fetcher,
+            unreadable: Unreadable::default(),
             hopeless: Vec::new(),
             progress_at: now,
             active: false,
@@ -71,6 +74,24 @@ impl Consensus {
         self.log.lose(&run);
         self.out.tell(Event::Damaged(run));
         self.on_damage();
+    }
+
+    /// The entries of `run` that would go into holes. A write that shares a block with others fails if it
+    /// cannot read that block, so look at both ends of each first.
+    pub fn holes_in(&self, run: &Run) -> Vec<Run> {
+        let known = self.log.chain().overlap(run).filter(|_| self.log.is_anchored() && !self.log.is_whole());
+        let Some(known) = known else { return Vec::new() };
+        let holes = self.repair.unreadable.yet_to_come(self.log.lacking_after(self.log.chain().start()));
+        holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
+    }
+
+    /// A block that is about to be rewritten cannot be read, and its entries have been reported as damage.
+    pub fn handle_unreadable(&mut self, block: Range<Offset>) {
+        // If one of them is still held, the error has passed.
+        if !self.log.intact().any(|run| run.touches(&block)) {
+            self.repair.unreadable.insert(block);
+            self.give_up_blocks();
+        }
     }
 
     /// A piece of a checkpoint is not intact on disk after all.
@@ -172,6 +193,7 @@ impl Consensus {
     }
 
     pub(super) fn advance_repair(&mut self) {
+        self.give_up_blocks();
         if self.log.is_whole() || !self.log.is_anchored() || self.halted.is_some() {
             if std::mem::take(&mut self.repair.active) && self.is_serving() {
                 self.mark_now(false);
@@ -245,16 +267,9 @@ impl Consensus {
     /// What to fetch next: first the state, then the log.
     fn wants(&self) -> Vec<Want> {
         let (config, mut wants) = (&self.config, Vec::new());
-        let mut holes = self.log.holes().to_vec();
-        if self.log.rebuild_from().is_none() {
-            if !self.has_hope() {
-                wants.push(Want::AnyCheckpoint);
-            }
-            let hopeful = self.bases().filter(|base| !self.repair.hopeless.contains(base)).last();
-            if let Some(base) = hopeful.or(self.bases().next()).filter(|base| base.end < self.log.trim().end)
-            {
-                holes = self.log.lacking_after(base);
-            }
+        let holes = self.repair.unreadable.yet_to_come(self.wanted_holes());
+        if self.log.rebuild_from().is_none() && !self.has_hope() {
+            wants.push(Want::AnyCheckpoint);
         }
         for checkpoint in
             self.log.checkpoints().iter().rev().filter(|held| self.log.chain().contains(held.at))
@@ -281,6 +296,17 @@ impl Consensus {
             wants.extend(holes.into_iter().flat_map(slice_up).take(LOOKAHEAD));
         }
         wants
+    }
+
+    /// The holes, and whatever else is lacking between the likeliest checkpoint and the trim point.
+    fn wanted_holes(&self) -> Vec<Run> {
+        let hopeful = self.bases().filter(|base| !self.repair.hopeless.contains(base)).last();
+        match hopeful.or(self.bases().next()) {
+            Some(base) if self.log.rebuild_from().is_none() && base.end < self.log.trim().end => {
+                self.log.lacking_after(base)
+            }
+            _ => self.log.holes().to_vec(),
+        }
     }
 
     /// Where the state could be rebuilt from, once enough is fetched. Oldest first.
@@ -373,15 +399,24 @@ impl Consensus {
 
     /// Takes from `batch` the entries that are in this node's chain and not on its disk.
     pub(super) fn fill_holes(&mut self, batch: &Batch) {
-        let known =
-            self.log.chain().overlap(&batch.run).filter(|_| self.log.is_anchored() && !self.log.is_whole());
-        let Some(known) = known else { return };
-        for hole in self.log.lacking_after(self.log.chain().start()) {
-            if let Some(part) = hole.overlap(&known).and_then(|part| batch.within(&part)) {
+        for part in self.holes_in(&batch.run).iter().filter_map(|hole| batch.within(hole)) {
+            if self.repair.unreadable.bars(&part.run) {
+                self.repair.unreadable.hold_back(part);
+            } else {
                 self.log.fill(part.run);
                 self.out.write(Write::Put(part));
             }
         }
+        self.give_up_blocks();
+    }
+
+    fn give_up_blocks(&mut self) {
+        if self.repair.unreadable.is_empty() || !self.log.is_anchored() || self.halted.is_some() {
+            return;
+        }
+        let (blocks, in_hand) = self.repair.unreadable.release(self.wanted_holes());
+        blocks.into_iter().for_each(|block| self.out.write(Write::GiveUp(block)));
+        in_hand.iter().for_each(|entries| self.fill_holes(entries));
     }
 
     pub(super) fn on_refused(&mut self, from: Member, term: Term, want: &Want, offer: Option<Offer>) {

@@ -36,11 +36,11 @@ impl Consensus {
     /// The first unbroken stretch of `want` that this node holds.
     fn held_part(&self, want: &Want) -> Option<Want> {
         match want {
-            Want::Entries { reign, span } => self.log.holdings().runs().iter().find_map(|run| {
+            Want::Entries { reign, span } => self.log.intact_of(*reign).runs().iter().find_map(|run| {
                 let start = span.start.max(run.after.end);
                 let span =
                     start..span.end.min(run.last.end).min(start.saturating_add(self.config.slice_bytes));
-                (run.reign() == *reign && !span.is_empty()).then_some(Want::Entries { reign: *reign, span })
+                (!span.is_empty()).then_some(Want::Entries { reign: *reign, span })
             }),
             Want::Pieces { at, pieces } => {
                 let held = self.log.checkpoints().iter().find(|checkpoint| checkpoint.at == *at)?;

@@ -15,6 +15,7 @@ fn holding(intact: &[u64]) -> Answer {
         head: Head::of(e(unbroken)),
         permits: Trios::default(),
         holdings: holdings(intact),
+        leftovers: Default::default(),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
         loaded: false,

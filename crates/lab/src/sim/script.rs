@@ -152,6 +152,7 @@ impl Story {
             "flip" => at_each(Harm::Flip(0))?,
             "zero" => at_each(Harm::Zero)?,
             "truncate" => at_each(Harm::Truncate)?,
+            "unreadable" => self.aim(member, args)?.into_iter().map(Injury::Unreadable).collect(),
             "ruin-metadata" => vec![Injury::AllMetadata],
             "wipe" => vec![Injury::Wipe],
             "restore" => vec![Injury::OlderCopy],
@@ -179,6 +180,7 @@ impl Story {
             "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
             "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
+            "readable" => world[member].host.state().unreadable.clear(),
             "unwrite" => {
                 let (entry, _) = self.entry(args)?;
                 self.world.oracle.unwrite(member, entry);
@@ -220,15 +222,24 @@ impl Story {
         Ok(())
     }
 
-    /// Returns as soon as there is an answer, or the node is dead.
-    fn call(&mut self, member: Member, request: Request) -> Result<RequestId> {
+    fn send(&mut self, member: Member, request: Request) -> RequestId {
         let (id, world) = (self.world.clients.next_id(), &mut self.world);
         let input = world.clients.send(member, request, world.now);
         world.submit(member, input);
-        while world.clients.answer(id).is_none() && world.running().contains(member) {
-            world.run_for(millis(5))?;
+        id
+    }
+
+    /// Returns as soon as there is an answer, or the node is dead.
+    fn await_answer(&mut self, member: Member, id: RequestId) -> Result<RequestId> {
+        while self.world.clients.answer(id).is_none() && self.world.running().contains(member) {
+            self.world.run_for(millis(5))?;
         }
         Ok(id)
+    }
+
+    fn call(&mut self, member: Member, request: Request) -> Result<RequestId> {
+        let id = self.send(member, request);
+        self.await_answer(member, id)
     }
 
     /// The node that is named, or else the first that runs.
@@ -236,14 +247,23 @@ impl Story {
         Ok(named.iter().chain(self.world.running().iter()).next().ok_or("no node runs")?)
     }
 
+    /// With `together`, no put waits for the one before, so that they share a batch.
     fn put(&mut self, args: &Args, nodes: Members) -> Result {
-        let mut output = String::new();
+        let (mut output, mut sent) = (String::new(), Vec::new());
         let padding = ".".repeat(if args.has("large") { 1200 } else { 0 });
         for (key, value) in args.pairs() {
             let value = signed(self.world.clients.next_id(), format!("{value}{padding}").as_bytes());
             self.values.insert(key.into(), value.clone());
             let put = Put { key: key.to_owned().into(), value, ..Put::default() };
-            let id = self.call(self.server(nodes)?, linearizable(Op::Put(put)))?;
+            let member = self.server(nodes)?;
+            let id = self.send(member, linearizable(Op::Put(put)));
+            if !args.has("together") {
+                self.await_answer(member, id)?;
+            }
+            sent.push((key, member, id));
+        }
+        for (key, member, id) in sent {
+            self.await_answer(member, id)?;
             match self.world.clients.answer(id) {
                 Some(Ok(_)) => writeln!(output, "put {key}: acknowledged")?,
                 Some(Err(error)) => writeln!(output, "put {key}: {}", refusal(error))?,

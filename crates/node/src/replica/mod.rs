@@ -23,6 +23,7 @@ use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
     self as consensus, Consensus, Head, Identity, Loss, Member, Message, PerMember, Record, Rng, Term, Time,
+    Write,
 };
 use caulk_storage::{self as storage, Boot, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
@@ -347,6 +348,11 @@ impl Open {
             if message.is_bulk() {
                 context.counters.bytes_fetched += batch.run.bytes();
             }
+            for hole in self.consensus.holes_in(&batch.run) {
+                self.flush(context)?;
+                self.look_before_rewriting(context, hole.after.end)?;
+                self.look_before_rewriting(context, hole.last.end)?;
+            }
         }
         if let Some(span) = message.appends()
             && self.consensus.is_proven()
@@ -375,14 +381,17 @@ impl Open {
 
     /// Makes all that consensus has decided durable, and only then lets its messages and tasks out.
     fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
-        while self.consensus.has_writes() || self.storage.has_overwritten() {
+        while self.consensus.has_writes() {
+            let mut was_cut = false;
             while let Some(write) = self.consensus.poll_write() {
+                was_cut |= matches!(write, Write::Cut(_));
                 self.storage.write(write, &mut *context.machine.memory)?;
             }
             self.storage.sync()?;
-            let holes = self.storage.take_overwritten(self.consensus.log().holdings());
             self.consensus.handle_synced(context.now());
-            holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
+            if was_cut {
+                self.look_before_rewriting(context, self.consensus.log().end().end)?;
+            }
         }
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();

@@ -222,9 +222,29 @@ impl Open {
 
     fn examine_log(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
         self.flush(context)?;
-        let (holes, mended_padding) = self.storage.examine(self.consensus.log().holdings(), span)?;
+        self.report_damage_in(context, span)?;
+        self.flush(context)
+    }
+
+    /// A write is about to begin or end at `edge`. If it cannot read the rest of that block, consensus must know.
+    pub(super) fn look_before_rewriting(
+        &mut self,
+        context: &mut Context,
+        edge: Offset,
+    ) -> Result<(), Failure> {
+        if let Some(block) = self.storage.unreadable_at(edge) {
+            self.report_damage_in(context, block.clone())?;
+            self.consensus.handle_unreadable(block);
+        }
+        Ok(())
+    }
+
+    fn report_damage_in(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
+        let log = self.consensus.log();
+        let (mut holes, mended_padding) = self.storage.examine(log.holdings(), span.clone())?;
+        holes.extend(self.storage.examine_leftovers(log.leftovers(), span));
         context.report_blemish(mended_padding, "padding in the log");
         holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
-        self.flush(context)
+        Ok(())
     }
 }

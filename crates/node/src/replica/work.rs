@@ -108,7 +108,12 @@ impl Open {
                 });
             }
             Task::Serve { peer, want, urgent } => {
-                let reader = self.reader();
+                let reader = match want {
+                    Want::Entries { reign, .. } => {
+                        self.storage.reader(&self.consensus.log().intact_of(reign))
+                    }
+                    _ => self.reader(),
+                };
                 self.start(context, "serve", for_peer(urgent), move |pace| {
                     let goods = read_goods(&reader, want);
                     pace.spend(goods.as_ref().map_or(0, size_of_goods));

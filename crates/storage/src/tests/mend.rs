@@ -61,13 +61,20 @@ fn a_read_error_that_passes_does_not_cost_the_neighbours() {
 }
 
 #[test]
-fn neighbours_that_a_lasting_read_error_has_cost_are_reported() {
+fn a_mend_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read() {
     let (mut node, hole, mend) = holed();
-    node.disk.state().read_errors = 3;
-    node.write(mend).unwrap();
-    let holes = node.storage.take_overwritten(&node.record.holdings);
-    assert!(holes.iter().any(|lost| lost.after.end < hole.after.end));
-    assert_eq!(reopen(&node.disk).found.holdings, node.holdings_without(&holes));
+    node.disk.state().read_errors = usize::MAX;
+    assert!(node.storage.unreadable_at(hole.after.end).is_some());
+    node.write(mend).unwrap_err();
+    node.disk.state().read_errors = 0;
+    assert_eq!(reopen(&node.disk).found.holdings, node.holdings_without(&[hole]));
+}
+
+#[test]
+fn a_block_that_is_given_up_is_spared_if_it_can_be_read_after_all() {
+    let (mut node, hole, _) = holed();
+    node.write(Write::GiveUp(0..BLOCK)).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings, node.holdings_without(&[hole]));
 }
 
 #[test]
@@ -108,7 +115,7 @@ fn an_append_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read()
 }
 
 #[test]
-fn an_append_counts_though_what_it_replaced_shows_through_its_padding() {
+fn an_append_and_what_shows_through_its_padding_are_both_found() {
     let (mut source, mut node) = (Node::new(), Node::new());
     let mut newer = node.storage.draft(Identity::GENESIS, Reign { term: Term(2), ..REIGN });
     newer.push(&[]);
@@ -117,6 +124,17 @@ fn an_append_counts_though_what_it_replaced_shows_through_its_padding() {
     let older = source.append(&[8, 8]);
     assert!(each(&newer)[1].span().contains(&each(&older)[2].after.end));
     node.write(Write::Put(older.within(&each(&older)[2]).unwrap())).unwrap();
+    let both_are_found = |node: &Node| {
+        let found = reopen(&node.disk).found;
+        assert_eq!(found.holdings.runs(), [each(&newer)[0], each(&older)[2]]);
+        assert_eq!(found.leftovers.runs(), [each(&newer)[1]]);
+    };
+    both_are_found(&node);
+    node.record.holdings.insert(newer.run);
+    node.save();
+    both_are_found(&node);
+
+    node.write(Write::Claim(vec![each(&newer)[1]])).unwrap();
     assert_eq!(reopen(&node.disk).found.holdings.runs(), [newer.run]);
 }
 
