@@ -38,6 +38,23 @@ refusal of the old machine taken out, 46 of 3,000 seeds rewrite history.
 One seed in a run of 10 million crashes never resumed: a member's first fetch reached its source just before the ruling did, and was dropped.
 The silence counted as a refusal, so it said `waiting`, and the operator ruled again. It now asks again once it has passed the ruling on.
 
+**What nobody offers is given up.** Seed 3038253 lost a whole state, because a node without a manifest offered none of its chunks.
+The first cure had it fetch the manifest on a verdict of loss. That left out a node that is fenced first, and one that waits for
+absent members and so has no verdict. Asking what else a node holds and does not offer found five more. Each has a script in
+`scripts/rulings` that fails without its cure.
+
+| Held, and not offered | Now |
+|---|---|
+| Chunks in a file with no manifest, which the metadata no longer lists. It was deleted at boot, and the oracle, looking at the disks afterwards, called the refusal correct | Kept until a peer names it, or the node serves |
+| Entries past a long gap, since only a verdict brought on a second look | The fence does too |
+| The state in memory of a node that has opened its disk again, and has no target | Written out all the same |
+| A damaged checkpoint past a hole, deleted for an older one while no peer was in reach | Kept while the hole lasts |
+| The older checkpoint, deleted by a ruling that rested on a newer one with unnoticed damage. The second ruling kept nothing | All are read first |
+
+Fenced nodes could have fetched manifests from each other. But one at a new address is not answered until the ruling seats it, and
+`recover` could not have told a slow fetch from a hopeless one. So it carries them itself, and knows when each search is over.
+Since a search can also find damage, `recover` now stops if it would keep less than the person accepted.
+
 **Given up.** If a majority is replaced and the old majority lives on, out of reach, it can continue the old history. No
 protocol can prevent that, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
 later entries hold the effects of transactions whose guards read what was lost.

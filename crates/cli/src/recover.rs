@@ -41,6 +41,7 @@ impl Recover {
         if !inquiry.fence(self.timeout).await.context(unfinished)? {
             tell("No member wrote out the state in its memory in time, so that is given up too.");
         }
+        inquiry.plan.salvage.hopes.clear();
         let decided = describe(&inquiry);
         if decided != foreseen {
             tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n"));
@@ -87,6 +88,11 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         }
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
         None => say("Given up", "No entry that any of these members knows of.".into()),
+    }
+    if !salvage.hopes.is_empty() {
+        let text =
+            "A damaged checkpoint has later writes. They are kept too, if a search finds the rest of it.";
+        say("Maybe kept", text.into());
     }
     if !salvage.open_ended.is_empty() {
         let who = named(salvage.open_ended);

@@ -119,6 +119,8 @@ pub struct Found {
     /// The highest trim point that any entry read at boot names.
     pub trim: Identity,
     pub checkpoints: Vec<Checkpoint>,
+    /// Files of checkpoints that neither the metadata nor a manifest identifies. Their chunks may be intact.
+    pub unnamed: Vec<Index>,
 }
 
 /// For the disk, in order. Each `Save`, `Mark` and `Remember` waits for all before it to be synced.
@@ -146,5 +148,5 @@ pub enum Write {
     },
     /// Entries that end at or before this offset may be deleted, once no copy of the metadata names them.
     DeleteLog(Offset),
-    DeleteCheckpoint(Identity),
+    DeleteCheckpoint(Index),
 }

@@ -16,6 +16,8 @@ pub enum Task {
     Store { peer: Member, at: Identity, first: u32, pieces: Vec<Bytes> },
     /// Read a checkpoint back. `handle_verified`.
     Verify(Identity),
+    /// Read all of a checkpoint, having first stored the manifest if one is given. `handle_searched`.
+    Search { at: Identity, manifest: Option<Bytes> },
 }
 
 /// Decisions, for the operator's log and the counters.

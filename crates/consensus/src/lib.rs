@@ -29,7 +29,7 @@ pub use config::Config;
 pub use durable::{Found, Memo, Promises, Record, Remembered, Write};
 pub use event::{Event, Task};
 pub use identity::{Batch, Hash, Head, Identity, Index, Offset, Rank, Reign, Run, Term};
-pub use log::{Chain, Checkpoint, Holdings, Leftovers, Log, Pieces, Ruling, Stage};
+pub use log::{Chain, Checkpoint, Holdings, Leftovers, Log, Manifest, Pieces, Ruling, Stage};
 pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{Goods, Message, Want};

@@ -5,7 +5,9 @@
 //! later can sort its own disk.
 
 use crate::survey::{Answer, lacking_everywhere};
-use crate::{Chain, Head, Identity, Index, Member, Members, PerMember, Reign, Ruling, Run, Seats, Term};
+use crate::{
+    Chain, Head, Identity, Index, Manifest, Member, Members, PerMember, Reign, Ruling, Run, Seats, Term,
+};
 use serde::{Deserialize, Serialize};
 
 /// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
@@ -24,9 +26,34 @@ pub struct Testimony {
     /// The state that it has in memory. It writes that out once it is fenced.
     pub applied: Option<Identity>,
     pub fenced_for: Option<Reign>,
+    pub(crate) inventory: Inventory,
+}
+
+/// How far a fenced member has got in finding out what it has of each checkpoint.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    /// Until these are over, what the node says of its checkpoints may change.
+    pub searches: u32,
+    /// Those of its damaged checkpoints, for others to search by.
+    pub manifests: Vec<Manifest>,
+    /// The manifests that it has been brought since it was fenced.
+    pub brought: Vec<Identity>,
 }
 
 impl Testimony {
+    /// It is still reading its checkpoints, and may have more or less than it says.
+    pub fn is_searching(&self) -> bool {
+        self.inventory.searches > 0
+    }
+
+    pub fn manifest(&self, at: Identity) -> Option<&Manifest> {
+        self.inventory.manifests.iter().find(|manifest| manifest.at == at)
+    }
+
+    pub fn has_searched_for(&self, at: Identity) -> bool {
+        self.inventory.brought.contains(&at)
+    }
+
     /// Whether this member knows that `member`'s seat is at another address.
     pub fn seats_elsewhere(&self, member: Member, address: &str) -> bool {
         let mut seats = Seats::default();
@@ -47,6 +74,8 @@ pub struct Salvage {
     pub history_lost: Option<(Index, Index)>,
     /// The ruling rests on a state that is still only in memory, and must not be given yet.
     pub awaits_checkpoint: bool,
+    /// Damaged checkpoints that would keep more, if a member found the rest of their chunks. The best is first.
+    pub hopes: Vec<Identity>,
 }
 
 /// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
@@ -85,6 +114,7 @@ pub fn salvage(
         open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
+        hopes: remains.hopes_beyond(end),
         ruling: Ruling {
             era,
             ceiling: earlier.saturating_add(written).saturating_add(UNHEARD_OF),
@@ -135,7 +165,18 @@ impl<'a> Remains<'a> {
         }
     }
 
-    /// The state from which the log leads highest, and whether it is on a disk.
+    fn hopes_beyond(&self, end: Identity) -> Vec<Identity> {
+        let held = self.testimonies.iter().flat_map(|testimony| &testimony.answer.checkpoints);
+        let with_manifest = held.filter(|held| held.lacking().is_some_and(|lacking| !lacking.contains(0)));
+        let mut hopes: Vec<Identity> = with_manifest.map(|held| held.at).collect();
+        hopes.retain(|&at| self.admits(at) && self.chain_from(at).end().rank() > end.rank());
+        hopes.sort_by_key(|at| std::cmp::Reverse(at.end));
+        hopes.dedup();
+        hopes
+    }
+
+    /// The state from which the log leads highest, and whether it is on a disk. Of those it is the newest, even
+    /// if that has yet to be written: the log before it may have damage that nobody has found.
     fn best_base(&self) -> (Identity, bool) {
         let checkpoints = || self.testimonies.iter().flat_map(|testimony| &testimony.answer.checkpoints);
         let whole =
@@ -145,7 +186,7 @@ impl<'a> Remains<'a> {
         bases
             .filter(|&(base, _)| self.admits(base))
             .chain([(Identity::GENESIS, true)])
-            .max_by_key(|&(base, is_on_disk)| (self.chain_from(base).end().rank(), is_on_disk, base.end))
+            .max_by_key(|&(base, is_on_disk)| (self.chain_from(base).end().rank(), base.end, is_on_disk))
             .expect("there is always the empty state")
     }
 

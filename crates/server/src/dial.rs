@@ -95,6 +95,19 @@ impl Dialer {
         body: Bytes,
         timeout: Duration,
     ) -> io::Result<(StatusCode, Bytes)> {
+        self.exchange_up_to(MAX_ANSWER_BYTES, url, method, path, body, timeout).await
+    }
+
+    /// The same, for an answer of up to `limit` bytes.
+    pub(crate) async fn exchange_up_to(
+        &self,
+        limit: usize,
+        url: &Url,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        timeout: Duration,
+    ) -> io::Result<(StatusCode, Bytes)> {
         let request = Request::builder().method(method).uri(path).header(header::HOST, url.authority());
         let request = request.header(header::CONTENT_TYPE, "application/json");
         let request = request.body(Full::new(body)).map_err(io::Error::other)?;
@@ -104,7 +117,7 @@ impl Dialer {
                 hyper::client::conn::http1::handshake(stream).await.map_err(flatten)?;
             let exchange = async move {
                 let (head, body) = sender.send_request(request).await.map_err(flatten)?.into_parts();
-                let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await.map_err(io::Error::other)?;
+                let body = Limited::new(body, limit).collect().await.map_err(io::Error::other)?;
                 Ok((head.status, body.to_bytes()))
             };
             match tokio::join!(exchange, connection) {

@@ -7,7 +7,7 @@ use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, File};
 use bytes::Bytes;
-use caulk_consensus::{Hash, Identity, Pieces};
+use caulk_consensus::{Hash, Identity, Index, Pieces};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -43,7 +43,15 @@ struct Chunk {
 }
 
 pub fn name(at: Identity) -> String {
-    format!("{PREFIX}{:020}", at.index.0)
+    name_at(at.index)
+}
+
+pub fn name_at(index: Index) -> String {
+    format!("{PREFIX}{:020}", index.0)
+}
+
+pub fn parse_name(name: &str) -> Option<Index> {
+    Some(Index(name.strip_prefix(PREFIX)?.parse().ok()?)).filter(|&index| name_at(index) == name)
 }
 
 impl Checkpoints {

@@ -9,8 +9,8 @@ use crate::segments::{self, Segments, Spare, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, Draft, HEADER_BYTES, Memory, Reader, aside};
 use caulk_consensus::{
-    Checkpoint, Found, Holdings, Identity, Leftovers, Offset, Pieces, Record, Reign, Remembered, Rng, Run,
-    Stage, Write,
+    Checkpoint, Found, Holdings, Identity, Index, Leftovers, Offset, Pieces, Record, Reign, Remembered, Rng,
+    Run, Stage, Write,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -174,6 +174,8 @@ impl Storage {
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
         let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
         let head = if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) };
+        let listed = record.map_or(&[][..], |record| &record.checkpoints);
+        let (checkpoints, unnamed) = storage.find_checkpoints(files, listed);
         let found = Found {
             copied,
             moved,
@@ -183,7 +185,8 @@ impl Storage {
             head: noted_head.map_or(head, |noted| head.min(noted)),
             searched_to: scan.searched_to,
             trim: scan.trim,
-            checkpoints: storage.find_checkpoints(files, record.map_or(&[], |record| &record.checkpoints)),
+            checkpoints,
+            unnamed,
             record: record.cloned(),
         };
         let (damage, blemishes) = (scan.findings.holes, bad_copies + scan.findings.smudges.len());
@@ -205,14 +208,19 @@ impl Storage {
     }
 
     /// Only the manifests are read. A file that the metadata does not list is read back before it counts.
-    fn find_checkpoints(&mut self, files: &[(String, u64)], listed: &[Checkpoint]) -> Vec<Checkpoint> {
-        let mut found: Vec<Checkpoint> = Vec::new();
+    /// Also returns [`Found::unnamed`].
+    fn find_checkpoints(
+        &self,
+        files: &[(String, u64)],
+        listed: &[Checkpoint],
+    ) -> (Vec<Checkpoint>, Vec<Index>) {
+        let (mut found, mut unnamed) = (Vec::<Checkpoint>::new(), Vec::new());
         for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
             let known = listed.iter().find(|checkpoint| checkpoint::name(checkpoint.at) == *name);
             match (self.checkpoints.identify(name, *length), known) {
                 (Some(at), Some(known)) if at == known.at => found.push(self.reconsider(known)),
                 (Some(at), None) => found.push(Checkpoint { at, stage: Stage::Written }),
-                (None, None) => self.condemned.extend(self.log.condemn(name)),
+                (None, None) => unnamed.extend(checkpoint::parse_name(name)),
                 (_, Some(_)) => {}
             }
         }
@@ -224,7 +232,7 @@ impl Storage {
                 .map(|listed| Checkpoint { at: listed.at, stage: Stage::Lacking(Pieces::all()) }),
         );
         found.sort_by_key(|checkpoint| checkpoint.at.end);
-        found
+        (found, unnamed)
     }
 
     fn reconsider(&self, known: &Checkpoint) -> Checkpoint {
@@ -346,7 +354,7 @@ impl Storage {
                 self.delete_log()?;
             }
             Write::DeleteLog(end) => self.deletable_to = end,
-            Write::DeleteCheckpoint(at) => self.condemned.extend(self.log.condemn(&checkpoint::name(at))),
+            Write::DeleteCheckpoint(at) => self.condemned.extend(self.log.condemn(&checkpoint::name_at(at))),
         }
         Ok(())
     }

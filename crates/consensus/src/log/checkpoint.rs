@@ -1,6 +1,7 @@
 //! What consensus knows of a checkpoint: where it was cut, and how much of it this node has.
 
 use crate::{Identity, Time};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -34,6 +35,13 @@ impl Checkpoint {
             _ => None,
         }
     }
+}
+
+/// Piece 0 of the checkpoint at `at`. Only storage can read it, and checks it first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub at: Identity,
+    pub bytes: Bytes,
 }
 
 /// A set of a checkpoint's pieces. Piece 0 is the manifest, which names the others.

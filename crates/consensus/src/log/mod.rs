@@ -10,7 +10,7 @@ mod kept;
 mod leftovers;
 
 pub use chain::Chain;
-pub use checkpoint::{Checkpoint, Pieces, Stage};
+pub use checkpoint::{Checkpoint, Manifest, Pieces, Stage};
 pub use holdings::Holdings;
 pub use kept::Ruling;
 pub use leftovers::Leftovers;

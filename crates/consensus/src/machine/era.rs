@@ -22,7 +22,12 @@ impl Consensus {
             chain: self.log.chain().clone(),
             applied,
             fenced_for: self.fenced_for,
+            inventory: self.inventory.clone(),
         }
+    }
+
+    pub fn fenced_for(&self) -> Option<Reign> {
+        self.fenced_for
     }
 
     pub fn ruling(&self) -> Option<&Ruling> {
@@ -38,7 +43,9 @@ impl Consensus {
             return false;
         }
         self.halt(Halt::Fenced);
-        self.fenced_for = Some(next);
+        if self.fenced_for.replace(next) != Some(next) {
+            self.take_inventory();
+        }
         // If that ruling reaches only members who then vanish, the next one must still outrank it.
         self.raise_term(Term(chosen_from + 1));
         true
@@ -115,7 +122,8 @@ impl Consensus {
         self.ruling = Some(ruling.clone());
         self.save_now();
         self.out.write(Write::SetAside(strays));
-        checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at)));
+        checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at.index)));
+        self.forget_inventory();
         if self.fenced_for.take() == Some(ruling.era) {
             self.permits = Permits::new(Trios::default());
             self.recovery = Some(Recovery::with_target(&mut self.rng, self.now));
@@ -127,7 +135,7 @@ impl Consensus {
     pub(super) fn overrule_again(&mut self) {
         if let Some(ruling) = &self.ruling {
             let (_, checkpoints) = self.log.overrule(ruling);
-            checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at)));
+            checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at.index)));
         }
     }
 }

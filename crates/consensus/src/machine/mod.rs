@@ -5,6 +5,7 @@ mod boot;
 mod election;
 mod era;
 mod follower;
+mod inventory;
 mod leader;
 mod outbox;
 mod progress;
@@ -17,6 +18,7 @@ use crate::durable::{Halt, Vote};
 use crate::message::{Body, Fitness, Note, Reply, Request};
 use crate::permits::Permits;
 use crate::rounds::{Round, Rounds};
+use crate::ruling::Inventory;
 use crate::seats::{Admission, Moves};
 use crate::{
     Config, Event, Head, Identity, Index, Log, Loss, Member, Members, Message, PerMember, Rank, Reign, Rng,
@@ -41,6 +43,7 @@ pub struct Consensus {
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
     fenced_for: Option<Reign>,
+    inventory: Inventory,
     ruling: Option<Ruling>,
     log: Log,
 

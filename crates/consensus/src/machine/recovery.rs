@@ -196,6 +196,7 @@ impl Consensus {
     pub(super) fn on_answer(&mut self, from: Member, term: Term, answer: Answer) {
         let round = self.rounds.round();
         self.raise_seats(answer.seats.clone());
+        self.recognise(&answer.checkpoints);
         let current = round == self.rounds.round() && self.halted.is_none();
         if let Some(survey) = self.survey().filter(|_| current) {
             survey.answers[from] = Some(answer);

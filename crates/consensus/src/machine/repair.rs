@@ -5,7 +5,8 @@ use crate::fetch::Fetcher;
 use crate::message::{Note, Offer, Pin};
 use crate::unreadable::Unreadable;
 use crate::{
-    Batch, Config, Event, Goods, Identity, Member, Offset, Pieces, Run, Stage, Task, Term, Time, Want, Write,
+    Batch, Checkpoint, Config, Event, Goods, Identity, Index, Member, Offset, Pieces, Run, Stage, Task, Term,
+    Time, Want, Write,
 };
 use std::ops::Range;
 use std::time::Duration;
@@ -31,11 +32,13 @@ pub struct Repair {
     pub wants_second_look: bool,
     /// How far the boot searched the disk.
     pub searched_to: Offset,
+    /// See [`crate::Found::unnamed`]. They are kept until a peer names them, or this node serves without them.
+    unnamed: Vec<Index>,
     spoke_at: Option<Time>,
 }
 
 impl Repair {
-    pub fn new(config: &Config, now: Time, searched_to: Offset) -> Repair {
+    pub fn new(config: &Config, now: Time, searched_to: Offset, unnamed: Vec<Index>) -> Repair {
         let fetcher = Fetcher::new(config.election_timeout / 2);
         Repair {
             fetcher,
@@ -47,6 +50,7 @@ impl Repair {
             has_looked_again: false,
             wants_second_look: false,
             searched_to,
+            unnamed,
             spoke_at: None,
         }
     }
@@ -150,7 +154,7 @@ impl Consensus {
         self.now = now;
         if self.log.stage(at).is_none() {
             // It was given up meanwhile, and the task may have made its file anew.
-            self.out.write(Write::DeleteCheckpoint(at));
+            self.out.write(Write::DeleteCheckpoint(at.index));
         }
         let (Some(stored), Some(Stage::Lacking(lacking))) = (stored, self.log.stage(at)) else {
             return self.repair.fetcher.refused(peer, now);
@@ -194,6 +198,9 @@ impl Consensus {
 
     pub(super) fn advance_repair(&mut self) {
         self.give_up_blocks();
+        if self.is_serving() {
+            self.drop_unnamed_checkpoints();
+        }
         if self.log.is_whole() || !self.log.is_anchored() || self.halted.is_some() {
             if std::mem::take(&mut self.repair.active) && self.is_serving() {
                 self.mark_now(false);
@@ -229,8 +236,35 @@ impl Consensus {
         self.drop_needless_checkpoints();
     }
 
-    /// Without its manifest a node cannot tell which chunks of a checkpoint it has, and a ruling would count
-    /// none of them. So a node with no target to repair towards still fetches that, from those who answered.
+    /// A peer's checkpoints may say which ones this node's unnamed files are.
+    pub(super) fn recognise(&mut self, theirs: &[Checkpoint]) {
+        for &Checkpoint { at, .. } in theirs {
+            let fits = !self.log.is_anchored() || self.log.chain().contains(at);
+            if fits && self.repair.unnamed.contains(&at.index) {
+                self.list_checkpoint(at);
+            }
+        }
+    }
+
+    /// Takes on a checkpoint, unless it is known. Until the manifest comes, nothing of it counts.
+    pub(super) fn list_checkpoint(&mut self, at: Identity) {
+        self.repair.unnamed.retain(|&index| index != at.index);
+        if self.log.stage(at).is_none() {
+            self.log.set_stage(at, Some(Stage::Lacking(Pieces::all())));
+            self.out.save();
+        }
+    }
+
+    fn drop_unnamed_checkpoints(&mut self) {
+        for index in std::mem::take(&mut self.repair.unnamed) {
+            if self.log.checkpoints().iter().all(|held| held.at.index != index) {
+                self.out.write(Write::DeleteCheckpoint(index));
+            }
+        }
+    }
+
+    /// Without its manifest a node cannot tell which chunks of a checkpoint it has, and `caulk recover` would
+    /// foresee a greater loss than there is. So a node with no target still fetches it, from those who answered.
     pub(super) fn fetch_manifests(&mut self, offers: Vec<(Member, Identity)>) {
         if self.log.is_anchored() {
             return;
@@ -331,14 +365,17 @@ impl Consensus {
         self.repair.hopeless.extend(hopeless);
     }
 
-    /// A damaged checkpoint is given up if another will do and this one is older or cannot be mended.
+    /// A damaged checkpoint is given up if another will do and this one is older or cannot be mended. None
+    /// will do for one that lies past a hole: if that is never filled, a ruling may need these chunks.
     fn drop_needless_checkpoints(&mut self) {
         let unfinished = self.log.checkpoints().iter().filter(|checkpoint| checkpoint.lacking().is_some());
         let unfinished: Vec<Identity> = unfinished.map(|checkpoint| checkpoint.at).collect();
         for (older, &at) in unfinished.iter().enumerate() {
             let needless = match self.log.rebuild_from() {
                 Some(base) => {
-                    at.end < base.end || self.repair.hopeless.contains(&at) || !self.log.chain().contains(at)
+                    let is_reached = self.log.holes().iter().all(|hole| hole.after.end >= at.end);
+                    let is_hopeless = is_reached && self.repair.hopeless.contains(&at);
+                    at.end < base.end || is_hopeless || !self.log.chain().contains(at)
                 }
                 None => unfinished.len() - older > MAX_UNFINISHED,
             };
@@ -451,8 +488,7 @@ impl Consensus {
         self.learn_trim(offer.trim);
         if let Some(at) = checkpoint.filter(|&at| self.log.chain().contains(at)) {
             self.learn_commit(at);
-            self.log.set_stage(at, Some(Stage::Lacking(Pieces::all())));
-            self.out.save();
+            self.list_checkpoint(at);
             self.out.tell(Event::Transferring(at));
         }
         // Answers from before this commit might give a target without it.

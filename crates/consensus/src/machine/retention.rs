@@ -189,6 +189,6 @@ impl Consensus {
         self.log.set_stage(at, None);
         self.mark_now(false);
         self.retention.mark_is_stale(self.now);
-        self.out.write(Write::DeleteCheckpoint(at));
+        self.out.write(Write::DeleteCheckpoint(at.index));
     }
 }

@@ -13,6 +13,7 @@ fn disk() -> Found {
     let mut record = Record::founding(&["n1", "n2", "n3", "n4", "n5"].map(String::from));
     (record.promises.term, record.to_mark, record.holdings) = (Term(1), chain(3), holdings(&[1, 2, 3]));
     Found {
+        unnamed: Vec::new(),
         holdings: record.holdings.clone(),
         leftovers: Default::default(),
         record: Some(record),

@@ -15,5 +15,6 @@ pub struct Aftermath {
     /// For each request, its node's era and the time when it was sent, and its answer.
     pub calls: Vec<(Reign, Duration, Option<Response>)>,
     pub newest_write: Option<Duration>,
-    pub has_ruled: bool,
+    /// The last entry that each ruling keeps.
+    pub kept: Vec<Identity>,
 }

@@ -29,19 +29,25 @@ impl World {
     /// Returns a failure, or `Ok` once service is back, or if every disk is empty.
     pub fn overrule_refusal(&mut self) -> Check {
         let everyone = self.setup.everyone();
-        let shown = [(Reign::default(), self.clients.seen())].into();
-        self.aftermath = Some(Aftermath { shown, ..Aftermath::default() });
         let absentees = self.rng.pick(&[0, 0, 1, 2]).min(self.setup.size() - self.setup.majority());
         let present = everyone.except(self.rng.subset(everyone, absentees));
+        let interruptions = self.rng.pick(&[0, 1, 1, 3]);
+        self.overrule(present, interruptions).map(drop)
+    }
+
+    /// The others come back afterwards. Returns the last entry that each ruling kept.
+    pub fn overrule(&mut self, present: Members, interruptions: u32) -> Check<Vec<Identity>> {
+        let everyone = self.setup.everyone();
+        self.retire_the_judges();
         note!(self, Story, "== an operator rules, and reaches {present:?}");
         self.network.isolate(present, everyone);
-        for _ in 0..self.rng.pick(&[0, 1, 1, 3]) {
+        for _ in 0..interruptions {
             self.interrupted_recover(present)?;
         }
         self.calm();
         self.network.isolate(present, everyone);
         if self.recover_until(present, |world| present.except(world.serving()).is_empty())? {
-            self.tally.add("late members after a ruling", absentees as u64);
+            self.tally.add("late members after a ruling", everyone.except(present).len() as u64);
         }
         self.network.heal();
         self.release(everyone, 100);
@@ -53,7 +59,28 @@ impl World {
             self.tally.add("refusals that recover brought back", 1);
             self.audit_era()?;
         }
-        Ok(())
+        Ok(self.judge().kept.clone())
+    }
+
+    /// A run that is interrupted as soon as these members are fenced. Returns whether they all are.
+    #[cfg(test)]
+    pub fn fence(&mut self, present: Members) -> Check<bool> {
+        self.retire_the_judges();
+        let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
+        let Ok(plan) = Plan::new(&statements, 0) else { return Ok(false) };
+        Ok(self.tell(present, &plan.fence(), &mut present.len())?.is_some())
+    }
+
+    /// A run that gives the scrubbers no time first.
+    #[cfg(test)]
+    pub fn recover_at_once(&mut self, present: Members) -> Check {
+        self.retire_the_judges();
+        self.recover(present, usize::MAX).map(drop)
+    }
+
+    fn retire_the_judges(&mut self) {
+        let shown = [(Reign::default(), self.clients.seen())].into();
+        self.aftermath.get_or_insert(Aftermath { shown, ..Aftermath::default() });
     }
 
     fn interrupted_recover(&mut self, present: Members) -> Check {
@@ -107,15 +134,19 @@ impl World {
                 Ok(revised) => plan = revised,
                 Err(refusal) => return Ok(Some(refusal)),
             }
-            if !plan.salvage.awaits_checkpoint {
-                break;
-            }
+            let Some(next) = plan.next_step() else { break };
+            require!(
+                self.now < give_up_at + RESUME_WITHIN,
+                "a search never ends: {}",
+                self.describe(present)
+            );
             self.run_and_ask(self.setup.config.heartbeat_interval, present)?;
-            step = RecoverStep::Ask;
+            step = next;
         }
         note!(self, Story, "== RULING {:?}", plan.salvage);
         self.tally.add("rulings", 1);
-        if !std::mem::replace(&mut self.judge().has_ruled, true) {
+        self.judge().kept.push(plan.salvage.ruling.chain.end());
+        if self.judge().kept.len() == 1 {
             self.oracle.judge_plan(&plan)?;
         }
         self.tell(present, &plan.rule(), &mut steps).map(|_| None)

@@ -15,7 +15,7 @@ use super::world::World;
 use crate::disk::damage::{Backup, Files, Harm, Spot};
 use crate::disk::{Change, Faults, Medium, Remains, Rng};
 use bytes::Bytes;
-use caulk_consensus::{Member, Members};
+use caulk_consensus::{Identity, Member, Members};
 use caulk_node::kv::{Keys, Op, Outcome, Put, Range};
 use caulk_node::{Reply, Request, RequestId, Role, Status};
 use caulk_storage::Disk;
@@ -124,6 +124,8 @@ impl Story {
             "status" => return Ok(self.status()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "verdict" => return Ok(self.verdict()),
+            "fence" => world.fence(nodes)?.then_some(()).ok_or("they were not fenced")?,
+            "recover" => return self.recover(nodes),
             "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "restart" => world.start_all(nodes)?,
@@ -191,10 +193,14 @@ impl Story {
         Ok(())
     }
 
-    /// A byte of a key's value, or of that entry's header, or of every checkpoint.
+    /// A byte of a key's value, or of that entry's header, or of every checkpoint, or only of the `newest`.
     fn aim(&self, member: Member, args: &Args) -> Result<Vec<Spot>> {
         if let Some(offset) = args.number("checkpoint")? {
-            let files = Files::Checkpoints.on(&*self.world[member].host.disk)?;
+            let mut files = Files::Checkpoints.on(&*self.world[member].host.disk)?;
+            files.sort();
+            if args.has("newest") {
+                files.drain(..files.len().saturating_sub(1));
+            }
             return Ok(files.into_iter().map(|(file, _)| Spot { file, offset }).collect());
         }
         let (entry, within) = self.entry(args)?;
@@ -358,6 +364,19 @@ impl Story {
             format!("{member:?} {about}: {reason}\n")
         };
         nodes.iter().map(last).collect()
+    }
+
+    /// `caulk recover --accept-loss`, on these nodes. It ends a story, for the usual judges retire.
+    fn recover(&mut self, present: Members) -> Result {
+        let top = self.world.oracle.newest_commit();
+        self.world.recover_at_once(present)?;
+        let rulings = self.world.overrule(present, 0)?;
+        let describe = |kept: Identity| match kept {
+            Identity::GENESIS => "a ruling keeps nothing\n",
+            _ if self.world.oracle.leads_to(top, kept) => "a ruling keeps every commit\n",
+            _ => "a ruling gives up some commits\n",
+        };
+        Ok(rulings.into_iter().map(describe).collect())
     }
 
     /// Brings everyone back, and has the oracle judge the end as it does a seed's.

@@ -224,12 +224,16 @@ fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<S
 fn interrupted(fenced: usize, ruled: usize) -> Result<()> {
     let (mut story, [before, ruined, after]) = lost()?;
     let all = story.all();
-    let plan = Plan::new(&take_step(&story, &all, &RecoverStep::Ask)?, 1)?;
+    let mut plan = Plan::new(&take_step(&story, &all, &RecoverStep::Ask)?, 1)?;
     let statements = take_step(&story, &all[..fenced], &plan.fence())?;
     if ruled > 0 {
+        plan = plan.revise(&statements, false)?;
+        while let Some(step) = plan.next_step() {
+            plan = plan.revise(&take_step(&story, &all, &step)?, false)?;
+        }
         // Paused, or they would hear of the ruling from the others.
         all[ruled..].iter().for_each(|&node| story[node].pause());
-        take_step(&story, &all[..ruled], &plan.revise(&statements, false)?.rule())?;
+        take_step(&story, &all[..ruled], &plan.rule())?;
     }
     story.power_loss(&all)?;
     story.start(&all)?;

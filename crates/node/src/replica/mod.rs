@@ -178,9 +178,13 @@ impl Replica {
         let due = |(since, looked_at): (Time, Time)| now - looked_at >= (looked_at - since).max(LOOK_EVERY);
         if wanted || self.lost.is_some_and(due) {
             self.lost = self.lost.map(|(since, _)| (since, now));
-            self.known_head = self.opened().and_then(Open::known_head);
-            _ = self.open_disk(Occasion::SecondLook(loss));
+            self.take_second_look(loss);
         }
+    }
+
+    fn take_second_look(&mut self, loss: Option<Loss>) {
+        self.known_head = self.opened().and_then(Open::known_head);
+        _ = self.open_disk(Occasion::SecondLook(loss));
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -1,12 +1,12 @@
 //! R10: both ends of `caulk recover`, less the sockets.
 //!
-//! It asks every member what it holds and makes a [`Plan`]. If a person accepts that, it fences them, asks
-//! again, and gives them the ruling. It can be interrupted anywhere, and run again.
+//! It asks every member what it holds and makes a [`Plan`]. If a person accepts that, it fences them, has
+//! them search their disks, and gives them the ruling. It can be interrupted anywhere, and run again.
 
 use super::{Life, Occasion, Replica};
 use caulk_consensus::{
-    self as consensus, Condition, Consensus, Identity, MAX_MEMBERS, Member, Members, PerMember, Reign,
-    Ruling, Salvage, Testimony,
+    self as consensus, Condition, Consensus, Identity, MAX_MEMBERS, Manifest, Member, Members, PerMember,
+    Rank, Reign, Ruling, Salvage, Testimony,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
@@ -44,6 +44,8 @@ pub enum RecoverStep {
         cluster: ClusterId,
         era: Reign,
     },
+    /// Has a fenced member look for the chunks of another's damaged checkpoint.
+    Search(Manifest),
     Rule(Ruling),
 }
 
@@ -88,6 +90,8 @@ pub enum RecoverError {
     AllBlank,
     #[error("another recover, or a restart, came in between")]
     NotFenced,
+    #[error("the halted members have found more damage, so that less can be kept than was foreseen")]
+    Worse,
     #[error("the disk is failing: {0}")]
     Disk(String),
 }
@@ -100,6 +104,10 @@ pub struct Plan {
     pub absent: Members,
     /// Those that answer at another address than their seat's, and will be seated there.
     pub moved: Members,
+    /// The end of the history that a person has accepted.
+    foreseen: Rank,
+    /// What the members must be told, or asked again, before they have offered all that they hold.
+    search: Option<RecoverStep>,
 }
 
 impl Plan {
@@ -119,20 +127,32 @@ impl Plan {
         RecoverStep::Fence { cluster: self.cluster, era: self.salvage.ruling.era }
     }
 
-    /// From what the fenced members say now. Ask again while the result awaits a checkpoint; if that takes
+    /// From what the fenced members say now. Go on while the result has a [`Plan::next_step`]; if that takes
     /// too long, do without what is only `in_memory`.
     pub fn revise(&self, statements: &[Statement], in_memory: bool) -> Result<Plan, RecoverError> {
         let (era, mut statements) = (self.salvage.ruling.era, statements.to_vec());
-        for statement in &mut statements {
-            let fenced = statement.testimony.as_mut().filter(|(_, t)| t.fenced_for == Some(era));
-            let (_, testimony) = fenced.ok_or(RecoverError::NotFenced)?;
-            testimony.applied.take_if(|_| !in_memory);
+        let is_fenced = |s: &Statement| s.testimony.as_ref().is_some_and(|(_, t)| t.fenced_for == Some(era));
+        if !statements.iter().all(is_fenced) {
+            return Err(RecoverError::NotFenced);
         }
-        Plan::for_era(&statements, era)
+        let mut plan = Plan::for_era(&statements, era)?;
+        if plan.search.is_none() && plan.salvage.ruling.chain.end().rank() < self.foreseen {
+            return Err(RecoverError::Worse);
+        }
+        if !in_memory {
+            statements.iter_mut().flat_map(|s| &mut s.testimony).for_each(|(_, t)| t.applied = None);
+            plan = Plan::for_era(&statements, era)?;
+        }
+        Ok(Plan { foreseen: self.foreseen, ..plan })
+    }
+
+    /// `None` once it is time to rule.
+    pub fn next_step(&self) -> Option<RecoverStep> {
+        self.search.clone().or(self.salvage.awaits_checkpoint.then_some(RecoverStep::Ask))
     }
 
     pub fn rule(&self) -> RecoverStep {
-        assert!(!self.salvage.awaits_checkpoint);
+        assert!(self.next_step().is_none());
         RecoverStep::Rule(self.salvage.ruling.clone())
     }
 
@@ -165,13 +185,26 @@ impl Plan {
         let moved = addresses.iter().filter(|(member, address)| {
             testified().any(|(_, testimony)| testimony.seats_elsewhere(*member, address))
         });
+        let salvage = consensus::salvage(&testimonies(statements), &addresses, era);
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
-            salvage: consensus::salvage(&testimonies(statements), &addresses, era),
+            foreseen: salvage.ruling.chain.end().rank(),
+            search: next_search(&Vec::from_iter(testified().map(|(_, testimony)| testimony)), &salvage),
+            salvage,
             absent: everyone.except(present),
             moved: moved.map(|(member, _)| *member).collect(),
         })
     }
+}
+
+/// One search at a time, so that two never work on the same file.
+fn next_search(testimonies: &[&Testimony], salvage: &Salvage) -> Option<RecoverStep> {
+    if testimonies.iter().any(|testimony| testimony.is_searching()) {
+        return Some(RecoverStep::Ask);
+    }
+    let untried = salvage.hopes.iter().filter(|&&at| !testimonies.iter().all(|t| t.has_searched_for(at)));
+    let mut manifests = untried.filter_map(|&at| testimonies.iter().find_map(|t| t.manifest(at)));
+    manifests.next().cloned().map(RecoverStep::Search)
 }
 
 fn testimonies(statements: &[Statement]) -> PerMember<Option<Testimony>> {
@@ -198,11 +231,16 @@ impl Replica {
                 if self.opened().is_some_and(|open| open.storage.cluster() != cluster) {
                     return Err(RecoverError::Mixed);
                 }
+                self.search_log_before_fence(era);
                 self.with_open(|open, context| {
                     let fenced = open.consensus.fence(context.now(), era);
                     open.flush(context).map(|()| fenced)
                 })
             }
+            RecoverStep::Search(manifest) => self.with_open(|open, context| {
+                let searching = open.consensus.search_by(context.now(), manifest);
+                open.flush(context).map(|()| searching)
+            }),
             RecoverStep::Rule(ruling) => self.with_open(|open, context| {
                 let ruled = open.consensus.rule(context.now(), ruling);
                 open.flush(context).map(|()| ruled)
@@ -222,6 +260,16 @@ impl Replica {
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             testimony: self.opened().map(|open| (open.storage.cluster(), open.consensus.testimony(applied))),
         })
+    }
+
+    /// A boot does not search everywhere, and a read that failed may work now. This must come first, since
+    /// opening the disk again ends a fence.
+    fn search_log_before_fence(&mut self, era: Reign) {
+        let Some(consensus) = self.consensus() else { return };
+        let is_whole = consensus.log().is_anchored() && consensus.log().is_whole();
+        if !is_whole && consensus.fenced_for() != Some(era) {
+            self.take_second_look(consensus.own_loss());
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
 use crate::api::{Level, Output};
 use crate::job::{Done, Job, Pace, Priority};
+use bytes::Bytes;
 use caulk_consensus::{Batch, Goods, Identity, Member, Offset, Pieces, Task, Time, Want};
 use caulk_storage::{Failure, ReadError, Reader, Spare};
 use std::ops::Range;
@@ -21,6 +22,7 @@ enum Outcome {
     Allowed(Member),
     Stored { peer: Member, at: Identity, stored: Option<Vec<Range<u32>>> },
     Verified { at: Identity, bad: Pieces },
+    Searched { at: Identity, bad: Pieces, manifest: Option<Bytes> },
     Checkpointed { at: Identity, bad: Result<Pieces, Failure> },
     Prepared(Result<Spare, Failure>),
     Scrubbed(Scrubbed),
@@ -128,9 +130,7 @@ impl Open {
             }
             Task::Store { peer, at, first, pieces } => {
                 context.counters.bytes_fetched += pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-                let checkpoints = self.storage.checkpoints().clone();
-                let donors: Vec<Identity> =
-                    self.consensus.log().checkpoints().iter().map(|held| held.at).collect();
+                let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
                 self.start(context, "store", self.repair_priority(), move |pace| {
                     let stored =
                         checkpoints.store(at, first, &pieces, &donors, &mut |bytes| pace.spend(bytes));
@@ -149,7 +149,26 @@ impl Open {
                     Outcome::Verified { at, bad }
                 });
             }
+            Task::Search { at, manifest } => self.start_search(context, at, manifest),
         }
+    }
+
+    fn start_search(&self, context: &mut Context, at: Identity, manifest: Option<Bytes>) {
+        let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
+        self.start(context, "search", self.repair_priority(), move |pace| {
+            let spend = &mut |bytes| pace.spend(bytes);
+            if let Some(manifest) = manifest {
+                // However that ends, what counts is what can be read afterwards.
+                checkpoints.store(at, 0, &[manifest], &donors, spend);
+            }
+            let (bad, _) = checkpoints.verify(at, 0, u64::MAX, spend);
+            Outcome::Searched { at, bad, manifest: checkpoints.read(at, 0..1).find_map(Result::ok) }
+        });
+    }
+
+    /// The checkpoints that may have chunks in common with another.
+    fn donors(&self) -> Vec<Identity> {
+        self.consensus.log().checkpoints().iter().map(|held| held.at).collect()
     }
 
     fn repair_priority(&self) -> Priority {
@@ -225,7 +244,10 @@ impl Open {
         };
         let log = self.consensus.log();
         let had = log.checkpoints().iter().any(|held| held.at == at && held.lacking().is_none());
-        if had || at == Identity::GENESIS || !log.is_anchored() || !log.chain().contains(at) {
+        // What was applied is committed, so a ruling may keep it though this node can no longer name the way there.
+        let is_wanted =
+            log.is_anchored() && log.chain().contains(at) || self.consensus.fenced_for().is_some();
+        if had || at == Identity::GENESIS || !is_wanted {
             self.checkpointer.rests_until = context.now() + context.config.election_timeout;
             return;
         }
@@ -256,6 +278,9 @@ impl Open {
                 self.consensus.handle_stored(context.now(), peer, at, stored)
             }
             Outcome::Verified { at, bad } => self.consensus.handle_verified(context.now(), at, bad),
+            Outcome::Searched { at, bad, manifest } => {
+                self.consensus.handle_searched(context.now(), at, bad, manifest)
+            }
             Outcome::Checkpointed { at, bad } => self.on_checkpointed(context, at, bad)?,
             Outcome::Prepared(Ok(spare)) => {
                 self.flush(context)?;

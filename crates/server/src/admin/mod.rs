@@ -22,8 +22,10 @@ use std::time::Duration;
 pub(crate) const PREFIX: &str = "/admin/";
 const FOUNDING: &str = "/admin/founding";
 const RECOVER: &str = "/admin/recover";
-/// A ruling names every reign in the log.
-const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// A manifest names every chunk of a checkpoint.
+const MAX_REQUEST_BYTES: usize = 64 << 20;
+/// A fenced member answers with the manifests of all its damaged checkpoints.
+const MAX_ANSWER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 
 type Refusal = (StatusCode, String);
 
@@ -81,7 +83,9 @@ async fn ask<T: DeserializeOwned>(
     request: &impl Serialize,
     timeout: Duration,
 ) -> Result<T> {
-    let answer = dialer.exchange(url, Method::POST, path, encode(request).into(), timeout).await;
+    let answer = dialer
+        .exchange_up_to(MAX_ANSWER_BYTES, url, Method::POST, path, encode(request).into(), timeout)
+        .await;
     let (status, body) = answer.with_context(|| format!("{url} does not answer"))?;
     let refusal = || format!("{url} refuses: {}", String::from_utf8_lossy(&body));
     ensure!(status != StatusCode::FORBIDDEN, Forbidden(refusal()));

@@ -4,7 +4,7 @@ use super::waiting::{Retry, wait_for_writes};
 use super::{Forbidden, RECOVER, ask};
 use crate::dial::Dialer;
 use crate::settings::Url;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Plan, RecoverError, RecoverStep, Statement, Status};
 use futures_util::future::join_all;
 use std::time::{Duration, SystemTime};
@@ -68,14 +68,18 @@ impl Inquiry {
         let mut retry = Retry::within(timeout);
         loop {
             self.plan = self.plan.revise(&statements, true)?;
-            if !self.plan.salvage.awaits_checkpoint {
-                return Ok(true);
-            }
+            let Some(step) = self.plan.next_step() else { return Ok(true) };
             if !retry.again().await {
+                let end = self.plan.salvage.ruling.chain.end();
                 self.plan = self.plan.revise(&statements, false)?;
-                return Ok(false);
+                let is_ready = self.plan.next_step().is_none();
+                ensure!(
+                    is_ready,
+                    "the members are still reading their checkpoints, and need a longer --timeout"
+                );
+                return Ok(self.plan.salvage.ruling.chain.end() == end);
             }
-            statements = self.tell_all(&RecoverStep::Ask, timeout).await?;
+            statements = self.tell_all(&step, timeout).await?;
         }
     }
 
