@@ -326,8 +326,11 @@ impl Storage {
             Write::SetAside(strays) => {
                 self.log.sync()?;
                 // Nobody is owed them, so a disk too full to keep them is no reason to stop.
-                let kept = aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes);
-                self.bytes_set_aside += kept.unwrap_or(0);
+                match aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes) {
+                    Ok(kept) => self.bytes_set_aside += kept,
+                    Err(Failure::Write(_)) => {}
+                    Err(failure @ Failure::Sync(_)) => return Err(failure),
+                }
             }
             Write::Claim(runs) => self.restore_padding(&self.check(&runs, 0..Offset::MAX))?,
             Write::GiveUp(block) => self.log.give_up(block)?,

@@ -9,7 +9,7 @@ use crate::{
 
 impl Consensus {
     pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: Remembered) -> Consensus {
-        let record = found.record.clone().unwrap_or_else(|| Record::founding(&[]));
+        let record = found.record.clone().unwrap_or_else(|| stand_in_record(&found, &remembered));
         let remembered = match remembered {
             // A copy has the run id of its original, which may have run elsewhere since this memo was written.
             Remembered::ThisDisk(Some(memo)) if found.copied || !accounts_for(&memo, &found) => {
@@ -143,6 +143,18 @@ impl Consensus {
 
     pub(super) fn owe_everything(&mut self) {
         self.permits.owe_exactly(self.log.end().rank().max(Rank { term: self.term, ..Rank::default() }));
+    }
+}
+
+/// For a disk with no metadata. If it still has some of the log that the memo names, the memo's end serves as
+/// its mark: the node did finish writing that entry, and may be the only one left that can say so.
+fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
+    let has_some_of = |memo: &Memo| found.holdings.runs().iter().any(|run| memo.chain.overlap(run).is_some());
+    match remembered {
+        Remembered::AnotherDisk(Some(memo)) if has_some_of(memo) => {
+            Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) }
+        }
+        _ => Record::founding(&[]),
     }
 }
 

@@ -290,13 +290,8 @@ impl Oracle {
     /// The highest entry that a node can still tell that it finished writing.
     fn witnesses_up_to(&self, member: Member) -> Rank {
         let known = &self.nodes[member];
-        let remembered = Some(known.end).filter(|_| !known.unproven);
-        remembered
-            .into_iter()
-            .chain(platter::mark(self.host(member)))
-            .map(|end| end.rank())
-            .max()
-            .unwrap_or_default()
+        let remembered = Some(known.end.rank().min(known.proven_end)).filter(|_| !known.unproven);
+        remembered.max(platter::mark(self.host(member)).map(|mark| mark.rank())).unwrap_or_default()
     }
 
     /// The entries up to this one are owed to nobody: their trim is decided, and some node has heard so.

@@ -57,6 +57,8 @@ pub struct Oracle {
 struct Known {
     /// Where its log ended when it was last seen.
     end: Identity,
+    /// The same, when it was last seen proven. Beyond that, `end` is a target that it may never have written.
+    proven_end: Rank,
     trim: Index,
     /// Where its log ended when it last served, unless its disk has lied since. Damage cannot hide that it got so far.
     reached: Rank,
@@ -211,6 +213,9 @@ impl Oracle {
         (known.end, known.trim) = (seen.end, Index(status.first_index.saturating_sub(1)));
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
         known.recovering = !status.proven && (known.recovering || !has_failed);
+        if status.proven {
+            known.proven_end = seen.end.rank();
+        }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
