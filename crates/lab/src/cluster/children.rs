@@ -4,6 +4,7 @@
 //! harness ends, the pipe closes, and the shell kills its group: our children, and nothing else.
 
 use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process_group};
 use std::ffi::OsStr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -13,22 +14,47 @@ use std::sync::LazyLock;
 /// The kernel sends SIGHUP to an orphaned group that has a paused member, and the shell must survive that.
 const REAPER_SCRIPT: &str = "trap '' HUP; read -r _; kill -s KILL 0";
 
-static REAPER: LazyLock<Child> = LazyLock::new(|| {
-    let mut shell = Command::new("sh");
-    shell.args(["-c", REAPER_SCRIPT]).process_group(0);
-    shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-    shell.spawn().expect("the lab needs `sh`")
-});
+static MAINS: LazyLock<Circuit> = LazyLock::new(Circuit::default);
+
+/// A group of processes that can all be killed in one system call. One call each would take seconds on a busy
+/// machine, where every process that dies takes the processor from its killer.
+pub struct Circuit {
+    reaper: Child,
+}
+
+impl Default for Circuit {
+    fn default() -> Circuit {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", REAPER_SCRIPT]).process_group(0);
+        shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        Circuit { reaper: shell.spawn().expect("the lab needs `sh`") }
+    }
+}
+
+impl Circuit {
+    /// SIGKILL. Nothing may be started on this circuit afterwards.
+    pub fn cut(&self) {
+        // The group keeps its id until the shell has been waited for. It fails only if it has been cut already.
+        let _ = kill_process_group(Pid::from_child(&self.reaper), Signal::KILL);
+    }
+}
+
+impl Drop for Circuit {
+    fn drop(&mut self) {
+        self.cut();
+        let _ = self.reaper.wait();
+    }
+}
 
 /// A command whose process ends when this one does. `name` is `caulk` or `caulk-lab`.
 pub fn program(name: &str) -> Result<Command> {
-    tethered(built(name)?)
+    tethered(built(name)?, None)
 }
 
 /// The same, for any program.
-pub(super) fn tethered(program: impl AsRef<OsStr>) -> Result<Command> {
+pub(super) fn tethered(program: impl AsRef<OsStr>, circuit: Option<&Circuit>) -> Result<Command> {
     let mut command = Command::new(program);
-    command.process_group(i32::try_from(REAPER.id())?).stdin(Stdio::null());
+    command.process_group(i32::try_from(circuit.unwrap_or(&MAINS).reaper.id())?).stdin(Stdio::null());
     Ok(command)
 }
 

@@ -9,7 +9,7 @@ mod link;
 mod node;
 
 pub use address::Subnet;
-pub use children::{caulk, program};
+pub use children::{Circuit, caulk, program};
 pub use link::Link;
 pub use node::{Node, Program, empty};
 

@@ -1,6 +1,6 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
-use super::children::{built, caulk, tethered};
+use super::children::{Circuit, built, caulk, tethered};
 use super::poll;
 use crate::disk::damage::{self, Backup, Files, Harm, Spot};
 use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power, wall_clock};
@@ -14,7 +14,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,6 +43,8 @@ pub struct Node {
     pub args: Vec<String>,
     /// Words to put before the command, such as `env A=b`. They must leave the program with their own process id.
     pub launcher: Vec<String>,
+    /// For a process that is to die at one moment with many others.
+    pub circuit: Option<Arc<Circuit>>,
     pub data_dir: PathBuf,
     pub run_dir: PathBuf,
     /// Where the faulty disk keeps its journal and takes its orders.
@@ -68,6 +70,7 @@ impl Node {
             program: Program::Caulk,
             args: Vec::new(),
             launcher: Vec::new(),
+            circuit: None,
             data_dir: home.join("data"),
             run_dir: home.join("run"),
             side_dir: home.join("side"),
@@ -101,7 +104,7 @@ impl Node {
         let (client, peer) = (self.endpoint(), format!("{}://{}", self.scheme, self.peer_address));
         let peers: Vec<_> =
             self.peers.iter().map(|(name, at)| format!("{name}={}://{at}", self.scheme)).collect();
-        let mut command = tethered(&words[0])?;
+        let mut command = tethered(&words[0], self.circuit.as_deref())?;
         command.args(&words[1..]).args(["--name", &self.name, "--initial-cluster", &peers.join(",")]);
         command.arg("--data-dir").arg(&self.data_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
@@ -142,7 +145,7 @@ impl Node {
         bail!("{} ended by itself, with {status}: {}", self.name, last_words.join(" "))
     }
 
-    /// SIGKILL without waiting for the end, so that thousands can die at one moment. [`Node::crash`] must follow.
+    /// SIGKILL without waiting for the end, which may take a while. [`Node::crash`] must follow.
     pub fn kill(&mut self) {
         self.signal(Signal::KILL);
     }

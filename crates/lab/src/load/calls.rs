@@ -104,7 +104,7 @@ impl Client {
 
     fn wrote(&self, payload_bytes: usize, due: Instant) {
         let now = Instant::now();
-        self.pulse.beat(now);
+        self.pulse.beat(due, now);
         let mut tally = self.tally.lock();
         tally.writes.record(now - due);
         tally.payload_bytes += payload_bytes as u64;

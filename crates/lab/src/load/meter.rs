@@ -150,15 +150,35 @@ pub(super) struct Pulse {
     last: AtomicU64,
     longest: AtomicU64,
     notable: Mutex<Vec<Gap>>,
+    /// When the newest write was due, of those that were acknowledged before `deadline`.
+    newest_in_time: AtomicU64,
+    deadline: AtomicU64,
 }
 
 impl Pulse {
     pub fn new() -> Pulse {
-        Pulse { epoch: Instant::now(), last: 0.into(), longest: 0.into(), notable: Mutex::default() }
+        let (last, longest, notable, newest_in_time, deadline) = Default::default();
+        Pulse { epoch: Instant::now(), last, longest, notable, newest_in_time, deadline }
     }
 
-    pub fn beat(&self, now: Instant) {
-        let nanos = (now - self.epoch).as_nanos() as u64;
+    fn nanos(&self, moment: Instant) -> u64 {
+        (moment - self.epoch).as_nanos() as u64
+    }
+
+    pub fn set_deadline(&self, deadline: Instant) {
+        self.deadline.store(self.nanos(deadline), Relaxed);
+    }
+
+    pub fn newest_in_time(&self) -> Instant {
+        self.epoch + Duration::from_nanos(self.newest_in_time.load(Relaxed))
+    }
+
+    /// A write that was `due`, and so sent no sooner, has been acknowledged.
+    pub fn beat(&self, due: Instant, now: Instant) {
+        let nanos = self.nanos(now);
+        if nanos < self.deadline.load(Relaxed) {
+            self.newest_in_time.fetch_max(self.nanos(due), Relaxed);
+        }
         let gap = nanos.saturating_sub(self.last.fetch_max(nanos, Relaxed));
         if gap > self.longest.load(Relaxed) {
             self.longest.fetch_max(gap, Relaxed);

@@ -138,6 +138,16 @@ impl Load {
         self.pulse.take_notable()
     }
 
+    /// Waits for `deadline`. Of the writes that are acknowledged until then, returns when the newest was due.
+    pub fn newest_write_by(&self, deadline: Instant) -> impl Future<Output = Instant> + use<> {
+        let pulse = self.pulse.clone();
+        pulse.set_deadline(deadline);
+        async move {
+            tokio::time::sleep_until(deadline.into()).await;
+            pulse.newest_in_time()
+        }
+    }
+
     /// Lets the calls under way end and the watchers catch up. Returns how many watchers never did.
     pub async fn stop(mut self) -> u64 {
         self.drivers.shutdown().await;

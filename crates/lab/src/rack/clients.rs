@@ -39,6 +39,7 @@ struct Client {
 
 pub struct Clients<'a> {
     plan: &'a Plan,
+    skew: Duration,
     clients: Vec<Client>,
     threads: Threads,
 }
@@ -58,6 +59,7 @@ impl<'a> Clients<'a> {
         let clients = plan.all_clusters().filter(|&cluster| site.drives(cluster)).map(client);
         Ok(Clients {
             plan,
+            skew: site.skew(),
             clients: clients.collect::<Result<_>>()?,
             threads: Threads::new(Threads::usual_count())?,
         })
@@ -87,6 +89,7 @@ impl<'a> Clients<'a> {
             let connections = usual.connections.min(rate as usize / 100).max(1);
             let plan = load::Plan { connections, timeout: TIMEOUT, ..usual };
             let mut load = Load::start(&client.endpoints, &client.keys, plan, &self.threads).await;
+            let last_sent = load.newest_write_by(cut + self.plan.dark - self.skew);
 
             sleep_until((cut - DOOMED_AGE - USUAL_WINDOW).into()).await;
             let usual_p99_ms = load.measure(USUAL_WINDOW).await.p99_ms;
@@ -95,6 +98,8 @@ impl<'a> Clients<'a> {
                 let put = load::put_once(&client.endpoints, self.plan.doomed_value(client.cluster)).await;
                 client.record.lock().doom_failed = put.is_err();
             }
+            let last_sent = last_sent.await.saturating_duration_since(cut + self.skew);
+            client.record.lock().last_sent = last_sent.as_secs_f64();
             sleep_until((cut + self.plan.dark).into()).await;
             load.take_window();
             let mut ended = ended.clone();

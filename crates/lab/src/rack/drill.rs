@@ -8,7 +8,7 @@ use super::hosts::Hosts;
 use super::plan::Plan;
 use super::progress::Progress;
 use super::record::{Outage, Share};
-use super::site::Site;
+use super::site::{SKEW, Site};
 use super::verdict::{Outcome, judge_all};
 use anyhow::{Result, ensure};
 use std::path::Path;
@@ -23,8 +23,6 @@ const LAST_LOOK: Duration = Duration::from_secs(3);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough for a cluster that should refuse to show that it does not.
 const SHORTEST_WATCH: Duration = Duration::from_secs(10);
-/// How far machines' clocks may differ.
-const SKEW: Duration = Duration::from_secs(1);
 /// For the nodes that stayed down to catch up, and then for every key to be read back.
 const SETTLING: Duration = Duration::from_secs(60);
 const CHECKING: Duration = Duration::from_secs(60);
@@ -37,6 +35,7 @@ struct Drill<'a> {
     clients: &'a Clients<'a>,
     runtime: &'a Runtime,
     progress: Progress,
+    dir: &'a Path,
 }
 
 pub fn run(plan: &Plan, site: &Site, first_cut: Option<Instant>, dir: &Path, memory: &Path) -> Result<Share> {
@@ -46,7 +45,7 @@ pub fn run(plan: &Plan, site: &Site, first_cut: Option<Instant>, dir: &Path, mem
     let hosts = Hosts::start(plan, site, dir, memory)?;
     runtime.block_on(clients.found_and_fill(&progress))?;
 
-    let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress };
+    let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress, dir };
     let mut outages = vec![drill.outage(0)?];
     for number in 1..plan.outages {
         match drill.outage(number) {
@@ -91,6 +90,7 @@ impl Drill<'_> {
             (outage, driving.join().expect("the clients panicked"))
         });
         let mut outage = outage?;
+        self.keep_evidence(number, &outage)?;
 
         self.progress.begin("bringing all nodes back", 0);
         std::thread::sleep(SKEW);
@@ -109,10 +109,9 @@ impl Drill<'_> {
 
     fn strike(&mut self, number: u32, cut: Instant) -> Result<()> {
         sleep_until(cut - LAST_LOOK);
-        self.hosts.note_standing()?;
-        sleep_until(cut);
+        let at = self.hosts.cut_power(cut)?;
         self.progress.begin("dealing damage", 0);
-        self.hosts.cut_power(number, cut)?;
+        self.hosts.deal_damage(number, at)?;
         sleep_until(cut + self.plan.dark);
         self.hosts.restore_power(number, cut)
     }
@@ -134,7 +133,20 @@ impl Drill<'_> {
                 break;
             }
         }
-        Ok(Outage { nodes: self.hosts.records(), ..outage })
+        Ok(Outage { nodes: self.hosts.records(), stalled: self.hosts.stalled()?, ..outage })
+    }
+
+    /// Reading back takes long, and a run that is stopped meanwhile should still say what it saw.
+    fn keep_evidence(&self, number: u32, outage: &Outage) -> Result<()> {
+        // One machine of several sees too little of a cluster to judge it.
+        let verdicts = self.first_cut.is_none().then(|| judge_all(self.plan, number, outage));
+        let path = self.dir.join(format!("outage-{}.json", number + 1));
+        std::fs::write(&path, serde_json::json!({ "verdicts": verdicts, "record": outage }).to_string())?;
+        for verdict in verdicts.iter().flatten().filter(|verdict| verdict.outcome != Outcome::Recovered) {
+            self.progress.say(&format!("cluster {}: {:?}", verdict.cluster, verdict.outcome));
+        }
+        self.progress.say(&format!("the record so far is in {}", path.display()));
+        Ok(())
     }
 
     fn show(&self, outage: &Outage) {
@@ -149,7 +161,7 @@ impl Drill<'_> {
     fn is_over(&self, number: u32, outage: &Outage) -> bool {
         judge_all(self.plan, number, outage).iter().all(|verdict| match verdict.outcome {
             Outcome::Recovered => verdict.full_rate_s.is_some() && verdict.whole_s.is_some(),
-            Outcome::CorrectRefusal | Outcome::ShouldHaveRefused => true,
+            Outcome::CorrectRefusal | Outcome::ShouldHaveRefused | Outcome::WroteInTheDark => true,
             Outcome::NeedlessRefusal | Outcome::UnreportedLoss => false,
         })
     }

@@ -1,11 +1,11 @@
 //! The nodes that run on this machine, grouped into the smaller machines that the drill pretends they stand in.
 
 use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
-use super::record::{NodeRecord, Permit, Traffic};
+use super::record::{NodeRecord, Stalled, Traffic};
 use super::site::Site;
 use super::strike::{Strike, ruin_recent};
 use crate::cap::{Cap, Rates};
-use crate::cluster::{Node, Program, empty, poll};
+use crate::cluster::{Circuit, Node, Program, empty, poll};
 use crate::disk::{Faults, wall_clock};
 use crate::usage::evict;
 use anyhow::{Context, Result, ensure};
@@ -13,7 +13,8 @@ use caulk_node::{State, Status};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 /// Threads for work on many nodes at once. Most of it waits for a process or a disk.
 const WORKERS: usize = 16;
@@ -44,6 +45,8 @@ pub struct Hosts<'a> {
     plan: &'a Plan,
     hosts: Vec<Host>,
     groups: Vec<Group>,
+    /// Has the nodes that will die at the next cut, and no others.
+    circuit: Arc<Circuit>,
 }
 
 fn name(member: usize) -> String {
@@ -107,7 +110,7 @@ impl<'a> Hosts<'a> {
         };
         let groups =
             (0..in_rack.start.div_ceil(NODES_PER_MACHINE).max(1)).map(group).collect::<Result<_>>()?;
-        let mut hosts = Hosts { plan, hosts, groups };
+        let mut hosts = Hosts { plan, hosts, groups, circuit: Arc::default() };
         hosts.start_where(|_| true, false, Instant::now())?;
         Ok(hosts)
     }
@@ -134,6 +137,7 @@ impl<'a> Hosts<'a> {
     ) -> Result<()> {
         let (plan, run_dirs) = (self.plan, self.hosts.iter().filter(|host| wanted(host)));
         let run_dirs: Vec<_> = run_dirs.map(|host| host.node.run_dir.clone()).collect();
+        let circuit = self.circuit.clone();
         self.each(|host| {
             if host.node.pid().is_some() || !wanted(host) {
                 return Ok(());
@@ -144,6 +148,7 @@ impl<'a> Hosts<'a> {
             host.node
                 .args
                 .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
+            host.node.circuit = host.falls().then(|| circuit.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
             host.node.start().map(|()| host.node.args = usual)
         })
@@ -162,31 +167,47 @@ impl<'a> Hosts<'a> {
         })
     }
 
-    /// The verdicts assume that all five were serving, and must know of a permit for the rack's own trio.
-    pub fn note_standing(&mut self) -> Result<()> {
+    /// The verdicts assume that all five were serving. A permit for the rack's own trio is noted, but excuses
+    /// nothing: nobody had a reason to ask for it.
+    fn note_standing(&mut self, cut: Instant) -> Result<()> {
         let plan = self.plan;
         self.each(|host| {
-            let status = host.node.status()?;
+            let status = match host.node.status() {
+                Err(_) if Instant::now() >= cut && host.falls() => return Ok(()),
+                status => status?,
+            };
             ensure!(status.state == State::Serving, "before the outage it is {}", host.node.describe());
             let trio = BTreeSet::from(plan.in_rack(host.record.cluster).map(name));
             if status.permits.into_iter().any(|permit| BTreeSet::from_iter(permit) == trio) {
-                host.record.permit = Permit::Yes;
                 host.record.damage.push("held a permit for the rack's trio".into());
             }
             Ok(())
         })
     }
 
+    /// Takes a last look at the nodes, and cuts the power when it is `due`, however long that look takes.
+    /// Returns when that was, by the wall clock.
+    pub fn cut_power(&mut self, due: Instant) -> Result<Duration> {
+        let circuit = std::mem::take(&mut self.circuit);
+        let (standing, (cut, late)) = std::thread::scope(|scope| {
+            let switch = scope.spawn(|| {
+                std::thread::sleep(due.saturating_duration_since(Instant::now()));
+                circuit.cut();
+                (wall_clock(), due.elapsed())
+            });
+            (self.note_standing(due), switch.join().expect("the switch panicked"))
+        });
+        // A write that was acknowledged after a late cut would pass for a recovery.
+        ensure!(late < self.plan.dark / 4, "this machine is too busy: it cut the power {late:.1?} late");
+        self.hosts.iter_mut().for_each(|host| host.record.killed = late.as_secs_f64());
+        standing.map(|()| cut)
+    }
+
     /// A doomed cluster's survivors crash as well, so that no copy of the entry is left in their memory.
-    pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<()> {
-        let (plan, cut) = (self.plan, wall_clock());
+    pub fn deal_damage(&mut self, outage: u32, cut: Duration) -> Result<()> {
+        let plan = self.plan;
         let dies = |host: &Host| host.falls() || plan.is_doomed(outage, host.record.cluster);
         self.hosts.iter_mut().filter(|host| dies(host)).for_each(|host| host.node.kill());
-        // A write that was acknowledged after a late cut would pass for a recovery.
-        ensure!(
-            due.elapsed() < plan.dark / 2,
-            "this machine is too busy to cut the power in time; raise --dark"
-        );
         self.each(|host| {
             let NodeRecord { cluster, member, .. } = host.record;
             if !dies(host) {
@@ -198,7 +219,7 @@ impl<'a> Hosts<'a> {
                 let random = plan.random("damage", [outage as usize, cluster, member]);
                 let (damage, permit) = Strike::deal(&disk, plan.fate(outage, cluster, member), cut, random)?;
                 host.record.damage.extend(damage);
-                host.record.permit = host.record.permit.max(permit);
+                host.record.permit = permit;
             }
             if plan.is_doomed(outage, cluster) {
                 host.record.damage.extend(ruin_recent(&disk, plan.doomed_value(cluster).as_bytes())?);
@@ -233,6 +254,25 @@ impl<'a> Hosts<'a> {
             }
             Ok(())
         })
+    }
+
+    /// The evidence, in case a cluster is judged to have refused.
+    pub fn stalled(&mut self) -> Result<Vec<Stalled>> {
+        let stalled = Mutex::new(Vec::new());
+        self.each(|host| {
+            let NodeRecord { cluster, member, .. } = host.record;
+            let status = host.node.status().map_err(|error| format!("{error:#}"));
+            let well = |status: &Status| match &status.leader {
+                Some(leader) => is_serving(status) && (*leader != status.name || status.takes_writes),
+                None => false,
+            };
+            if host.node.pid().is_some() && !status.as_ref().is_ok_and(well) {
+                host.node.note(format_args!("when the watch ended: {}", serde_json::to_string(&status)?));
+                stalled.lock().push(Stalled { cluster, member, status });
+            }
+            Ok(())
+        })?;
+        Ok(stalled.into_inner())
     }
 
     pub fn records(&self) -> Vec<NodeRecord> {

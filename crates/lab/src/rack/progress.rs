@@ -39,6 +39,10 @@ impl Progress {
         self.line(LINE_INTERVAL);
     }
 
+    pub fn say(&self, text: &str) {
+        self.bar.suspend(|| eprintln!("{text}"));
+    }
+
     fn line(&self, interval: Duration) {
         let (bar, mut last) = (&self.bar, self.last_line.lock());
         if bar.is_hidden() && last.elapsed() >= interval {

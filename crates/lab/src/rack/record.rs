@@ -2,7 +2,7 @@
 
 use super::plan::Plan;
 use crate::load::{Checks, Window};
-use caulk_node::{Counters, State};
+use caulk_node::{Counters, State, Status};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -19,11 +19,21 @@ pub struct Outage {
     pub nodes: Vec<NodeRecord>,
     pub clients: Vec<ClientRecord>,
     pub traffic: Vec<Traffic>,
+    /// Survivors included: those that ran, and knew of no leader or did not serve, when the watch ended.
+    pub stalled: Vec<Stalled>,
     /// What went wrong that no figure shows, such as a process that ended by itself.
     pub problems: Vec<String>,
 }
 
-/// Whether a node holds a permit for the rack's trio, which bars it from recovering on the survivors' word.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stalled {
+    pub cluster: usize,
+    pub member: usize,
+    pub status: Result<Status, String>,
+}
+
+/// Whether its damage makes a node assume a permit for the rack's trio, which bars it from recovering on the
+/// survivors' word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Permit {
     #[default]
@@ -39,6 +49,7 @@ pub struct NodeRecord {
     pub member: usize,
     pub damage: Vec<String>,
     pub permit: Permit,
+    pub killed: f64,
     pub started: Option<f64>,
     pub serving: Option<f64>,
     /// Serving, with every byte verified and no damage left.
@@ -53,6 +64,9 @@ pub struct NodeRecord {
 pub struct ClientRecord {
     pub cluster: usize,
     pub rate: u32,
+    /// Of the writes that were acknowledged before the power came back, the newest was sent no sooner than this.
+    /// It allows for other machines' clocks.
+    pub last_sent: f64,
     pub first_write: Option<f64>,
     pub full_rate: Option<f64>,
     /// It was to lose an entry, but never acknowledged it. Then it may rightly recover, or rightly refuse.

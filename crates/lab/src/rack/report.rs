@@ -120,7 +120,9 @@ impl Report {
             never_whole: missed(|verdict| verdict.whole_s),
             needless_refusals: count(Outcome::NeedlessRefusal),
             correct_refusals: count(Outcome::CorrectRefusal),
-            violations: count(Outcome::ShouldHaveRefused) + count(Outcome::UnreportedLoss),
+            violations: count(Outcome::ShouldHaveRefused)
+                + count(Outcome::WroteInTheDark)
+                + count(Outcome::UnreportedLoss),
             checks: all_checks(&outages),
             bystander: bystander.max_by(|a, b| rise(a).total_cmp(&rise(b))),
             problems: outages.iter().flat_map(|outage| outage.problems.clone()).collect(),
@@ -237,6 +239,7 @@ fn whole_outage(shares: &[Share], number: usize) -> Outage {
     for part in shares.iter().map(|share| share.outages[number].clone()) {
         whole.nodes.extend(part.nodes);
         whole.clients.extend(part.clients);
+        whole.stalled.extend(part.stalled);
         whole.problems.extend(part.problems);
     }
     whole

@@ -3,7 +3,10 @@
 use super::plan::{MEMBERS, Plan};
 use anyhow::{Result, ensure};
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
+/// How far machines' clocks may differ.
+pub const SKEW: Duration = Duration::from_secs(1);
 /// Clients, peers, the relay in front of that, and a relay to each member.
 const PORTS_PER_NODE: usize = 3 + MEMBERS;
 
@@ -49,6 +52,11 @@ impl Site {
             "{ports} ports do not fit after the first"
         );
         Ok(())
+    }
+
+    /// How far another node's clock may be from this machine's.
+    pub fn skew(&self) -> Duration {
+        if self.machines.len() > 1 { SKEW } else { Duration::ZERO }
     }
 
     /// Nodes are dealt round the machines, so with five or more no two of a cluster share one.

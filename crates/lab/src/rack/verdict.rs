@@ -1,10 +1,10 @@
 //! Judges each cluster from the damage that it was dealt and the rules of recovery, not from what it says.
 //!
 //! Before the cut all five were serving, so the two survivors still are. By R5's second row, a returning node
-//! can then recover on their word unless it holds a permit for the rack's trio, and it makes a third.
+//! can then recover on their word unless its damage makes it assume every permit, and it makes a third.
 
 use super::plan::Plan;
-use super::record::{ClientRecord, NodeRecord, Outage, Permit};
+use super::record::{ClientRecord, NodeRecord, Outage, Permit, Stalled};
 use caulk_node::State;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -17,6 +17,8 @@ pub enum Outcome {
     NeedlessRefusal,
     /// It took writes although it could not prove its history.
     ShouldHaveRefused,
+    /// The two survivors alone acknowledged a write.
+    WroteInTheDark,
     /// It lost every copy of an entry and took no writes, but no node said why.
     UnreportedLoss,
 }
@@ -45,7 +47,12 @@ pub fn judge_all(plan: &Plan, number: u32, outage: &Outage) -> Vec<Verdict> {
     let mut nodes: BTreeMap<usize, Vec<&NodeRecord>> = BTreeMap::new();
     outage.nodes.iter().for_each(|node| nodes.entry(node.cluster).or_default().push(node));
     let judge_one = |client: &ClientRecord| {
-        Some(judge(number, client, nodes.get(&client.cluster)?, plan.is_doomed(number, client.cluster)))
+        let doomed = plan.is_doomed(number, client.cluster);
+        let mut verdict = judge(number, client, nodes.get(&client.cluster)?, doomed);
+        verdict
+            .story
+            .extend(outage.stalled.iter().filter(|node| node.cluster == client.cluster).map(last_words));
+        Some(verdict)
     };
     outage.clients.iter().filter_map(judge_one).collect()
 }
@@ -59,13 +66,15 @@ fn judge(outage: u32, client: &ClientRecord, nodes: &[&NodeRecord], doomed: bool
     let all_five = returned.len() == nodes.len();
     let possible_at =
         starts(Permit::Perhaps).reduce(f64::min).or(starts(Permit::Yes).reduce(f64::max)).unwrap_or(0.0);
+    let reports_loss = returned.iter().any(|node| node.state == State::Lost);
     let outcome = match client.first_write {
+        _ if nodes.iter().all(|node| node.killed < client.last_sent) => Outcome::WroteInTheDark,
         Some(_) if client.doom_failed => Outcome::Recovered,
         None if client.doom_failed => Outcome::CorrectRefusal,
         Some(_) if doomed || (best == Permit::Yes && !all_five) => Outcome::ShouldHaveRefused,
         Some(_) => Outcome::Recovered,
-        None if doomed && returned.iter().all(|node| node.state != State::Lost) => Outcome::UnreportedLoss,
-        None if !doomed && best == Permit::No => Outcome::NeedlessRefusal,
+        None if doomed && !reports_loss => Outcome::UnreportedLoss,
+        None if !doomed && (best == Permit::No || all_five && !reports_loss) => Outcome::NeedlessRefusal,
         None => Outcome::CorrectRefusal,
     };
     let since = |at: Option<f64>| at.map(|at| at - possible_at);
@@ -98,6 +107,14 @@ fn story(node: &NodeRecord, possible_at: f64) -> String {
     format!("n{} ({damage}) {end}", node.member + 1)
 }
 
+fn last_words(node: &Stalled) -> String {
+    let words = match &node.status {
+        Ok(status) => format!("term {}, permits {:?}: {}", status.term, status.permits, status.detail),
+        Err(error) => error.clone(),
+    };
+    format!("n{} at the end: {words}", node.member + 1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -126,6 +143,20 @@ mod tests {
     fn a_wiped_node_cannot_be_the_only_one_to_join_the_survivors() {
         assert_eq!(verdict([WIPED, DOWN, DOWN], None, false).outcome, Outcome::CorrectRefusal);
         assert_eq!(verdict([WIPED, DOWN, DOWN], Some(8.0), false).outcome, Outcome::ShouldHaveRefused);
+    }
+
+    #[test]
+    fn with_all_five_back_only_a_reported_loss_excuses_silence() {
+        assert_eq!(verdict([WIPED; 3], None, false).outcome, Outcome::NeedlessRefusal);
+    }
+
+    #[test]
+    fn two_survivors_acknowledge_nothing_that_was_sent_after_the_cut() {
+        let nodes = [0.1, 0.1, 0.3].map(|killed| NodeRecord { killed, ..NodeRecord::default() });
+        let outcome = |last_sent| {
+            judge(0, &ClientRecord { last_sent, ..ClientRecord::default() }, &nodes.each_ref(), false).outcome
+        };
+        assert_eq!([0.2, 0.4].map(outcome), [Outcome::CorrectRefusal, Outcome::WroteInTheDark]);
     }
 
     #[test]
