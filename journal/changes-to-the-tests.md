@@ -27,10 +27,11 @@ someone who did not write the change checks it. These are the changes that could
 | The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails. It is back since 8b3e9dc, whose check catches it |
 | R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
 | Chaos: a `lost` for an unacknowledged entry is counted apart | R5's third row | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the README |
-| Chaos: a rack outage waits W before it demands service | A disk may forget that it dropped a permit | Sound. Added to the README |
+| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone**, and so is the simulator's like wait. The survivors now [remember the drop](four-node-quorums-and-permits.md) |
 | The story of a vote during a repair has smaller slices | The node became unproven, which bars its vote anyway | Stricter |
 | The stories of rulings wait for a node to apply the log | A serializable read may be stale | **Tightened.** What a ruling gave up must not show before the wait either |
 | Rack drill: a doomed write that was not acknowledged no longer ends the drill | It hid every other cluster's result | Sound: the drill still fails |
-| Rack drill: the cut may be late by half the dark, not a quarter | It was timed before the kills, not after | Sound: the margin before a write counts as recovery is the same |
+| Rack drill: the cut may be late by half the dark, not a quarter | It was not: the kills were slow | **Undone.** A quarter again, timed after the kills, which are now one system call |
+| Rack drill: a permit held before the cut excuses no refusal, nor does silence with all five back; a write sent and acknowledged in the dark fails | It passed needless refusals as right ones, and did not look at the dark | Stricter |
 | Rack drill: four copies of the metadata, not three | The format changed | Stricter: more nodes must recover |
 | Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/compatibility.md` |

@@ -32,8 +32,8 @@ go on with every acknowledged write. (Seeds have shifted since.)
 
 **Another.** We held that a node which shows no permit cannot have one after a power loss. In seed 4036 a rack outage came
 1.4 s after a permit for that very trio was asked for, the disk forgot its last 2 s, and the node waited. A disk may forget
-that a permit was dropped, and then waiting is right. So a rack outage that demands service now begins one window after
-the cluster became whole. That the permit had come back was inferred from the logs, not seen; a late append that
+that a permit was dropped. We first made the test wait one window, which was wrong: the survivors
+[can remember the drop](four-node-quorums-and-permits.md), and now do. That the permit had come back was inferred from the logs, not seen; a late append that
 recorded a dropped permit again, which the simulator found at the same time, would look the same.
 
 **Random faults were too blunt.** With `trust-the-disk` or `plain-majorities` planted, 992 and 1,237 crashes showed nothing:

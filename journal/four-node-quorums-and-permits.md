@@ -14,6 +14,20 @@ before an outage turns a two-second recovery into a wait for an operator. But wa
   that node should win with four.
 - A node that may not vote stays silent, and does not deny, so that it does not cause that longer wait.
 
+**Wrong guess: a disk that forgets a drop is a limit of any system.** A node that lost power within W of dropping a permit found it
+again, and waited for all five. We made the chaos run wait W, and wrote it into the README. But only the *survivors' own* knowledge
+is too little: they may have seen the four-node commit while the node never heard of it, and went on to use its permit. The node's own
+word is enough, if it names the permit. So permits have a random serial, and peers remember the serials that were dropped. It is safe because:
+
+1. No promise is made under a serial after its drop. A crash keeps the drop in the memo. After a power loss, permits that the disk shows
+   do not age until they have a new serial.
+2. A later permit that was used had aged, so every copy of the metadata shows its serial, and not the old one.
+3. So a node that finds a dropped serial has promised nothing under a permit since a lawful drop. Dropping again gives the state that
+   an honest disk would have shown.
+
+That assumes W and nothing more. If both survivors were restarted too, and heard of it from nobody since, the node waits as before.
+Hiding the wait, by listing a permit in `/status` for W after its drop, was rejected: it would pass the test and help no cluster.
+
 **Moves.** The design has a move count once it is committed, with the others refusing the old address from then on. On paper that
 fails: A, B, C and the laggard D commit the move, but D never hears of the commit and A forgets it. Then A, D and the old machine form
 one trio while B, C and the new machine form another. Putting the seats in the log, to take effect when written, mends that but needs

@@ -1,6 +1,6 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
-use crate::permits::Trios;
+use crate::permits::{Serial, Trios};
 use crate::{
     Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Leftovers, Loss, LossCause, Member, Offset,
     Ruling, Run, Seats, Term,
@@ -23,6 +23,7 @@ pub struct Promises {
     pub term: Term,
     pub vote: Vote,
     pub permits: Trios,
+    pub serial: Serial,
     pub seats: Seats,
     pub halted: Option<Halt>,
     pub ruling: Option<Ruling>,

@@ -20,6 +20,7 @@ mod rng;
 mod rounds;
 mod ruling;
 mod seats;
+mod strain;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -33,7 +34,7 @@ pub use log::{Chain, Checkpoint, Holdings, Leftovers, Log, Manifest, Pieces, Rul
 pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{Goods, Message, Want};
-pub use permits::Trios;
+pub use permits::{Serial, Trios};
 pub use rng::Rng;
 pub use ruling::{Salvage, Testimony, next_era, salvage};
 pub use seats::Seats;

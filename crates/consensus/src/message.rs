@@ -1,6 +1,7 @@
 //! What nodes say to each other.
 
 use crate::durable::Halt;
+use crate::permits::Drops;
 use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
 use crate::survey::{Answer, Loss};
@@ -127,6 +128,8 @@ pub enum Note {
     /// The sender no longer leads, so nobody need wait for it.
     Resigned,
     Seats(Moves),
+    /// R3: permits with these serials have been dropped.
+    Dropped(Drops),
     Halt(Halt),
     /// The sender's ruling, in reply to a message from another era.
     Ruling(Option<Box<Ruling>>),

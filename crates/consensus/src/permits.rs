@@ -3,9 +3,16 @@
 //! Four-node quorums are the rule, so that any two nodes hold every commit between them and can vouch for
 //! the three that lost power. A trio may stand in only after each of its members has recorded that it may
 //! exist, and has waited until no lying disk can take that record back.
+//!
+//! Such a disk can also take back the record that permits were dropped. So permits have a *serial* that is never
+//! used again after the drop, and the peers remember which serials were dropped.
 
-use crate::{Config, Member, Members, Rank, Time};
+use crate::{Config, Member, Members, Rank, Rng, Time};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// Enough for every member's last few drops. One that is forgotten can only make a recovery wait.
+const DROPS_KEPT: usize = 32;
 
 /// The trios that a node holds a permit for, one bit for each set of members.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,9 +39,48 @@ impl Trios {
     }
 }
 
+/// Names a node's permits from the first that it records until it drops them. It is random because a counter on
+/// disk could roll back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serial(#[serde(with = "postcard::fixint::le")] u64);
+
+impl Serial {
+    pub fn draw(rng: &mut Rng) -> Serial {
+        Serial(rng.draw())
+    }
+}
+
+/// The serials that are known to have been dropped, by any member. The newest is last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Drops(VecDeque<Serial>);
+
+impl Drops {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Serial> {
+        self.0.iter().copied().take(DROPS_KEPT)
+    }
+
+    /// Returns whether this is news.
+    pub fn learn(&mut self, serial: Serial) -> bool {
+        let new = !self.0.contains(&serial);
+        if new {
+            self.0.push_back(serial);
+            self.0.drain(..self.0.len().saturating_sub(DROPS_KEPT));
+        }
+        new
+    }
+}
+
 #[derive(Debug)]
 pub struct Permits {
     held: Trios,
+    /// While none is held, it is that of the last ones.
+    serial: Serial,
+    /// They were read from a disk that may have forgotten their drop, so they do not age until they are renewed.
+    doubtful: bool,
     /// When each held permit is aged. `None` until its record has been synced.
     aged_at: [Option<Time>; 32],
     /// The highest promise made under a permit. A vote counts as index 0 of its term.
@@ -42,8 +88,24 @@ pub struct Permits {
 }
 
 impl Permits {
-    pub fn new(held: Trios) -> Permits {
-        Permits { held, aged_at: [None; 32], owed: Rank::default() }
+    pub fn new(held: Trios, serial: Serial) -> Permits {
+        Permits { held, serial, doubtful: false, aged_at: [None; 32], owed: Rank::default() }
+    }
+
+    /// As a disk shows them after a power loss.
+    pub fn found(held: Trios, serial: Serial) -> Permits {
+        Permits { doubtful: held != Trios::default(), ..Permits::new(held, serial) }
+    }
+
+    pub fn serial(&self) -> Serial {
+        self.serial
+    }
+
+    /// Makes permits that were found fit for use, once they have been saved and have aged.
+    pub fn renew(&mut self, rng: &mut Rng) {
+        if std::mem::take(&mut self.doubtful) {
+            self.serial = Serial::draw(rng);
+        }
     }
 
     pub fn held(&self) -> Trios {
@@ -52,7 +114,10 @@ impl Permits {
 
     /// Returns whether the permit is new, and must be saved.
     #[must_use]
-    pub fn record(&mut self, trio: Members) -> bool {
+    pub fn record(&mut self, trio: Members, rng: &mut Rng) -> bool {
+        if self.held == Trios::default() {
+            self.serial = Serial::draw(rng);
+        }
         let new = !self.held.contains(trio);
         self.held.insert(trio);
         new
@@ -60,7 +125,7 @@ impl Permits {
 
     /// All that is held is now on disk, and will be beyond the reach of a power loss at `aged_at`.
     pub fn synced(&mut self, aged_at: Time) {
-        for trio in self.held.iter() {
+        for trio in self.held.iter().filter(|_| !self.doubtful) {
             self.aged_at[usize::from(u8::from(trio))].get_or_insert(aged_at);
         }
     }
@@ -83,10 +148,25 @@ impl Permits {
     pub fn release(&mut self, wide: Rank) -> bool {
         let released = self.held != Trios::default() && wide >= self.owed;
         if released {
-            self.held = Trios::default();
-            self.aged_at = [None; 32];
+            self.drop_all();
         }
         released
+    }
+
+    /// `dropped` was released once. Returns whether the disk had forgotten that, and it must be saved again.
+    ///
+    /// A later permit that was used had aged, so the disk would show its serial instead.
+    #[must_use]
+    pub fn release_again(&mut self, dropped: Serial) -> bool {
+        let forgotten = self.doubtful && dropped == self.serial;
+        if forgotten {
+            self.drop_all();
+        }
+        forgotten
+    }
+
+    fn drop_all(&mut self) {
+        (self.held, self.doubtful, self.aged_at) = Default::default();
     }
 }
 

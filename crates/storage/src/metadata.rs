@@ -7,7 +7,7 @@
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::{Offset, Record, Trios};
+use caulk_consensus::{Offset, Promises, Record, Serial, Trios};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -78,6 +78,7 @@ pub struct Writer {
 struct Summary {
     sequence: u64,
     permits: Trios,
+    serial: Serial,
     log_start: Offset,
     /// The file's length, once this process has set it and synced its name.
     length: Option<u64>,
@@ -87,7 +88,13 @@ impl Summary {
     fn of(metadata: &Metadata, length: Option<u64>) -> Summary {
         let Metadata { sequence, record, .. } = metadata;
         let (permits, log_start) = (record.promises.permits, record.to_mark.start().end);
-        Summary { sequence: *sequence, permits, log_start, length }
+        Summary { sequence: *sequence, permits, serial: record.promises.serial, log_start, length }
+    }
+
+    /// The same permit under an older serial would not do: its node could be told that it was dropped.
+    fn has_permits_of(&self, record: &Record) -> bool {
+        let Promises { permits, serial, .. } = record.promises;
+        self.permits.covers(permits) && (self.serial == serial || permits == Trios::default())
     }
 }
 
@@ -108,8 +115,7 @@ impl Writer {
 
     /// Begins with the oldest and the bad, so that the newest good copy is the last at risk.
     pub fn save(&mut self, disk: &dyn Disk, record: Record) -> Result<(), Failure> {
-        let has_permits =
-            |copy: &usize| self.copies[*copy].is_some_and(|it| it.permits.covers(record.promises.permits));
+        let has_permits = |copy: &usize| self.copies[*copy].is_some_and(|it| it.has_permits_of(&record));
         let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(has_permits);
         let resting = resting.filter(|_| self.rests_one);
         self.set(record);

@@ -1,7 +1,7 @@
 //! R1 and R6: how far a node believes its own disk when it starts.
 
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
-use crate::permits::{Permits, Trios};
+use crate::permits::{Permits, Serial, Trios};
 use crate::{
     Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
     Task, Term, Time,
@@ -49,20 +49,22 @@ impl Consensus {
                 None => (None, "it may have lost power"),
             },
         };
+        let mut rng = Rng::new(seed);
         let promises = match &memo {
             Some(memo) => memo.promises.clone(),
             None if own_record => record.promises,
-            None => Promises { permits: Trios::ALL, ..record.promises },
+            None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
         };
+        let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 
-        let mut rng = Rng::new(seed);
         // Until the new run id is beyond a lying disk's reach, the old machine's memo could pass for current.
         let quiet_until = if found.moved { now + config.fsync_window } else { now };
         let mut node = Consensus {
             now,
             term: promises.term,
             vote: promises.vote,
-            permits: Permits::new(promises.permits),
+            permits: permits(promises.permits, promises.serial),
+            drops: Default::default(),
             seats: promises.seats,
             halted: promises.halted,
             fenced_for: None,
@@ -85,6 +87,7 @@ impl Consensus {
             repair: Repair::new(&config, now, found.searched_to, found.unnamed),
             retention: Retention::new(now),
             peers: Default::default(),
+            strain: Default::default(),
             fitness: Default::default(),
             out: Default::default(),
             config,
@@ -110,6 +113,9 @@ impl Consensus {
 
     fn start(&mut self, memo: Option<Memo>) {
         self.new_stamp();
+        if self.permits.held() == Trios::default() && self.permits.serial() != Serial::default() {
+            self.drops.learn(self.permits.serial());
+        }
         let on_disk = self.log.intact().map(|run| run.last);
         let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();
         self.raise_term(newest.unwrap_or(self.term));

@@ -19,8 +19,9 @@ pub struct Campaign {
     permits: PerMember<Option<Members>>,
     denied: Members,
     /// A better rival is polling too. Both would carry and then split the vote, so this one waits; but not for
-    /// ever, since the rival may be unable to reach a quorum.
+    /// ever, since the rival may be unable to reach a quorum. The wait begins when this one could have stood.
     yields: bool,
+    carried_at: Option<Time>,
     /// How many real votes in a row have come to nothing. Each makes the next try slower.
     setbacks: u32,
     began_at: Time,
@@ -79,7 +80,8 @@ impl Consensus {
     }
 
     pub(super) fn election_deadline(&mut self) -> Time {
-        self.now + self.config.election_timeout + self.rng.up_to(self.config.election_timeout / 2)
+        let patience = self.patience();
+        self.now + patience + self.rng.up_to(patience / 2)
     }
 
     /// If this node follows nobody, it stands without waiting for a timeout.
@@ -135,6 +137,7 @@ impl Consensus {
             permits: PerMember::default(),
             denied: Members::default(),
             yields: false,
+            carried_at: None,
             setbacks,
             began_at: self.now,
             ends_at: self.election_deadline() + patience,
@@ -146,7 +149,7 @@ impl Consensus {
     }
 
     pub(super) fn advance_campaign(&mut self) {
-        let (now, config) = (self.now, &self.config);
+        let (now, config, patience) = (self.now, &self.config, self.patience());
         let Role::Candidate(campaign) = &mut self.role else { return };
         if campaign.ends_at <= now {
             // Grants go stale, so a poll that has not carried starts again from nothing.
@@ -160,9 +163,12 @@ impl Consensus {
 
         // A permit can cost its holder a later recovery, so first give a fourth node time to reply, and one
         // that has a better log time to win.
-        let grace =
-            if campaign.denied.is_empty() { config.heartbeat_interval } else { config.election_timeout };
         let willing = campaign.granted.with(config.me);
+        let grace = match config.everyone().except(willing) {
+            _ if !campaign.denied.is_empty() => patience,
+            rest if rest.iter().all(|peer| self.peers[peer].link != Some(true)) => config.heartbeat_interval,
+            _ => self.strain.patience(now).max(config.heartbeat_interval),
+        };
         if campaign.poll && config.has_trios() && willing.len() == 3 && campaign.began_at + grace <= now {
             campaign.trio = Some(willing);
         }
@@ -210,7 +216,7 @@ impl Consensus {
     fn has_live_leader(&self) -> bool {
         match self.role {
             Role::Follower(Following { leader: Some((.., heard_at)), .. }) => {
-                self.now < heard_at + self.config.election_timeout
+                self.now < heard_at + self.patience()
             }
             Role::Leader(_) => true,
             _ => false,
@@ -238,24 +244,30 @@ impl Consensus {
                 campaign.granted = campaign.granted.without(from);
             } else {
                 // Probably a split vote. If the others win it, their leader will end the next poll.
-                let retry = self.config.heartbeat_interval / 4
-                    + self.rng.up_to(self.config.heartbeat_interval * (1 << campaign.setbacks));
+                let beat = self.config.heartbeat_interval.max(self.strain.patience(self.now) / 4);
+                let retry = beat / 4 + self.rng.up_to(beat * (1 << campaign.setbacks));
                 campaign.ends_at = campaign.ends_at.min(self.now + retry);
             }
         }
     }
 
+    /// Whether a poll that has carried should wait for a rival.
+    fn yields(&mut self) -> bool {
+        let (now, patience) = (self.now, self.patience());
+        let Role::Candidate(campaign) = &mut self.role else { return false };
+        let until = *campaign.carried_at.get_or_insert(now) + patience;
+        campaign.ends_at = campaign.ends_at.max(until + self.config.election_timeout);
+        campaign.yields && now < until
+    }
+
     fn count_votes(&mut self) {
-        let Role::Candidate(Campaign { poll, trio, granted, ref permits, yields, began_at, .. }) = self.role
-        else {
-            return;
-        };
+        let Role::Candidate(Campaign { poll, trio, granted, ref permits, .. }) = self.role else { return };
         let mut permits = permits.clone();
         permits[self.config.me] = if poll { self.aged_permit(trio) } else { self.use_permit(trio, Index(0)) };
         let voters = granted.with(self.config.me);
         match (is_quorum(&self.config, voters, |voter| permits[voter]), poll) {
             (false, _) => {}
-            (true, true) if yields && self.now < began_at + self.config.election_timeout => {}
+            (true, true) if self.yields() => {}
             (true, true) => self.stand(trio.filter(|_| voters.len() == 3)),
             (true, false) => self.take_office(voters, trio),
         }

@@ -3,7 +3,7 @@
 use super::{Consensus, Recovery, Retention, Standing};
 use crate::durable::{Halt, Vote};
 use crate::message::{Body, Note};
-use crate::permits::{Permits, Trios};
+use crate::permits::{Permits, Serial, Trios};
 use crate::ruling::TERM_JUMP;
 use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Term, Testimony, Time, Write};
 
@@ -111,7 +111,7 @@ impl Consensus {
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.follow_nobody("an operator has ruled on the history");
         (self.term, self.vote, self.halted) = (self.term.max(ruling.era.term), Vote::Spent, None);
-        self.permits = Permits::new(Trios::ALL);
+        self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
         self.retention = Retention::new(self.now);
         self.forget_reported_losses();
@@ -125,7 +125,7 @@ impl Consensus {
         checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at.index)));
         self.forget_inventory();
         if self.fenced_for.take() == Some(ruling.era) {
-            self.permits = Permits::new(Trios::default());
+            self.permits = Permits::new(Trios::default(), Serial::default());
             self.recovery = Some(Recovery::with_target(&mut self.rng, self.now));
             self.adopt(ruling.chain, ruling.trim);
         }

@@ -275,7 +275,7 @@ impl Consensus {
     }
 
     fn heartbeat(&mut self) {
-        let (now, config) = (self.now, &self.config);
+        let (now, config, patience) = (self.now, &self.config, self.patience());
         let interval = if self.is_idle() { config.election_timeout * 3 / 10 } else { Duration::ZERO };
         let Role::Leader(leadership) = &mut self.role else { return };
         leadership.heartbeat_at = now + interval.max(config.heartbeat_interval);
@@ -285,7 +285,7 @@ impl Consensus {
             follower.due |= follower.sent_at + config.heartbeat_interval / 2 <= now;
         }
         // Its heartbeats would keep the followers that still hear it from electing one who can commit.
-        let heard = |peer| leadership.followers[peer].was_heard_within(config.election_timeout * 2, now);
+        let heard = |peer| leadership.followers[peer].was_heard_within(patience * 2, now);
         if config.peers().filter(heard).len() + 1 < config.majority() {
             self.resign("it has not heard from a majority");
             return self.stand_soon();
@@ -312,7 +312,7 @@ impl Consensus {
     }
 
     pub(super) fn alive(&self, leadership: &Leadership) -> Members {
-        let patience = self.config.election_timeout;
+        let patience = self.patience();
         let cut_off =
             |peer: Member| self.peers[peer].link == Some(false) && self.peers[peer].heard_at.is_none();
         let alive = |peer| !cut_off(peer) && leadership.followers[peer].was_heard_within(patience, self.now);
@@ -334,8 +334,7 @@ impl Consensus {
         let Some(leadership) = self.leadership().filter(|_| self.config.has_trios()) else { return };
         let alive = self.alive(leadership);
         let within = |lag| alive.filter(|peer| leadership.followers[peer].lags_less_than(lag, self.now));
-        let (near, keeping_up) =
-            (within(self.config.heartbeat_interval * 2), within(self.config.election_timeout));
+        let (near, keeping_up) = (within(self.config.heartbeat_interval * 2), within(self.patience()));
         let works = |trio: &Members| trio.without(self.config.me).except(keeping_up).is_empty();
         let trio = match leadership.trio {
             _ if near.len() >= 3 => None,

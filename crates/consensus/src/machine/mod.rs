@@ -13,16 +13,18 @@ mod recovery;
 mod repair;
 mod retention;
 mod source;
+mod trios;
 
 use crate::durable::{Halt, Vote};
 use crate::message::{Body, Fitness, Note, Reply, Request};
-use crate::permits::Permits;
+use crate::permits::{Drops, Permits};
 use crate::rounds::{Round, Rounds};
 use crate::ruling::Inventory;
 use crate::seats::{Admission, Moves};
+use crate::strain::Strain;
 use crate::{
-    Config, Event, Head, Identity, Index, Log, Loss, Member, Members, Message, PerMember, Rank, Reign, Rng,
-    Ruling, Seats, Term, Time,
+    Config, Event, Head, Identity, Log, Loss, Member, Members, Message, PerMember, Reign, Rng, Ruling, Seats,
+    Term, Time,
 };
 use election::Campaign;
 use leader::Leadership;
@@ -30,6 +32,7 @@ use outbox::Outbox;
 use recovery::Recovery;
 use repair::Repair;
 use retention::Retention;
+use std::time::Duration;
 
 pub struct Consensus {
     config: Config,
@@ -39,6 +42,7 @@ pub struct Consensus {
     term: Term,
     vote: Vote,
     permits: Permits,
+    drops: Drops,
     seats: Seats,
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
@@ -59,6 +63,7 @@ pub struct Consensus {
     repair: Repair,
     retention: Retention,
     peers: PerMember<Peer>,
+    strain: Strain,
     /// What the node around this machine says of itself. `serving` is filled in when it is sent.
     fitness: Fitness,
     out: Outbox,
@@ -159,6 +164,7 @@ impl Consensus {
         self.now = now;
         self.peers[peer].link = Some(up);
         if up {
+            self.tell_of_drops(Members::default().with(peer));
             self.ask_again(Members::default().with(peer));
             self.repair.fetcher.forget_refusals(Members::default().with(peer));
         } else {
@@ -174,6 +180,7 @@ impl Consensus {
     /// Acts on the time and on all that was handed in. Call it before polling.
     pub fn advance(&mut self, now: Time) {
         self.now = now;
+        self.strain.woke(now, &self.config);
         self.advance_repair();
         self.advance_recovery();
         match self.role {
@@ -182,6 +189,7 @@ impl Consensus {
             Role::Leader(_) => self.advance_leader(),
         }
         self.advance_retention();
+        self.strain.sleeps_until(self.deadline().max(now));
     }
 
     pub fn deadline(&self) -> Time {
@@ -268,6 +276,11 @@ impl Consensus {
         self.peers.0.iter_mut().for_each(|peer| peer.loss = None);
     }
 
+    /// How long a peer may be silent or behind before it is given up: the election timeout, unless strained.
+    fn patience(&self) -> Duration {
+        self.strain.patience(self.now).max(self.config.election_timeout)
+    }
+
     fn heard_lately(&self, peer: Member) -> bool {
         self.peers[peer].heard_at.is_some_and(|at| self.now < at + self.config.election_timeout)
     }
@@ -276,6 +289,7 @@ impl Consensus {
         match request {
             Request::Survey { loss, .. } => {
                 self.peers[from].loss = loss.map(|loss| (loss, self.now + self.config.election_timeout * 3));
+                self.tell_of_drops(Members::default().with(from));
                 Some(Reply::Answer(Box::new(self.answer())))
             }
             _ if self.halted.is_some() => None,
@@ -314,6 +328,7 @@ impl Consensus {
             Note::Commit(commit) if term <= self.term && self.is_acknowledging() => self.learn_commit(commit),
             Note::Resigned if term >= self.term => self.on_leader_gone(from),
             Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::Ruling(_) => {}
+            Note::Dropped(drops) => self.on_dropped(&drops),
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { want, pin, urgent } => self.on_fetch(from, want, pin, urgent),
             Note::Fetched(goods) => self.on_fetched(from, goods),
@@ -383,30 +398,6 @@ impl Consensus {
     fn learn_commit(&mut self, commit: Identity) {
         if self.log.learn_commit(commit) {
             self.retention.mark_is_stale(self.now);
-        }
-    }
-
-    /// R3: records a permit for `trio`. Returns it if it is aged, for a promise that reaches `upto`.
-    fn use_permit(&mut self, trio: Option<Members>, upto: Index) -> Option<Members> {
-        let trio = self.aged_permit(trio)?;
-        self.permits.owe(Rank { term: self.term, index: upto });
-        Some(trio)
-    }
-
-    fn aged_permit(&mut self, trio: Option<Members>) -> Option<Members> {
-        let trio = trio.filter(|trio| trio.len() == 3 && trio.contains(self.config.me))?;
-        if self.permits.record(trio) {
-            self.out.save();
-        }
-        self.permits.is_aged(trio, self.now).then_some(trio)
-    }
-
-    /// R3: once four nodes hold all that was promised under a permit, no trio hides anything.
-    fn release_permits(&mut self, trio: Option<Members>, wide: Option<Index>) {
-        if let (None, Some(index)) = (trio, wide)
-            && self.permits.release(Rank { term: self.term, index })
-        {
-            self.out.save();
         }
     }
 

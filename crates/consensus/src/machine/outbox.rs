@@ -67,6 +67,7 @@ impl Consensus {
 
     /// Every write that was polled is durable, as far as the disk says, and `poll_write` has no more.
     pub fn handle_synced(&mut self, now: Time) {
+        self.strain.note(now.saturating_sub(self.now), now, &self.config);
         self.now = now;
         self.out.unsynced = false;
         assert!(self.out.is_settled());
@@ -148,6 +149,7 @@ impl Consensus {
             term: self.term,
             vote: self.vote,
             permits: self.permits.held(),
+            serial: self.permits.serial(),
             seats: self.seats.clone(),
             halted: self.halted,
             ruling: self.ruling.clone(),

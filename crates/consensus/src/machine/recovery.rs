@@ -3,7 +3,7 @@
 use super::{Condition, Consensus, Standing};
 use crate::durable::Vote;
 use crate::message::Request;
-use crate::permits::{Permits, Trios};
+use crate::permits::{Permits, Serial, Trios};
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
 use crate::{
@@ -141,7 +141,7 @@ impl Consensus {
     pub(super) fn on_own_seat_moved(&mut self) {
         let (mark, head) = (self.mark_and_head().0, Head::OPEN_ENDED);
         self.standing = Standing::Unproven { mark, head, saved_head: head };
-        self.permits = Permits::new(Trios::ALL);
+        self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
         self.quiet_until = self.now + self.config.fsync_window;
         self.resign("its seat has moved");
@@ -254,6 +254,7 @@ impl Consensus {
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);
         self.vote = Vote::Spent;
+        self.permits.renew(&mut self.rng);
         self.forget_reported_losses();
         self.out.tell(Event::Decided { target: target.end(), grounds });
         if self.adopt(target, survey::highest_trim(&survey.answers)) {

@@ -63,8 +63,8 @@ fn verdict<const N: usize>(answered: [Answer; N]) -> Verdict {
 }
 
 fn permit_for(trio: &[usize]) -> Trios {
-    let mut permits = Permits::new(Trios::default());
-    assert!(permits.record(members(trio)));
+    let mut permits = Permits::new(Trios::default(), Default::default());
+    assert!(permits.record(members(trio), &mut crate::Rng::new(0)));
     permits.held()
 }
 

@@ -84,10 +84,6 @@ fn blackout(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
 /// Three lose power, forget and are damaged. The first that returns with its metadata must be enough.
 fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
     let (rack, survivors_cut_off) = (&cast[..3], life.rng.u8(..4) == 0);
-    if !survivors_cut_off {
-        // Or a disk could forget that it dropped a permit of the last round, and its node would rightly wait.
-        std::thread::sleep(life.window);
-    }
     life.cut_power(rack, rack)?;
     let mut left = Vec::new();
     for &node in rack {

@@ -188,7 +188,7 @@ impl World {
         Ok(())
     }
 
-    /// Until all follow one leader and hold no permit, not even one that a power loss could bring back.
+    /// Until all follow one leader and hold no permit.
     fn await_normal_operation(&mut self) -> Check {
         let everyone = self.setup.everyone();
         let is_normal = |world: &World| {
@@ -197,7 +197,7 @@ impl World {
                 && world.those(|status| status.permits.is_empty() && status.leader == leader) == everyone
         };
         self.await_or_judge(everyone, "drop its permits", is_normal)?;
-        self.run_for(self.setup.config.fsync_window * 10 / 9 + self.setup.config.heartbeat_interval)
+        self.run_for(self.setup.config.heartbeat_interval)
     }
 
     fn must_resume(&mut self, group: Members, who: &str) -> Check {
