@@ -81,6 +81,8 @@ pub struct Permits {
     serial: Serial,
     /// They were read from a disk that may have forgotten their drop, so they do not age until they are renewed.
     doubtful: bool,
+    /// The serial before they were renewed. A disk can forget the renewal too.
+    former: Option<Serial>,
     /// When each held permit is aged. `None` until its record has been synced.
     aged_at: [Option<Time>; 32],
     /// The highest promise made under a permit. A vote counts as index 0 of its term.
@@ -89,7 +91,7 @@ pub struct Permits {
 
 impl Permits {
     pub fn new(held: Trios, serial: Serial) -> Permits {
-        Permits { held, serial, doubtful: false, aged_at: [None; 32], owed: Rank::default() }
+        Permits { held, serial, doubtful: false, former: None, aged_at: [None; 32], owed: Rank::default() }
     }
 
     /// As a disk shows them after a power loss.
@@ -104,8 +106,13 @@ impl Permits {
     /// Makes permits that were found fit for use, once they have been saved and have aged.
     pub fn renew(&mut self, rng: &mut Rng) {
         if std::mem::take(&mut self.doubtful) {
-            self.serial = Serial::draw(rng);
+            self.former = Some(std::mem::replace(&mut self.serial, Serial::draw(rng)));
         }
+    }
+
+    /// Once they are released: every serial under which a disk might show them again.
+    pub fn take_serials(&mut self) -> impl Iterator<Item = Serial> + use<> {
+        self.former.take().into_iter().chain([self.serial])
     }
 
     pub fn held(&self) -> Trios {

@@ -27,7 +27,7 @@ impl Consensus {
             && self.permits.release(Rank { term: self.term, index })
         {
             self.out.save();
-            self.drops.learn(self.permits.serial());
+            self.permits.take_serials().for_each(|serial| _ = self.drops.learn(serial));
             self.tell_of_drops(self.config.peers());
         }
     }
