@@ -16,8 +16,14 @@ case (10.1 s with it, 9.9 s without; one run each, one cluster of 2 GB, on an ov
 half the tails. The drill tears the last append itself, even if its sync had returned. That is harsher than a real tear.
 
 **The judge** knows one rule, R5's second row: the survivors can vouch for a returning node unless it holds a permit for the
-rack's trio. A wiped node holds all permits. One whose every copy of the metadata was hit may or may not, so either outcome
+rack's trio. With all five running before the cut, only damage excuses that: a wiped node holds all permits. One whose every copy of the metadata was hit may or may not, so either outcome
 is accepted. For a loss to be certain the survivors are crashed as well, or they might mend the entry from memory.
+
+**The cut** is one signal to a process group, from a thread that does nothing else. It used to be a signal for each node, after a look
+at every node's status, and on an overloaded machine that ran past its limit.
+
+**The dark.** Each load keeps the newest time at which a write was due, of those acknowledged before the power came back. If that is after
+the last of the three was killed, the survivors acknowledged it alone. Across machines, a second at each end is left for their clocks.
 
 **Several machines** share only a seed and a start time. Each writes down what it did and saw, and judging is a function of
 those records, so one machine is the same drill with one record.

@@ -92,8 +92,9 @@ impl<'a> Clients<'a> {
             let last_sent = load.newest_write_by(cut + self.plan.dark - self.skew);
 
             sleep_until((cut - DOOMED_AGE - USUAL_WINDOW).into()).await;
-            let usual_p99_ms = load.measure(USUAL_WINDOW).await.p99_ms;
-            client.record.lock().usual_p99_ms = usual_p99_ms;
+            load.take_window();
+            sleep_until((cut - DOOMED_AGE).into()).await;
+            client.record.lock().usual_p99_ms = load.take_window().p99_ms;
             if self.plan.is_doomed(outage, client.cluster) {
                 let put = load::put_once(&client.endpoints, self.plan.doomed_value(client.cluster)).await;
                 client.record.lock().doom_failed = put.is_err();
