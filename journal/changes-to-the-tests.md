@@ -27,7 +27,7 @@ someone who did not write the change checks it. These are the changes that could
 | The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails. It is back since 8b3e9dc, whose check catches it |
 | R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
 | Chaos: a `lost` for an unacknowledged entry is counted apart | R5's third row | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the README |
-| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone**, and so is the simulator's like wait. The survivors now [remember the drop](four-node-quorums-and-permits.md) |
+| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone.** The survivors now [remember the drop](four-node-quorums-and-permits.md), and the simulator has a stage for it |
 | The story of a vote during a repair has smaller slices | The node became unproven, which bars its vote anyway | Stricter |
 | The stories of rulings wait for a node to apply the log | A serializable read may be stale | **Tightened.** What a ruling gave up must not show before the wait either |
 | Rack drill: a doomed write that was not acknowledged no longer ends the drill | It hid every other cluster's result | Sound: the drill still fails |

@@ -28,6 +28,11 @@ word is enough, if it names the permit. So permits have a random serial, and pee
 That assumes W and nothing more. If both survivors were restarted too, and heard of it from nobody since, the node waits as before.
 Hiding the wait, by listing a permit in `/status` for W after its drop, was rejected: it would pass the test and help no cluster.
 
+One corner stays shut. A node that was wiped or put back from a copy less than W ago can forget its whole recovery, and then shows no
+metadata of its own. That disk is byte for byte the disk of a node that gave a permit, wrote with its trio and was wiped *then*; and the
+survivors saw the same in both histories, if they were cut off just before. So it must wait. The simulator met this once in 22,000 seeds
+when we tried it without its wait of W after the faults (seed 24454), and keeps that wait. Chaos has none, and could meet it.
+
 **Moves.** The design has a move count once it is committed, with the others refusing the old address from then on. On paper that
 fails: A, B, C and the laggard D commit the move, but D never hears of the commit and A forgets it. Then A, D and the old machine form
 one trio while B, C and the new machine form another. Putting the seats in the log, to take effect when written, mends that but needs

@@ -93,12 +93,19 @@ impl World {
     fn rack_outage_ends(&mut self) -> Check {
         let everyone = self.setup.everyone();
         self.await_normal_operation()?;
+        let rack = self.rng.subset(everyone, 3);
+        if self.rng.percent(30) {
+            note!(self, Story, "== {rack:?} run alone, and may forget that they have stopped");
+            self.network.isolate(rack, everyone);
+            self.must_resume(rack, "three healthy nodes")?;
+            self.network.heal();
+            self.await_no_permits()?;
+        }
         let mut promises = self.rng.u32(1..10);
         self.run_until(self.patience(), |_, deed| {
             promises -= u32::from(matches!(deed, Deed::Promised(_) | Deed::Committed));
             promises == 0
         })?;
-        let rack = self.rng.subset(everyone, 3);
         note!(self, Story, "== rack outage of {rack:?}");
         self.tally.add("checks that two survivors and one more resume", 1);
         for member in rack.iter() {
@@ -188,16 +195,20 @@ impl World {
         Ok(())
     }
 
-    /// Until all follow one leader and hold no permit.
+    /// Until all follow one leader and hold no permit, and no power loss could bring back a wiped or copied disk.
     fn await_normal_operation(&mut self) -> Check {
+        self.await_no_permits()?;
+        self.run_for(self.setup.config.fsync_window * 10 / 9 + self.setup.config.heartbeat_interval)
+    }
+
+    fn await_no_permits(&mut self) -> Check {
         let everyone = self.setup.everyone();
         let is_normal = |world: &World| {
             let leader = world.leader().map(|leader| format!("{leader:?}"));
             leader.is_some()
                 && world.those(|status| status.permits.is_empty() && status.leader == leader) == everyone
         };
-        self.await_or_judge(everyone, "drop its permits", is_normal)?;
-        self.run_for(self.setup.config.heartbeat_interval)
+        self.await_or_judge(everyone, "drop its permits", is_normal)
     }
 
     fn must_resume(&mut self, group: Members, who: &str) -> Check {
