@@ -5,6 +5,7 @@ use crate::durable::{Halt, Vote};
 use crate::message::{Body, Note};
 use crate::permits::{Permits, Serial, Trios};
 use crate::ruling::TERM_JUMP;
+use crate::seats::Admission;
 use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Term, Testimony, Time, Write};
 
 /// For `caulk recover`.
@@ -88,6 +89,10 @@ impl Consensus {
             Body::Note(Note::Ruling(_)) if message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
             body => {
+                // The ruling goes to the seat's address, so a newcomer must be seated before it can hear of it.
+                if self.seats.admission(from, &message.claim) == Admission::Knock {
+                    self.handle_knock(self.now, from, &message.claim.address);
+                }
                 self.note(from, Note::Ruling(self.ruling.clone().map(Box::new)));
                 // It has dropped what this node sent. A fetch is made again, since waiting it out is a refusal.
                 if matches!(body, Body::Note(Note::Ruling(_))) && self.repair.fetcher.was_sent(from).is_some()

@@ -200,7 +200,7 @@ impl Consensus {
         let silence = self.config.election_timeout * 2;
         let vacant = |leadership: &Leadership| {
             leadership.since + silence <= now
-                && self.peers[member].heard_at.is_none_or(|at| at + silence <= now)
+                && self.peers[member].seat_used_at.is_none_or(|at| at + silence <= now)
         };
         if self.seats.is_elsewhere(member, address)
             && self.seats.barred(self.config.peers()).is_empty()
@@ -208,7 +208,7 @@ impl Consensus {
         {
             self.raise_seats(vec![(member, self.seats.barred_for(member, address))]);
             // The newcomer is given its time to speak before anyone can take the seat from it.
-            self.peers[member].heard_at = Some(now);
+            self.peers[member].seat_used_at = Some(now);
         }
     }
 }

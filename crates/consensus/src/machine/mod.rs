@@ -105,6 +105,8 @@ struct Peer {
     /// The newest of its choices of a trio, as leader, that this node has seen.
     trio_changes: (Reign, u32),
     heard_at: Option<Time>,
+    /// Unlike `heard_at`, this outlasts a broken link. A newcomer's call breaks the link to the seat's holder.
+    seat_used_at: Option<Time>,
     /// A loss that the peer reports, and until when to believe it.
     loss: Option<(Loss, Time)>,
 }
@@ -137,6 +139,7 @@ impl Consensus {
             return;
         }
         self.peers[from].heard_at = Some(now);
+        self.peers[from].seat_used_at = Some(now);
         match message.body {
             Body::Request { round, stamp, request } => {
                 if let Request::Survey { recovery, .. } = request

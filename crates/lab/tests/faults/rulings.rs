@@ -101,6 +101,21 @@ fn a_proven_loss_keeps_all_before_it_and_only_when_a_person_accepts() -> Result<
     live_on(story)
 }
 
+/// Its memo names the cluster, so it is not blank, and yet it knows of no ruling.
+#[test]
+fn a_wiped_machine_at_a_new_address_is_admitted_after_a_ruling() -> Result<()> {
+    let (mut story, _) = lost()?;
+    accept_loss(&story)?;
+    story.wait_until_serving(&story.all())?;
+    story.crash(&[0]);
+    story[0].wipe()?;
+    let old = story.replace(0)?;
+    (story[0].data_dir, story[0].run_dir) = (old.data_dir.clone(), old.run_dir.clone());
+    story.start(&[0])?;
+    story.wait_until_serving(&[0])?;
+    story.end()
+}
+
 /// The runbook's first advice.
 #[test]
 fn an_old_copy_of_one_disk_ends_a_loss_with_no_ruling() -> Result<()> {
