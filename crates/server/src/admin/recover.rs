@@ -28,13 +28,19 @@ pub struct Inquiry {
 impl Inquiry {
     /// Asks the members, and changes nothing. Fails unless the cluster cannot go on by itself.
     pub async fn open(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
-        let mut retry = Retry::within(2 * SECOND_LOOK);
-        while let Err(error) = Inquiry::look(dialer.clone(), endpoints).await {
-            // A node that has just started takes a moment to find out whom it must wait for.
-            if error.downcast_ref() != Some(&RecoverError::Mending) || !retry.again().await {
-                return Err(error);
+        let mut retry = Retry::within(4 * SECOND_LOOK);
+        loop {
+            match Inquiry::look_twice(dialer.clone(), endpoints).await {
+                // A node that has just started, or just joined, takes a moment to find out whom it must wait for.
+                Err(error) if error.downcast_ref() == Some(&RecoverError::Mending) && retry.again().await => {
+                }
+                result => return result,
             }
         }
+    }
+
+    async fn look_twice(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
+        Inquiry::look(dialer.clone(), endpoints).await?;
         tokio::time::sleep(SECOND_LOOK).await;
         Inquiry::look(dialer, endpoints).await
     }
