@@ -28,3 +28,13 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="CaulkAllMembersDown", cluster="dark"}', value: 1 }
+  - name: a restart is not damage
+    interval: 10s
+    input_series:
+      - { series: 'caulk_damage_found_total{instance="twice"}', values: 0 1 0 1 0 0 }
+      - { series: 'caulk_damage_found_total{instance="thrice"}', values: 0 1 0 1 2 2 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 50s
+        exp_samples:
+          - { labels: '{alertname="CaulkDiskKeepsFailing", instance="thrice"}', value: 1 }

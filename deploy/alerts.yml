@@ -37,7 +37,8 @@ groups:
           summary: "Cluster {{ $labels.cluster }} has had {{ $labels.instance }} out of service for 15 minutes."
           action: "`caulk status` says how far its repair has come, or whom it waits for."
       - alert: CaulkDiskKeepsFailing
-        expr: changes(caulk_damage_found_total[1d]) >= 3
+        # A restart changes the counter too.
+        expr: changes(caulk_damage_found_total[1d]) - resets(caulk_damage_found_total[1d]) >= 3
         labels: { severity: warning }
         annotations:
           summary: "Cluster {{ $labels.cluster }} keeps finding damage on {{ $labels.instance }}."

@@ -44,6 +44,11 @@ fn describe(found: &Inspection, out: &mut impl Write) -> io::Result<()> {
     found.damage.iter().try_for_each(|damage| writeln!(out, "damage       {damage}"))?;
     if found.damage.is_empty() {
         writeln!(out, "\nThe files are whole.")
+    } else if found.name.is_none() && found.segments == 0 {
+        writeln!(
+            out,
+            "\nNo node's data is here. Unless the disk is new, check --data-dir and what is mounted."
+        )
     } else {
         writeln!(
             out,

@@ -175,6 +175,9 @@ fn is_interruption(status: &Status) -> bool {
 }
 
 fn explain(status: Status) -> anyhow::Error {
+    if status.code() == Code::DataLoss {
+        return anyhow!("the cluster has stopped for a loss; `caulk status` says more");
+    }
     anyhow!("{}", status.message().trim_start_matches("caulk: ").trim_start_matches("etcdserver: "))
 }
 

@@ -8,7 +8,7 @@ use crate::storage::identify;
 use crate::tail::Row;
 use crate::writer::MEND;
 use crate::{ClusterId, Disk};
-use caulk_consensus::{Chain, Head, Identity, Record, Run};
+use caulk_consensus::{Chain, Head, Identity, Record};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -109,8 +109,10 @@ impl Inspection {
         holes.extend(
             scan.findings.holes.iter().filter(|hole| hole.last.end <= trim.end || hole.after.end >= mark.end),
         );
-        let entries = |run: &Run| format!("entries {} to {}", run.after.index.0 + 1, run.last.index.0);
-        self.damage.extend(holes.iter().map(|hole| format!("{} are damaged or missing", entries(hole))));
+        self.damage.extend(holes.iter().map(|hole| match (hole.after.index.0 + 1, hole.last.index.0) {
+            (first, last) if first == last => format!("entry {first} is damaged or missing"),
+            (first, last) => format!("entries {first} to {last} are damaged or missing"),
+        }));
         for smudge in &scan.findings.smudges {
             self.damage.push(format!("the padding at log offset {} is damaged", smudge.padding.start));
         }

@@ -77,7 +77,7 @@ impl Heard<'_> {
     fn finding(&self) -> Finding {
         let clusters: BTreeSet<_> = self.0.iter().map(|node| node.cluster_id).filter(|&id| id != 0).collect();
         if self.0.is_empty() {
-            let action = "Check the endpoints, and start the nodes.";
+            let action = "Check the endpoints and any TLS flags, and start the nodes.";
             (Condition::Unreachable, "No member answers.".into(), Some(action.into()))
         } else if clusters.len() > 1 {
             let summary = format!("These endpoints belong to {} different clusters.", clusters.len());
@@ -104,6 +104,15 @@ impl Heard<'_> {
             troubles.insert(0, format!("No answer from {}.", list(&absent)));
             actions
                 .push(format!("Bring back {}, with the old data directory or an empty one.", list(&absent)));
+        }
+        let cut_off = self.names(|node| node.waiting_for.contains(&leader.name));
+        if !cut_off.is_empty() {
+            troubles.push(format!("The leader is not heard by {}.", list(&cut_off)));
+            actions.push(format!(
+                "If this lasts, read the log of {}, and check the network between the peer ports. A machine \
+                 that has been replaced is never heard again: stop it.",
+                list(&cut_off)
+            ));
         }
         if !full.is_empty() {
             troubles.push(format!("The disk is full on {}.", list(&full)));
@@ -272,6 +281,13 @@ mod tests {
             report(5, |nodes| (nodes[2].state, nodes[2].lacking_bytes) = (State::Repairing, 48_000_000));
         assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));
         assert!(report.summary.ends_with("n3 is repairing its damage, with 48.0 MB left to fetch."));
+    }
+
+    #[test]
+    fn a_member_that_hears_no_leader_is_not_healthy() {
+        let report = report(5, |nodes| nodes[4].waiting_for = vec!["n1".into(), "n2".into()]);
+        assert_eq!((report.condition, report.takes_writes), (Condition::Degraded, true));
+        assert!(report.action.unwrap().starts_with("If this lasts, read the log of n5,"));
     }
 
     #[test]

@@ -73,6 +73,8 @@ struct Context {
     commit: Identity,
     /// As last known, so that a failed disk does not look like a change of history.
     era: Era,
+    /// The leader that was last reported.
+    followed: Option<(Term, Member)>,
 }
 
 enum Life {
@@ -111,7 +113,8 @@ impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, OpenError> {
         let rng = Rng::new(!machine.seed);
         let (output, counters, loaded, term, era, commit) = Default::default();
-        let context = Context { config, machine, rng, output, counters, loaded, term, era, commit };
+        let context =
+            Context { config, machine, rng, output, counters, loaded, term, era, commit, followed: None };
         let life = Life::Blank(Blank::default());
         let mut replica = Replica {
             context,

@@ -39,8 +39,7 @@ impl Replica {
                     }
                     None => {
                         status.state = State::Blank;
-                        status.detail =
-                            "no data, and no member knows of a cluster; `caulk init` founds one".into();
+                        status.detail = "no data, and no member in reach knows of a cluster".into();
                     }
                 }
             }
@@ -78,7 +77,7 @@ impl Open {
                 let absent =
                     Members::all(config.names.len()).without(config.me).except(consensus.reachable());
                 status.waiting_for = names(config, absent);
-                (State::Serving, "healthy, but there is no leader yet".into())
+                (State::Serving, "healthy, but it hears no leader".into())
             }
             Condition::Repairing => (State::Repairing, "fetching what is damaged from its peers".into()),
             Condition::Recovering => (State::Recovering, "not yet shown to hold all that it promised".into()),
@@ -132,6 +131,12 @@ impl Context {
     }
 
     pub(super) fn report(&mut self, event: Event) {
+        // A node that is recovering loses sight of its leader again and again. That is no change of leader.
+        if let Event::Follows { term, leader } = event
+            && self.followed.replace((term, leader)) == Some((term, leader))
+        {
+            return;
+        }
         let counters = &mut self.counters;
         match &event {
             Event::Stood(_) => counters.campaigns += 1,
@@ -219,6 +224,10 @@ fn entries(first: u64, last: u64) -> String {
 }
 
 fn waiting(config: &Config, silent: Members) -> String {
+    // A node is never silent to itself, so all have answered, and these may yet find more.
+    if silent.contains(config.me) {
+        return format!("waiting for {} to finish searching and mending", names(config, silent).join(", "));
+    }
     format!(
         "waiting for {}, who may hold writes that no one in reach can vouch for",
         names(config, silent).join(", ")

@@ -100,7 +100,9 @@ impl Greeter {
         send(&mut stream, &self.hello(to, lane)).await?;
         match receive::<Result<Welcome, String>>(&mut stream).await? {
             Ok(welcome) => Ok((stream, welcome)),
-            Err(reason) => Err(denied(format!("it refuses this node: {}", reason.escape_debug()))),
+            Err(reason) => {
+                Err(denied(format!("it refuses this node: {}", reason.replace(char::is_control, " "))))
+            }
         }
     }
 
