@@ -1,7 +1,7 @@
 //! From what each node says to what is wrong with the cluster, and what a person must do about it.
 
 use super::Answer;
-use caulk_node::{Loss, Role, State, Status};
+use caulk_node::{Damage, Loss, Role, State, Status};
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -105,6 +105,10 @@ impl Heard<'_> {
             actions
                 .push(format!("Bring back {}, with the old data directory or an empty one.", list(&absent)));
         }
+        let failing = self.names(has_failing_disk);
+        if !failing.is_empty() {
+            actions.push(format!("If this lasts, replace the disk of {}.", list(&failing)));
+        }
         let cut_off = self.names(|node| node.waiting_for.contains(&leader.name));
         if !cut_off.is_empty() {
             troubles.push(format!("The leader is not heard by {}.", list(&cut_off)));
@@ -190,6 +194,7 @@ impl Heard<'_> {
         let sentence = |node: &&Status| {
             let doing = match node.state {
                 State::Recovering => "is recovering",
+                State::Repairing if has_failing_disk(node) => "has a disk that fails",
                 State::Repairing => "is repairing its damage",
                 State::Blank => "is blank",
                 State::Lost => "reports a loss",
@@ -219,6 +224,10 @@ impl Heard<'_> {
         let names: BTreeSet<_> = self.0.iter().flat_map(|node| &node.waiting_for).collect();
         names.into_iter().cloned().collect()
     }
+}
+
+fn has_failing_disk(node: &Status) -> bool {
+    node.damage.iter().any(|damage| matches!(damage, Damage::Disk { .. }))
 }
 
 fn lost(loss: &Loss) -> Finding {
@@ -281,6 +290,14 @@ mod tests {
             report(5, |nodes| (nodes[2].state, nodes[2].lacking_bytes) = (State::Repairing, 48_000_000));
         assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));
         assert!(report.summary.ends_with("n3 is repairing its damage, with 48.0 MB left to fetch."));
+    }
+
+    #[test]
+    fn a_failing_disk_needs_a_person() {
+        let damage = vec![Damage::Disk { error: "a write failed".into() }];
+        let report = report(5, |nodes| (nodes[2].state, nodes[2].damage) = (State::Repairing, damage));
+        assert!(report.summary.ends_with("n3 has a disk that fails."));
+        assert_eq!(report.action.unwrap(), "If this lasts, replace the disk of n3.");
     }
 
     #[test]

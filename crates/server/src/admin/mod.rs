@@ -88,6 +88,7 @@ async fn ask<T: DeserializeOwned>(
         .await;
     let (status, body) = answer.with_context(|| format!("{url} does not answer"))?;
     let refusal = || format!("{url} refuses: {}", String::from_utf8_lossy(&body));
+    ensure!(status != StatusCode::NOT_FOUND, "{url} is not the client port of a caulk node");
     ensure!(status != StatusCode::FORBIDDEN, Forbidden(refusal()));
     ensure!(status.is_success(), refusal());
     serde_json::from_slice(&body).with_context(|| format!("{url} gave an answer that makes no sense"))
