@@ -1,5 +1,6 @@
 # A cluster of five. It needs a secret `caulk-tls` with ca.crt, tls.crt and tls.key, for both server and client
-# use, whose names are caulk-0.caulk to caulk-4.caulk. Then found it, once, with an administrator's certificate.
+# use, whose names are caulk-0.caulk to caulk-4.caulk. Then found it, once, from a pod of the same namespace:
+#   caulk init --cacert ca.crt --cert root.crt --key root.key --endpoints https://caulk-0.caulk:2379,...,https://caulk-4.caulk:2379
 apiVersion: v1
 kind: Service
 metadata:

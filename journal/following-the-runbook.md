@@ -1,0 +1,16 @@
+# What following the runbook found
+
+**The problem.** The tests check the promises. Nothing checked what a person is told. So the commands of the README and the runbook
+were run as printed, with each state brought about in real processes, under a real Prometheus. No write was lost. These were wrong.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A second machine with a member's name took the seat of the living one within 30 ms | Its call made the peers dial afresh, and a broken link erased the time at which the holder was last heard. The story of a replacement cuts the old machine off first | A seat has its own time, which no link erases. So a replacement waits two election timeouts even after a clean crash, as R7 says |
+| After a ruling, a wiped machine at a new address waited for ever | Its memo named the cluster, so it did not knock as a blank node does. It was of an older era, and the ruling was sent to its seat's old address | A message of another era can knock |
+| `recover` said that a stuck cluster was recovering by itself | A blank node joined between the two looks, and only the first was tried again. A story found this on an overloaded machine | Both looks are tried again |
+| 46 changes of leader in a cluster that had had a handful | A recovering node loses sight of its leader, and counted each sight | Once for each term and leader |
+| `CaulkDiskKeepsFailing` counted restarts | `changes` counts a reset | Resets are subtracted |
+| "To do: nothing" for a failing disk, a refused member and a replaced machine | Only absent members and full disks had advice | Each has its own |
+
+**Left as it is.** A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
+The state "two histories" was not staged by hand.
