@@ -35,12 +35,18 @@ pub fn table<const N: usize>(columns: [&str; N], rows: impl IntoIterator<Item = 
 pub struct Series {
     name: String,
     points: Vec<(f64, f64)>,
+    marks: bool,
 }
 
 impl Series {
     pub fn new(name: impl ToString, points: impl IntoIterator<Item = (f64, f64)>) -> Series {
         let points = points.into_iter().filter(|(x, y)| x.is_finite() && y.is_finite()).collect();
-        Series { name: name.to_string(), points }
+        Series { name: name.to_string(), points, marks: false }
+    }
+
+    /// Drawn as rings, for they are not measurements.
+    pub fn into_marks(self) -> Series {
+        Series { marks: true, ..self }
     }
 }
 
@@ -79,7 +85,8 @@ impl Page {
 
     pub fn lines(&mut self, title: &str, axes: (&str, &str), series: &[Series]) -> Result<()> {
         let ((left, right), (_, top)) = (extent(series, |point| point.0), extent(series, |point| point.1));
-        self.plot(title, 340, |area| {
+        self.element("h3", title);
+        plot(&mut self.0, 340, |area| {
             let mut chart = ChartBuilder::on(area)
                 .margin(12)
                 .x_label_area_size(44)
@@ -91,52 +98,17 @@ impl Page {
             mesh.label_style(FONT).max_light_lines(0).draw()?;
             for (series, colour) in series.iter().zip(COLOURS) {
                 let line = LineSeries::new(series.points.iter().copied(), colour.stroke_width(2));
-                chart.draw_series(line)?.label(&series.name).legend(move |at| dot(at, colour));
+                chart
+                    .draw_series(line)?
+                    .label(&series.name)
+                    .legend(move |at| Circle::new(at, 4, colour.filled()));
             }
-            legend(&mut chart)
-        })
-    }
-
-    /// On a logarithmic scale. A point's second coordinate is the number of its row.
-    pub fn dots(&mut self, title: &str, rows: &[String], series: &[Series]) -> Result<()> {
-        let (left, right) = extent(series, |point| point.0);
-        self.plot(title, 110 + 24 * rows.len() as u32, |area| {
-            // Whole decades, with room on the right for the legend.
-            let (low, high) = (left.clamp(1e-3, 1e9).log10().floor(), (2.0 * right.max(1.0)).log10().ceil());
-            let scale = (10f64.powf(low.min(high - 2.0))..10f64.powf(high)).log_scale();
-            let mut chart = ChartBuilder::on(area)
-                .margin(12)
-                .x_label_area_size(30)
-                .y_label_area_size(170)
-                .build_cartesian_2d(scale, -1..rows.len() as i32)?;
-            let row = |at: &i32| rows.get(*at as usize).cloned().unwrap_or_default();
-            let label = |value: &f64| rounded(*value).to_string();
-            let mut mesh = chart.configure_mesh();
-            mesh.y_labels(rows.len() + 2).y_label_formatter(&row).x_label_formatter(&label);
-            mesh.label_style(FONT).max_light_lines(1).draw()?;
-            for (series, colour) in series.iter().zip(COLOURS) {
-                let dots = series.points.iter().map(|&(x, row)| dot((x, row as i32), colour));
-                chart.draw_series(dots)?.label(&series.name).legend(move |at| dot(at, colour));
-            }
-            legend(&mut chart)
+            legend(&mut chart, SeriesLabelPosition::UpperRight)
         })
     }
 
     pub fn finish(self) -> String {
         self.0
-    }
-
-    fn plot(
-        &mut self,
-        title: &str,
-        height: u32,
-        draw: impl FnOnce(&DrawingArea<SVGBackend, Shift>) -> Result<()>,
-    ) -> Result<()> {
-        self.element("h3", title);
-        let area = SVGBackend::with_string(&mut self.0, (WIDTH, height)).into_drawing_area();
-        area.fill(&WHITE)?;
-        draw(&area)?;
-        Ok(area.present()?)
     }
 
     fn element(&mut self, tag: &str, text: &str) {
@@ -145,12 +117,49 @@ impl Page {
     }
 }
 
-fn dot<At>(at: At, colour: RGBColor) -> Circle<At, i32> {
-    Circle::new(at, 4, colour.filled())
+/// An SVG with a logarithmic scale. A point's second coordinate is the number of its row, from the top.
+pub fn dots(axis: &str, rows: &[String], series: &[Series]) -> Result<String> {
+    let ((left, right), last, mut svg) =
+        (extent(series, |point| point.0), rows.len() as i32 - 1, String::new());
+    plot(&mut svg, 140 + 24 * rows.len() as u32, |area| {
+        // With room on the right for the legend.
+        let scale = (left.clamp(1e-3, 1.0) / 1.5..right.max(1.0) * 4.0).log_scale();
+        let mut chart = ChartBuilder::on(area)
+            .margin(12)
+            .x_label_area_size(44)
+            .y_label_area_size(220)
+            .build_cartesian_2d(scale, -1..last + 1)?;
+        let row = |at: &i32| rows.get((last - at) as usize).cloned().unwrap_or_default();
+        let label = |value: &f64| rounded(*value).to_string();
+        let mut mesh = chart.configure_mesh();
+        mesh.y_labels(rows.len() + 2).y_label_formatter(&row).x_label_formatter(&label).x_desc(axis);
+        mesh.label_style(FONT).max_light_lines(1).draw()?;
+        for (series, colour) in series.iter().zip(COLOURS).filter(|(series, _)| !series.points.is_empty()) {
+            let (size, style) = if series.marks { (7, colour.stroke_width(2)) } else { (4, colour.filled()) };
+            let dots = series.points.iter().map(|&(x, row)| Circle::new((x, last - row as i32), size, style));
+            chart.draw_series(dots)?.label(&series.name).legend(move |at| Circle::new(at, size, style));
+        }
+        legend(&mut chart, SeriesLabelPosition::MiddleRight)
+    })?;
+    Ok(svg)
 }
 
-fn legend<'a, 'b: 'a>(chart: &mut ChartContext<'a, SVGBackend<'b>, impl CoordTranslate>) -> Result<()> {
+fn plot(
+    svg: &mut String,
+    height: u32,
+    draw: impl FnOnce(&DrawingArea<SVGBackend, Shift>) -> Result<()>,
+) -> Result<()> {
+    let area = SVGBackend::with_string(svg, (WIDTH, height)).into_drawing_area();
+    area.fill(&WHITE)?;
+    draw(&area)?;
+    Ok(area.present()?)
+}
+
+fn legend<'a, 'b: 'a>(
+    chart: &mut ChartContext<'a, SVGBackend<'b>, impl CoordTranslate>,
+    position: SeriesLabelPosition,
+) -> Result<()> {
     let mut legend = chart.configure_series_labels();
-    legend.position(SeriesLabelPosition::UpperRight).label_font(FONT).background_style(WHITE.mix(0.8));
+    legend.position(position).label_font(FONT).background_style(WHITE.mix(0.8));
     Ok(legend.legend_area_size(12).draw()?)
 }

@@ -1,8 +1,10 @@
 //! What a process costs its machine, as the kernel counts it.
 
 use anyhow::{Context, Result};
-use std::fs;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+use std::{fmt, fs};
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Usage {
@@ -19,11 +21,8 @@ impl Usage {
     pub fn of(pid: u32) -> Result<Usage> {
         let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}"));
         let (stat, status, io) = (read("stat").context("the process is gone")?, read("status")?, read("io")?);
-        // After the program's name, which may hold anything, user and system time are the 12th and 13th fields.
-        let times = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(2);
-        let ticks: u64 = times.map(str::parse::<u64>).sum::<Result<_, _>>()?;
         Ok(Usage {
-            cpu_seconds: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            cpu_seconds: cpu_seconds(&stat)?,
             memory_bytes: field(&status, "VmRSS:")? * 1024,
             peak_memory_bytes: field(&status, "VmHWM:")? * 1024,
             disk_read_bytes: field(&io, "read_bytes:")?,
@@ -54,6 +53,55 @@ impl Usage {
             ..self
         }
     }
+}
+
+/// The CPU that each thread of some processes has used so far.
+pub struct ThreadTimes {
+    pids: Vec<u32>,
+    at: Instant,
+    /// With its name, by its directory in `/proc`.
+    seconds: BTreeMap<PathBuf, (String, f64)>,
+}
+
+/// For each name that threads have, the largest share of a core that any one of them used.
+pub struct Busiest(BTreeMap<String, f64>);
+
+impl ThreadTimes {
+    pub fn of(pids: Vec<u32>) -> ThreadTimes {
+        let threads =
+            pids.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task"))).flatten().flatten();
+        // Threads come and go.
+        let seconds = threads.filter_map(|thread| {
+            let read = |file| fs::read_to_string(thread.path().join(file)).ok();
+            Some((thread.path(), (read("comm")?.trim().into(), cpu_seconds(&read("stat")?).ok()?)))
+        });
+        ThreadTimes { seconds: seconds.collect(), at: Instant::now(), pids }
+    }
+
+    pub fn busiest_since(self) -> Busiest {
+        let (now, mut shares) = (ThreadTimes::of(self.pids), BTreeMap::new());
+        for (thread, (name, seconds)) in now.seconds {
+            let used = seconds - self.seconds.get(&thread).map_or(0.0, |(_, before)| *before);
+            let share: &mut f64 = shares.entry(name).or_default();
+            *share = share.max(used / (now.at - self.at).as_secs_f64());
+        }
+        Busiest(shares)
+    }
+}
+
+impl fmt::Display for Busiest {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let working = self.0.iter().filter(|(_, share)| **share >= 0.01);
+        let shares: Vec<_> = working.map(|(name, share)| format!("{name} {:.0}%", share * 100.0)).collect();
+        f.write_str(&shares.join(", "))
+    }
+}
+
+fn cpu_seconds(stat: &str) -> Result<f64> {
+    // After the program's name, which may hold anything, user and system time are the 12th and 13th fields.
+    let times = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(2);
+    let ticks: u64 = times.map(str::parse::<u64>).sum::<Result<_, _>>()?;
+    Ok(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
 fn field(text: &str, name: &str) -> Result<u64> {

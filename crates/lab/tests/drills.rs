@@ -1,7 +1,8 @@
 //! The benchmarks and the rack outage at a small size: their checks must hold. Nothing here judges speed.
 
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{Cluster, Options, program};
+use caulk_lab::cluster::{Cluster, Link, Options, program};
+use caulk_lab::usage::Usage;
 use serde_json::Value;
 use std::process::Stdio;
 
@@ -32,6 +33,34 @@ fn every_mix_of_the_benchmark_gets_right_answers() -> Result<()> {
         assert_eq!(report["wrong_answers"], 0);
         assert!(["writes_per_s", "p50_ms", "p99_ms"].iter().all(|key| report[key].as_f64() > Some(0.0)));
     }
+    Ok(())
+}
+
+#[test]
+fn far_past_saturation_load_is_shed_in_bounded_memory() -> Result<()> {
+    let cluster = Cluster::found(&Options { links: true, ..Options::default() })?;
+    let (all, follower) = (cluster.all(), (cluster.wait_for_leader()? + 1) % 5);
+    cluster.set_links(&all, &all, Link::Slow { bytes_per_second: 20_000_000 });
+    // A gigabyte, offered ten times as fast as the links carry it.
+    let load = "--mix large-values --keys 1000 --rate 3000 --seconds 5 --warm-up-seconds 0";
+    let report = lab(&format!("bench --endpoints {} {load}", cluster[follower].endpoint()))?;
+    assert!(report["failures"]["etcdserver: too many requests"].as_u64() > Some(0), "{report}");
+    let peak = Usage::of_all(cluster.pids())?.peak_memory_bytes;
+    assert!(peak < 512 << 20, "a node took {peak} bytes");
+    Ok(())
+}
+
+#[test]
+fn comparisons_can_be_merged_and_plotted() -> Result<()> {
+    let (dir, caulk) = (tempfile::tempdir()?, program("caulk")?);
+    let compare = "compare --scenarios leader-killed --runs 1 --seconds 3 --rate 100 --only caulk,baseline";
+    let report = lab(&format!("{compare} --baseline {}", caulk.get_program().display()))?;
+    let saved = dir.path().join("runs.json");
+    std::fs::write(&saved, format!("a table\n{report}\n{report}\n"))?;
+    let merged = lab(&format!("compare-merge {} --plots {}", saved.display(), dir.path().display()))?;
+    let gaps = &merged["figures"]["leader-killed"]["gap_ms"];
+    assert!(["caulk", "baseline"].iter().all(|system| gaps[system].as_array().map(Vec::len) == Some(2)));
+    assert!(std::fs::read_to_string(dir.path().join("advantage.svg"))?.contains("leader-killed"));
     Ok(())
 }
 

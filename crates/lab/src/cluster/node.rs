@@ -29,6 +29,8 @@ static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
 pub enum Program {
     /// `caulk serve`, on the machine's own disk.
     Caulk,
+    /// The same, from another build.
+    CaulkAt(PathBuf),
     /// `caulk-lab node`: the same server over the faulty disk.
     Lab,
     /// The etcd at this path, which takes the same flags, to compare with. It has no [`Node::status`].
@@ -96,6 +98,7 @@ impl Node {
             Program::Caulk => {
                 words.extend([built("caulk")?.into(), "serve".into()].into_iter().chain(run_dir))
             }
+            Program::CaulkAt(path) => words.extend([path.into(), "serve".into()].into_iter().chain(run_dir)),
             Program::Lab => {
                 words.extend([built("caulk-lab")?.into(), "node".into()].into_iter().chain(run_dir))
             }

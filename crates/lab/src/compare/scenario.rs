@@ -1,10 +1,11 @@
 //! The work that both systems are given, and what goes wrong while they do it.
 
+use super::figure::{Figure, Goal, Run};
 use super::system::{Setting, System};
 use super::{Args, tls};
 use crate::cluster::Cluster;
-use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
-use crate::usage::Usage;
+use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads};
+use crate::usage::{ThreadTimes, Usage};
 use anyhow::Result;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,7 +15,9 @@ const WARM_UP: Duration = Duration::from_secs(3);
 /// A slow node runs for the first of these times, and is paused for the second.
 const SLOW_CYCLE: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(80));
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scenario {
     /// The usual mix at --rate. caulk's log is full; etcd is spared that, and holds only the state
@@ -29,7 +32,8 @@ pub enum Scenario {
     LargeValues,
     /// Faults come a third of the way through a run
     LeaderKilled,
-    /// No client talks to the followers that these faults strike
+    /// From here on, no client talks to the nodes that a fault strikes. A pause closes no socket, like a power loss
+    LeaderPaused,
     FollowerKilled,
     FollowerPaused,
     /// It runs a fifth of the time
@@ -39,19 +43,14 @@ pub enum Scenario {
     SlowFsync,
     /// Mutual TLS for clients and peers
     Tls,
+    /// Large values at the whole of --rate, which is far more than either system takes
+    Overload,
 }
 
 impl std::fmt::Display for Scenario {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         serde::Serialize::serialize(self, f)
     }
-}
-
-pub struct Run {
-    pub window: Window,
-    /// Of the nodes that no fault struck.
-    pub usage: Usage,
-    pub checks: Checks,
 }
 
 impl Scenario {
@@ -63,11 +62,42 @@ impl Scenario {
         }
     }
 
+    /// The figures that say something about it. They are few, so that a summary fits a screen.
+    pub fn figures(self) -> &'static [Figure] {
+        use {Figure::*, Scenario::*};
+        match self {
+            Steady => &[P99Ms, P50Ms, CpuUs, DiskBytes, Failed],
+            Saturation => &[WritesPerS, EventP99Ms, Failed],
+            ReadHeavy => &[P99Ms, ReadP99Ms, CpuUs, MemoryMb, Failed],
+            Watchers => &[P99Ms, EventP99Ms, CpuUs, MemoryMb, Failed],
+            LargeValues => &[P99Ms, CpuUs, MemoryMb, Failed],
+            LeaderKilled | LeaderPaused | TwoFollowersKilled => &[GapMs, Failed],
+            FollowerKilled | FollowerPaused | FollowerSlow => &[P99Ms, GapMs, Failed],
+            SlowFsync | Tls => &[P99Ms, P50Ms, CpuUs, Failed],
+            Overload => &[WritesPerS, P99Ms, MemoryMb, Failed],
+        }
+    }
+
+    pub fn goal(self, figure: Figure) -> Option<Goal> {
+        use {Figure::*, Scenario::*};
+        let (required, aim) = match (self, figure) {
+            (_, Failed) => return None,
+            (Steady, P99Ms) => (10.0, 30.0),
+            (Steady, P50Ms) => (2.0, 5.0),
+            (Steady, CpuUs) | (Saturation, WritesPerS) => (4.0, 10.0),
+            (Steady, DiskBytes) => (2.0, 4.0),
+            (ReadHeavy | Watchers | LargeValues, _) => (1.0, 5.0),
+            (LeaderKilled, GapMs) => (2.0, 10.0),
+            _ => return None,
+        };
+        Some(Goal { required, aim })
+    }
+
     fn mix(self) -> Mix {
         match self {
             Scenario::ReadHeavy => Mix::ReadHeavy,
             Scenario::Watchers => Mix::Watchers,
-            Scenario::LargeValues => Mix::LargeValues,
+            Scenario::LargeValues | Scenario::Overload => Mix::LargeValues,
             _ => Mix::Usual,
         }
     }
@@ -85,7 +115,7 @@ impl Scenario {
 
     fn victims(self, leader: usize, followers: &[usize]) -> Vec<usize> {
         match self {
-            Scenario::LeaderKilled => vec![leader],
+            Scenario::LeaderKilled | Scenario::LeaderPaused => vec![leader],
             Scenario::FollowerKilled | Scenario::FollowerPaused | Scenario::FollowerSlow => {
                 followers[..1].into()
             }
@@ -103,7 +133,7 @@ impl Scenario {
     ) -> Result<Run> {
         let endpoints = Endpoint::all(&tls::dial_args(cluster)?)?;
         let keys = Arc::new(Keys::new(self.mix().shape(State::Usual)));
-        if (self, system) == (Scenario::Steady, System::Caulk) {
+        if self == Scenario::Steady && system != System::Etcd {
             load::fill_log(&endpoints, args.log_size).await?;
         }
         load::populate(&endpoints, &keys).await?;
@@ -119,16 +149,18 @@ impl Scenario {
         sleep(WARM_UP).await;
 
         let (length, before) = (Duration::from_secs(args.seconds), Usage::of_all(pids.clone())?);
+        let (leading, following) = pids.iter().partition(|&&pid| Some(pid) == cluster[leader].pid());
+        let threads = [leading, following, vec![std::process::id()]].map(ThreadTimes::of);
         let (window, ()) = tokio::join!(load.measure(length), self.strike(cluster, &victims, length));
-        let usage = Usage::of_all(pids)?.since(&before);
-        Ok(Run { window, usage, checks: Checks::conclude(load, &spared, &keys).await? })
+        let (usage, threads) = (Usage::of_all(pids)?.since(&before), threads.map(ThreadTimes::busiest_since));
+        Ok(Run { window, usage, threads, checks: Checks::conclude(load, &spared, &keys).await? })
     }
 
     async fn strike(self, cluster: &mut Cluster, victims: &[usize], length: Duration) {
         let end = Instant::now() + length;
         sleep(length / 3).await;
         match self {
-            Scenario::FollowerPaused => cluster[victims[0]].pause(),
+            Scenario::LeaderPaused | Scenario::FollowerPaused => cluster[victims[0]].pause(),
             Scenario::FollowerSlow => {
                 while Instant::now() + SLOW_CYCLE.0 + SLOW_CYCLE.1 < end {
                     cluster[victims[0]].pause();

@@ -1,134 +1,171 @@
-//! Runs brought together: the median and range of each figure, and caulk's ratio to etcd.
+//! Runs brought together: the median and range of each figure, and how far caulk is ahead of etcd.
 
-use super::scenario::Run;
+use super::figure::{Figure, Run};
 use super::{Scenario, System};
 use crate::Findings;
 use crate::load::Checks;
-use crate::page::{Page, Series, rounded, table};
+use crate::page::{self, Series, rounded};
 use anyhow::Result;
-use serde::Serialize;
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 
-type Reading = fn(&Run) -> f64;
-
-const FIGURES: [(&str, Reading); 10] = [
-    ("writes_per_s", |run| run.window.writes_per_s),
-    ("p50_ms", |run| run.window.p50_ms),
-    ("p99_ms", |run| run.window.p99_ms),
-    ("read_p99_ms", |run| run.window.read_p99_ms),
-    ("event_p99_ms", |run| run.window.event_p99_ms),
-    ("longest_gap_ms", |run| run.window.longest_gap_ms),
-    ("failed_calls", |run| run.window.failed_calls as f64),
-    ("cpu_us_per_write", |run| run.usage.cpu_seconds * 1e6 / run.window.writes as f64),
-    ("node_memory_mb", |run| run.usage.memory_bytes as f64 / 1e6),
-    ("disk_bytes_per_byte", |run| run.usage.disk_written_bytes as f64 / run.window.payload_bytes as f64),
-];
-
-/// One figure's values over the runs, sorted.
-#[derive(Default)]
+/// One figure's value in each run.
+#[derive(Default, Serialize, Deserialize)]
 struct Spread(Vec<f64>);
 
 impl Spread {
-    fn median(&self) -> f64 {
-        self.0[self.0.len() / 2].midpoint(self.0[(self.0.len() - 1) / 2])
+    /// The least, the median and the greatest.
+    fn summary(&self) -> Option<[f64; 3]> {
+        let mut sorted = self.0.clone();
+        sorted.sort_by(f64::total_cmp);
+        let (least, count) = (*sorted.first()?, sorted.len());
+        Some([least, rounded(sorted[count / 2].midpoint(sorted[(count - 1) / 2])), sorted[count - 1]])
     }
 
-    fn range(&self) -> (f64, f64) {
-        (self.0[0], self.0[self.0.len() - 1])
-    }
-}
-
-impl Serialize for Spread {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (min, max) = self.range();
-        serializer.collect_map(
-            [("median", self.median()), ("min", min), ("max", max)].map(|(name, x)| (name, rounded(x))),
-        )
+    fn median(&self) -> Option<f64> {
+        self.summary().map(|[_, median, _]| median)
     }
 }
 
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}", rounded(self.median()))?;
-        match self.range() {
-            (min, max) if min < max => write!(f, " ({} to {})", rounded(min), rounded(max)),
-            _ => Ok(()),
+        match self.summary() {
+            Some([least, median, greatest]) if least < greatest => write!(f, "{median} ({least}-{greatest})"),
+            Some([_, median, _]) => write!(f, "{median}"),
+            None => Ok(()),
         }
     }
 }
 
-type Figures = BTreeMap<&'static str, Spread>;
+type Spreads = BTreeMap<System, Spread>;
 
-#[derive(Default, Serialize)]
+/// Its JSON keeps every run's figures, so that reports can be merged.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Report {
     #[serde(flatten)]
     checks: Checks,
-    /// Reported, but not held against caulk. etcd 3.5.1 can call a new lease unknown if its leader is behind.
-    #[serde(skip_serializing_if = "Checks::held")]
-    etcd_checks: Checks,
-    #[serde(flatten)]
-    scenarios: BTreeMap<Scenario, BTreeMap<System, Figures>>,
+    /// Reported, but not held against this caulk. etcd 3.5.1 can call a new lease unknown if its leader is behind.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    others_checks: BTreeMap<System, Checks>,
+    figures: BTreeMap<Scenario, BTreeMap<Figure, Spreads>>,
 }
 
-const COLUMNS: [&str; 5] = ["scenario", "figure", "caulk", "etcd", "caulk / etcd"];
+struct Row<'a> {
+    scenario: Scenario,
+    figure: Figure,
+    spreads: &'a Spreads,
+}
+
+impl Row<'_> {
+    fn runs(&self, system: System) -> impl Iterator<Item = f64> {
+        self.spreads.get(&system).into_iter().flat_map(|spread| spread.0.iter().copied())
+    }
+
+    /// Over etcd's median.
+    fn advantage(&self, ours: f64) -> Option<f64> {
+        self.figure.advantage(ours, self.spreads.get(&System::Etcd)?.median()?)
+    }
+
+    fn verdict(&self) -> Option<String> {
+        let advantage = self.advantage(self.spreads.get(&System::Caulk)?.median()?)?;
+        Some(match self.scenario.goal(self.figure) {
+            Some(goal) if advantage < goal.required => {
+                format!("{}, misses {}", rounded(advantage), goal.required)
+            }
+            _ => rounded(advantage).to_string(),
+        })
+    }
+}
 
 impl Report {
     pub(super) fn add(&mut self, scenario: Scenario, system: System, run: &Run) {
-        match system {
-            System::Caulk => self.checks.add(&run.checks),
-            System::Etcd => self.etcd_checks.add(&run.checks),
-        }
-        let figures = self.scenarios.entry(scenario).or_default().entry(system).or_default();
-        for (name, read) in FIGURES {
-            let values = &mut figures.entry(name).or_default().0;
-            values.push(read(run));
-            values.sort_by(f64::total_cmp);
+        self.add_checks(system, &run.checks);
+        for &figure in scenario.figures() {
+            self.spread(scenario, figure, system).0.push(rounded(figure.read(run)));
         }
     }
 
-    fn rows(&self) -> Vec<[String; 5]> {
-        let mut rows = Vec::new();
-        for (scenario, systems) in &self.scenarios {
-            for (name, _) in FIGURES {
-                let [caulk, etcd] =
-                    [System::Caulk, System::Etcd].map(|system| Some(&systems.get(&system)?[name]));
-                let ratio = caulk.zip(etcd).map(|(caulk, etcd)| caulk.median() / etcd.median());
-                let ratio = ratio.filter(|ratio| ratio.is_finite()).map(|ratio| rounded(ratio).to_string());
-                let [caulk, etcd] =
-                    [caulk, etcd].map(|spread| spread.map(Spread::to_string).unwrap_or_default());
-                rows.push([scenario.to_string(), name.into(), caulk, etcd, ratio.unwrap_or_default()]);
+    pub(super) fn merge(&mut self, other: &Report) {
+        self.checks.add(&other.checks);
+        other.others_checks.iter().for_each(|(&system, checks)| self.add_checks(system, checks));
+        for row in other.rows() {
+            for &system in row.spreads.keys() {
+                self.spread(row.scenario, row.figure, system).0.extend(row.runs(system));
             }
         }
-        rows
     }
 
-    pub(super) fn page(&self) -> Result<String> {
-        let mut page = Page::new("caulk beside etcd");
-        page.text(&format!(
-            "Medians, with the range over the runs. caulk: {}. etcd: {}.",
-            self.checks, self.etcd_checks
-        ));
-        let names: Vec<_> = self.scenarios.keys().map(Scenario::to_string).collect();
-        for figure in ["p99_ms", "p50_ms", "cpu_us_per_write", "node_memory_mb", "longest_gap_ms"] {
-            let runs = |system: System| {
-                let spreads = (0..)
-                    .zip(self.scenarios.values())
-                    .filter_map(|(row, systems)| Some((row, &systems.get(&system)?[figure])));
-                let points =
-                    spreads.flat_map(|(row, spread)| spread.0.iter().map(move |&x| (x, f64::from(row))));
-                Series::new(system, points)
-            };
-            page.dots(figure, &names, &[runs(System::Caulk), runs(System::Etcd)])?;
+    fn add_checks(&mut self, system: System, checks: &Checks) {
+        if system == System::Caulk {
+            self.checks.add(checks);
+        } else if !checks.held() {
+            // Their examples were shown with the run.
+            let counts = Checks { examples: Vec::new(), ..*checks };
+            self.others_checks.entry(system).or_default().add(&counts);
         }
-        page.table(COLUMNS, self.rows());
-        Ok(page.finish())
+    }
+
+    fn spread(&mut self, scenario: Scenario, figure: Figure, system: System) -> &mut Spread {
+        self.figures.entry(scenario).or_default().entry(figure).or_default().entry(system).or_default()
+    }
+
+    fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.figures.iter().flat_map(|(&scenario, figures)| {
+            figures.iter().map(move |(&figure, spreads)| Row { scenario, figure, spreads })
+        })
+    }
+
+    /// Each SVG with a name for its file. A dot is a run.
+    pub(super) fn plots(&self) -> Result<[(&'static str, String); 2]> {
+        let goals: Vec<_> = self.rows().filter(|row| row.scenario.goal(row.figure).is_some()).collect();
+        let advantages = |system| {
+            series(system, &goals, |row| row.runs(system).filter_map(|run| row.advantage(run)).collect())
+        };
+        let goal = |row: &Row| row.scenario.goal(row.figure).expect("the rows were chosen for it");
+        let advantages = [
+            advantages(System::Caulk),
+            advantages(System::Baseline),
+            series("required", &goals, |row| vec![goal(row).required]).into_marks(),
+            series("aim", &goals, |row| vec![goal(row).aim]).into_marks(),
+        ];
+        let names: Vec<_> = goals.iter().map(|row| format!("{} {}", row.scenario, row.figure)).collect();
+        let advantages = page::dots("times better than etcd", &names, &advantages)?;
+
+        let tails: Vec<_> = self.rows().filter(|row| row.figure == Figure::P99Ms).collect();
+        let names: Vec<_> = tails.iter().map(|row| row.scenario.to_string()).collect();
+        let runs = |&system: &System| series(system, &tails, |row| row.runs(system).collect());
+        let runs: Vec<_> = System::value_variants().iter().map(runs).collect();
+        Ok([("advantage.svg", advantages), ("p99.svg", page::dots("p99 of writes, ms", &names, &runs)?)])
     }
 }
 
+fn series(name: impl ToString, rows: &[Row], values: impl Fn(&Row) -> Vec<f64>) -> Series {
+    let points =
+        (0..).zip(rows).flat_map(|(at, row)| values(row).into_iter().map(move |x| (x, f64::from(at))));
+    Series::new(name, points)
+}
+
+/// A Markdown table without padding, of medians and ranges. Calls that failed are listed only if there were any.
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}\ncaulk: {}\netcd: {}", table(COLUMNS, self.rows()), self.checks, self.etcd_checks)
+        let ran = |system: &&System| self.rows().any(|row| row.spreads.contains_key(system));
+        let systems: Vec<_> = System::value_variants().iter().filter(ran).collect();
+        let names: String = systems.iter().map(|system| format!("{system}|")).collect();
+        writeln!(f, "|scenario|figure|{names}times better|\n|{}", "-|".repeat(systems.len() + 3))?;
+        let mut last = None;
+        for row in self.rows().filter(|row| systems.iter().any(|&&system| row.runs(system).any(|x| x > 0.0)))
+        {
+            let is_first = last.replace(row.scenario) != Some(row.scenario);
+            write!(f, "|{}|{}|", if is_first { row.scenario.to_string() } else { " ".into() }, row.figure)?;
+            for system in &systems {
+                write!(f, "{}|", row.spreads.get(system).unwrap_or(&Spread::default()))?;
+            }
+            writeln!(f, "{}|", row.verdict().unwrap_or(" ".into()))?;
+        }
+        write!(f, "\ncaulk: {}", self.checks)?;
+        self.others_checks.iter().try_for_each(|(system, checks)| write!(f, "\n{system}: {checks}"))
     }
 }
 

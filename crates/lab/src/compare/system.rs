@@ -1,4 +1,4 @@
-//! The two systems: how each is installed, tuned and started.
+//! The systems: how each is installed, tuned and started.
 
 use super::{Args, tls};
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program};
@@ -20,10 +20,14 @@ const ETCD_FLAGS: [&str; 3] =
 const SLOW_FSYNC: &str = "strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=fsync,fdatasync \
                           -e inject=fsync,fdatasync:delay_exit=2000";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum System {
     Caulk,
+    /// The program given as --baseline
+    Baseline,
     Etcd,
 }
 
@@ -44,10 +48,12 @@ pub enum Setting {
 impl System {
     /// A new cluster of five, with a leader.
     pub async fn start(self, setting: Setting, args: &Args) -> Result<Cluster> {
+        let retain = format!("--retain-bytes={}", args.log_size);
         let (program, flags, mut launcher) = match self {
-            System::Caulk => {
-                let retain = format!("--retain-bytes={}", args.log_size);
-                (Program::Caulk, [&[retain], &args.node_arg[..]].concat(), Vec::new())
+            System::Caulk => (Program::Caulk, [&[retain], &args.node_arg[..]].concat(), Vec::new()),
+            System::Baseline => {
+                let program = args.baseline.clone().context("--baseline names no program")?;
+                (Program::CaulkAt(program), vec![retain], Vec::new())
             }
             System::Etcd => {
                 let cores = std::thread::available_parallelism()?.get().div_ceil(5);
@@ -75,7 +81,7 @@ impl System {
         let dial = tls::dial_args(cluster)?;
         let endpoints = Endpoint::all(&dial)?;
         load::gather(&endpoints, PROMISED_RECOVERY).await?;
-        if self == System::Caulk {
+        if self != System::Etcd {
             admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?;
         }
         load::leader(&endpoints).await.map(drop)
