@@ -198,11 +198,17 @@ impl Consensus {
     pub fn handle_knock(&mut self, now: Time, member: Member, address: &str) {
         self.now = now;
         let silence = self.config.election_timeout * 2;
+        // A lone knock may be an old message, from a machine that has been replaced since.
+        let earlier =
+            self.peers[member].knock.take().filter(|(from, _, at)| from == address && now < *at + silence);
+        let since = earlier.map_or(now, |(_, since, _)| since);
+        self.peers[member].knock = Some((address.into(), since, now));
         let vacant = |leadership: &Leadership| {
             leadership.since + silence <= now
                 && self.peers[member].seat_used_at.is_none_or(|at| at + silence <= now)
         };
         if self.seats.is_elsewhere(member, address)
+            && since + self.config.election_timeout <= now
             && self.seats.barred(self.config.peers()).is_empty()
             && self.leadership().is_some_and(vacant)
         {

@@ -107,6 +107,8 @@ struct Peer {
     heard_at: Option<Time>,
     /// Unlike `heard_at`, this outlasts a broken link. A newcomer's call breaks the link to the seat's holder.
     seat_used_at: Option<Time>,
+    /// The address that is knocking for its seat, since when, and when it last did.
+    knock: Option<(String, Time, Time)>,
     /// A loss that the peer reports, and until when to believe it.
     loss: Option<(Loss, Time)>,
 }
