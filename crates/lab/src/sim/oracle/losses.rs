@@ -27,6 +27,8 @@ pub enum Cause {
 /// What one disk held before a fault.
 pub struct Before {
     entries: Vec<Rc<Written>>,
+    /// Uncommitted entries that it had begun to write, and visibly not finished.
+    torn: Vec<Rc<Written>>,
     saved_open_end: bool,
 }
 
@@ -36,6 +38,8 @@ pub struct Effect {
     /// It left an older copy of the metadata, from when the node could not tell where its log ended.
     reopened_end: bool,
     lost: Vec<Rc<Written>>,
+    /// Torn entries that now look as if they had been finished and then ruined.
+    disguised: Vec<Rc<Written>>,
     /// It took the last copy of something that matters.
     pub is_fatal: bool,
 }
@@ -65,7 +69,13 @@ impl Oracle {
 
     /// For [`Oracle::weigh`] to compare with after a fault.
     pub fn before_fault(&self, member: Member) -> Before {
-        Before { entries: self.survey(member), saved_open_end: self.has_saved_open_end(member) }
+        let entries = self.survey(member);
+        let begun = entries.last().into_iter().flat_map(|last| self.ledger.branch(last.identity));
+        let torn = begun
+            .filter(|entry| self.shows_fill(member, entry) && !self.holds(member, entry))
+            .cloned()
+            .collect();
+        Before { entries, torn, saved_open_end: self.has_saved_open_end(member) }
     }
 
     fn has_saved_open_end(&self, member: Member) -> bool {
@@ -112,10 +122,17 @@ impl Oracle {
             || matches!(cause, Cause::Injury(Injury::Wipe)) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild();
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
-        Effect { cause, reopened_end, lost, is_fatal }
+        let is_disguised = |entry: &&Rc<Written>| is_injury && !self.shows_fill(member, entry);
+        let disguised = before.torn.iter().filter(is_disguised).cloned().collect();
+        Effect { cause, reopened_end, lost, disguised, is_fatal }
     }
 
-    pub fn handle_fault(&mut self, member: Member, Effect { cause, reopened_end, lost, .. }: Effect) {
+    pub fn handle_fault(
+        &mut self,
+        member: Member,
+        Effect { cause, reopened_end, lost, disguised, .. }: Effect,
+    ) {
+        disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
         // Zeros or a misplaced block can happen to complete an entry that was torn.
         if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _)) = cause {
             let extent = platter::extent(self.host(member));
@@ -163,7 +180,7 @@ impl Oracle {
             known.end_blurred = Some(Excuse::OldMetadata);
         }
         if is_silent {
-            known.reached = Rank::default();
+            (known.reached, known.has_lied) = (Rank::default(), true);
         }
         if is_silent || is_damage {
             known.confessed.clear();
@@ -177,26 +194,20 @@ impl Oracle {
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
         self.look_for_metadata(member);
         if is_silent || is_damage {
-            self.look_at_old_evidence(member, is_silent);
+            self.look_at_unmarked_log(member);
         }
         self.reconsider(member);
     }
 
-    /// A fault can take away the newer metadata, and leave what the older said, or nothing.
-    fn look_at_old_evidence(&mut self, member: Member, is_silent: bool) {
-        let top = self.ledger.top();
-        let is_lacked = |entry: &Rc<Written>| !self.holds(member, entry);
-        let has_gap_before = |end| self.ledger.branch(end).any(is_lacked);
-        let Some(mark) = platter::mark(self.host(member)) else {
-            // With no mark, fill before an intact entry may as well be a finished write that was dropped.
-            let last = self.survey(member).pop().map(|entry| entry.identity);
-            if last.is_some_and(|last| last.rank() > top.rank() && has_gap_before(last)) {
-                self.nodes[member].end_blurred = Some(Excuse::TornWithoutMark);
-            }
+    /// With no mark, fill before an intact entry may as well be a finished write that was dropped.
+    fn look_at_unmarked_log(&mut self, member: Member) {
+        if platter::mark(self.host(member)).is_some() {
             return;
-        };
-        if is_silent && mark.rank() > top.rank() && has_gap_before(mark) {
-            self.revived_marks.push(mark);
+        }
+        let Some(last) = self.survey(member).pop().map(|entry| entry.identity) else { return };
+        let has_gap = self.ledger.branch(last).any(|entry| !self.holds(member, entry));
+        if last.rank() > self.ledger.top().rank() && has_gap {
+            self.nodes[member].end_blurred = Some(Excuse::TornWithoutMark);
         }
     }
 
@@ -257,6 +268,12 @@ impl Oracle {
         let mut before = since_mark.take_while(|earlier| earlier.identity.index < entry.identity.index);
         self.ledger.is_committed(entry.identity)
             && before.any(|earlier| earlier.fate.get().dropped && self.shows_fill(member, earlier))
+    }
+
+    /// Its header is there, and its payload is neither intact nor visibly unfinished.
+    fn has_ruined_copy(&self, member: Member, entry: &Written) -> bool {
+        let header = platter::read_log(self.host(member), entry.start()..entry.start() + HEADER_BYTES as u64);
+        entry.bytes.starts_with(&header) && !self.holds(member, entry) && !self.shows_fill(member, entry)
     }
 
     fn shows_fill(&self, member: Member, entry: &Written) -> bool {
@@ -367,9 +384,9 @@ impl Oracle {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
         let names_the_gone =
-            |mark: &Identity| mark.rank() > top.rank() && self.ledger.branch(*mark).any(is_gone);
-        let is_marked = |mark: &&Identity| self.hosts.iter().any(|host| platter::mark(host) == Some(**mark));
-        if self.revived_marks.iter().filter(is_marked).any(names_the_gone) {
+            |mark: Identity| mark.rank() > top.rank() && self.ledger.branch(mark).any(is_gone);
+        let liars = self.setup.everyone().filter(|member| self.nodes[member].has_lied);
+        if liars.iter().filter_map(|member| platter::mark(self.host(member))).any(names_the_gone) {
             return Some(Stop::Excused(Excuse::MarkCameBack));
         }
         self.why_tails_are_unknown().map(Stop::Excused)
@@ -391,6 +408,7 @@ impl Oracle {
                 || known.end_blurred.is_some()
                 || known.reached >= rank
                 || holds_more()
+                || self.has_ruined_copy(member, entry)
                 || remembers()
         };
         everyone.iter().any(knows) || everyone.filter(doubts).len() >= self.setup.majority()

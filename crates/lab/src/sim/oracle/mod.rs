@@ -43,8 +43,6 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
-    /// Marks that a lying disk has kept or brought back, without the uncommitted entries that they name.
-    revived_marks: Vec<Identity>,
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
@@ -81,6 +79,8 @@ struct Known {
     /// Since it last served, it has started from its one resting copy of the metadata, which no memo may know.
     fell_back: bool,
     wiped: bool,
+    /// Since it last served, its disk has taken back something that was synced.
+    has_lied: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
     synced: Vec<Rc<Written>>,
     /// Entries in blocks that have become unreadable, until it serves with them mended. Only a write does that.
@@ -117,7 +117,6 @@ impl Oracle {
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
-            revived_marks: Vec::new(),
             highest_trim_heard: Index(0),
             trim_without_metadata: Identity::GENESIS,
             tally: Tally::default(),
@@ -221,7 +220,7 @@ impl Oracle {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();
-            known.taken_back = Rank::default();
+            (known.taken_back, known.has_lied) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
