@@ -43,7 +43,7 @@ pub use trace::Detail;
 
 use crate::disk::Rng;
 use dice::Dice;
-use outcome::Excuse;
+use outcome::Check;
 use setup::Setup;
 use std::time::Duration;
 use trace::note;
@@ -60,6 +60,21 @@ pub struct Run {
 }
 
 pub fn run_seed(seed: u64, detail: Detail) -> Run {
+    let mut run = play(seed, detail, World::overrule_refusal);
+    // That operator may have missed members or met new faults, so the same refusal is reached again for another.
+    if matches!(run.stop, Some(Stop::Excused(excuse)) if excuse.is_refusal()) {
+        let again = play(seed, detail, World::overrule_false_loss);
+        if again.stop == run.stop {
+            run.tally.add("excused refusals after which recover kept every commit", 1);
+        } else {
+            (run.stop, run.trace) = (again.stop, again.trace);
+        }
+    }
+    run
+}
+
+/// A refusal that is right, or excused, is left to `operator`.
+fn play(seed: u64, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
     let mut world = World::from_seed(seed, detail);
     note!(world, Story, "seed {seed}: {:?}", world.setup);
     let result = panics::capture(|| {
@@ -74,11 +89,8 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
             _ => {}
         }
         let result = world.demand_service();
-        if let Err(
-            Stop::CorrectRefusal(_) | Stop::Excused(Excuse::FinishedEntryGone | Excuse::TailsUnknown),
-        ) = result
-        {
-            world.overrule_refusal()?;
+        if result.as_ref().is_err_and(Stop::is_due_refusal) {
+            operator(&mut world)?;
         }
         result
     });

@@ -30,6 +30,11 @@ pub enum Excuse {
 }
 
 impl Excuse {
+    /// Otherwise the cluster went on.
+    pub fn is_refusal(self) -> bool {
+        !matches!(self, Excuse::QuorumDropped | Excuse::DroppedAndDestroyed)
+    }
+
     pub fn text(self) -> &'static str {
         match self {
             Excuse::QuorumDropped => "went on without a write that its whole quorum silently dropped",
@@ -54,6 +59,11 @@ impl Excuse {
 }
 
 impl Stop {
+    pub fn is_due_refusal(&self) -> bool {
+        matches!(self, Stop::CorrectRefusal(_))
+            || matches!(self, Stop::Excused(excuse) if excuse.is_refusal())
+    }
+
     pub fn is_failure(&self) -> bool {
         matches!(self, Stop::Violation(_) | Stop::NeedlessRefusal(_))
     }

@@ -35,6 +35,20 @@ impl World {
         self.overrule(present, interruptions).map(drop)
     }
 
+    /// The README's word on a loss that is none: with every member present, every acknowledged write is kept.
+    pub fn overrule_false_loss(&mut self) -> Check {
+        let owed = self.oracle.newest_commit();
+        let mut ends = self.overrule(self.setup.everyone(), 0)?;
+        ends.push(self.judge().commits.values().next_back().copied().unwrap_or(Identity::GENESIS));
+        for end in ends {
+            require!(
+                self.oracle.leads_to(owed, end),
+                "{owed:?} was intact, and recover went on from {end:?}"
+            );
+        }
+        Ok(())
+    }
+
     /// The others come back afterwards. Returns the last entry that each ruling kept.
     pub fn overrule(&mut self, present: Members, interruptions: u32) -> Check<Vec<Identity>> {
         let everyone = self.setup.everyone();
