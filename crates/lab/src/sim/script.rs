@@ -120,6 +120,7 @@ impl Story {
         let nodes = args.nodes(everyone);
         match args.0.name.as_str() {
             "put" => return self.put(args, nodes),
+            "put-together" => self.put_together(args, nodes)?,
             "get" => return self.get(args, nodes),
             "status" => return Ok(self.status()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
@@ -177,7 +178,7 @@ impl Story {
                 world.strike(member, Blow::PowerLoss { forget, remains: Remains::All })?
             }
             "power-loss" => world.strike(member, Blow::PowerLoss { forget, remains: Remains::Nothing })?,
-            "tear" => self.tear(member, args.number("keep")?.ok_or("keep how many bytes?")? as usize)?,
+            "tear" => self.tear(member, args)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
             "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
@@ -193,8 +194,15 @@ impl Story {
         Ok(())
     }
 
-    /// A byte of a key's value, or of that entry's header, or of every checkpoint, or only of the `newest`.
+    /// A byte of a key's value, or of that entry's `header`, or the one `after` it, or of every checkpoint, or only of the `newest`; or of the
+    /// copies of the `metadata` with these digits.
     fn aim(&self, member: Member, args: &Args) -> Result<Vec<Spot>> {
+        if let Some(copies) = args.get("metadata") {
+            return Ok(copies
+                .chars()
+                .map(|copy| Spot { file: format!("meta-{copy}"), offset: 40 })
+                .collect());
+        }
         if let Some(offset) = args.number("checkpoint")? {
             let mut files = Files::Checkpoints.on(&*self.world[member].host.disk)?;
             files.sort();
@@ -203,8 +211,11 @@ impl Story {
             }
             return Ok(files.into_iter().map(|(file, _)| Spot { file, offset }).collect());
         }
-        let (entry, within) = self.entry(args)?;
-        let offset = entry.start() + if args.has("header") { 0 } else { within };
+        let offset = match self.entry(args)? {
+            (entry, _) if args.has("header") => entry.start(),
+            (entry, _) if args.has("after") => entry.identity.end,
+            (entry, within) => entry.start() + within,
+        };
         Ok(vec![self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?])
     }
 
@@ -214,15 +225,17 @@ impl Story {
         Ok(self.world.oracle.find(value).ok_or("that was never written")?)
     }
 
-    /// Leaves only the first bytes of the last write.
-    fn tear(&self, member: Member, keep: usize) -> Result<()> {
+    /// Leaves only the first bytes of the last write, and those `from` a later place on.
+    fn tear(&self, member: Member, args: &Args) -> Result<()> {
         let disk = &self.world[member].host.disk;
         let record = disk.records()?.pop().ok_or("nothing was written")?;
         let Change::Wrote { offset, old, .. } = record.change else { return Err("that was no write".into()) };
+        let keep = args.number("keep")?.ok_or("keep how many bytes?")? as usize;
+        let from = args.number("from")?.map_or(old.len(), |from| from as usize);
         for (name, _) in disk.list()? {
             let file = disk.open(&name)?;
             if Some(file.origin()?.inode) == record.file {
-                file.write(offset + keep as u64, &old[keep..])?;
+                file.write(offset + keep as u64, &old[keep..from])?;
             }
         }
         Ok(())
@@ -277,6 +290,18 @@ impl Story {
             }
         }
         Ok(output)
+    }
+
+    /// Large puts that share a batch. Nobody waits for their answers.
+    fn put_together(&mut self, args: &Args, nodes: Members) -> Result<()> {
+        let member = self.server(nodes)?;
+        for (key, value) in args.pairs() {
+            let value = signed(self.world.clients.next_id(), format!("{value:.<1200}").as_bytes());
+            let put = Op::Put(Put { key: key.to_owned().into(), value, ..Put::default() });
+            let input = self.world.clients.send(member, linearizable(put), self.world.now);
+            self.world.submit(member, input);
+        }
+        Ok(self.world.run_for(millis(100))?)
     }
 
     /// Writes enough to fill segments, or to bring on checkpoints and trimming.
@@ -383,6 +408,9 @@ impl Story {
     fn verdict(&mut self) -> String {
         self.world.calm();
         match self.world.everyone_ends_whole() {
+            Err(stop @ Stop::Excused(excuse)) if excuse.is_refusal() => {
+                self.world.overrule_false_loss().err().unwrap_or(stop).to_string()
+            }
             Ok(()) => "all serve, and every disk holds every committed entry".into(),
             Err(stop) => stop.to_string(),
         }
