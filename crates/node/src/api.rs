@@ -83,7 +83,8 @@ pub enum Verdict {
     Contradicted,
 }
 
-/// After `TimedOut` and `LeaderChanged` a write may or may not have happened. After any other it has not.
+/// After `TimedOut` and `LeaderChanged` a write may or may not have happened. After `TooLargeToForward` it has,
+/// and after any other it has not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]
@@ -106,6 +107,10 @@ pub enum Error {
     Trimmed { oldest: Index },
     #[error("the receipt is contradicted by the history")]
     Contradicted,
+    #[error(
+        "the request was carried out, but its response is too large to pass from the leader to this node; send such requests to the leader, or ask for less"
+    )]
+    TooLargeToForward,
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

@@ -141,6 +141,27 @@ async fn progress_never_overtakes_the_events_of_a_client_that_stopped_reading() 
 }
 
 #[tokio::test]
+async fn a_response_too_large_to_forward_is_read_locally_or_refused_with_the_reason() {
+    const KEYS: usize = 40;
+    let cluster = cluster();
+    let leader = cluster.wait_for_leader().unwrap();
+    let follower = connect(cluster[(leader + 1) % 5].endpoint()).await;
+    for key in 0..KEYS {
+        put(&follower, &format!("large/{key}"), vec![7; 1 << 20]).await;
+    }
+    let mut client = KvClient::new(follower.clone()).max_decoding_message_size(usize::MAX);
+    let (key, range_end) = ("large/".into(), "large0".into());
+    let all = pb::RangeRequest { key, range_end, ..Default::default() };
+    assert_eq!(client.range(all.clone()).await.unwrap().into_inner().kvs.len(), KEYS);
+
+    let deletion = pb::DeleteRangeRequest { key: all.key, range_end: all.range_end, prev_kv: true };
+    let refusal = client.delete_range(deletion).await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::ResourceExhausted);
+    assert!(refusal.message().contains("was carried out, but its response is too large"), "{refusal}");
+    assert_eq!(range(&follower, "large/", "large0").await.count, 0);
+}
+
+#[tokio::test]
 async fn a_node_that_serves_passes_every_probe_and_counts_its_calls() {
     let cluster = cluster();
     let node = connect(cluster[3].endpoint()).await;

@@ -19,7 +19,7 @@ use std::time::Duration;
 /// No parcel is in transit for this long, so a process that has been silent for longer can be forgotten.
 const REMEMBER_SENDER: Duration = Duration::from_secs(24 * 3600);
 
-/// In place of a larger answer goes `TimedOut`, which says nothing of the outcome. A read is then tried again.
+/// A larger answer would hold up the heartbeats behind it. In its place goes `TooLargeToForward`.
 const MAX_ANSWER_BYTES: usize = 32 << 20;
 
 /// Names one asking of one question.
@@ -175,7 +175,7 @@ impl Post {
                         && parcel.len() - before > MAX_ANSWER_BYTES
                     {
                         parcel.truncate(before);
-                        let answer = Answer::Done(Err(Error::TimedOut));
+                        let answer = Answer::Done(Err(Error::TooLargeToForward));
                         encode(&Letter::Answer { ticket, answer }, &mut parcel);
                     }
                     if parcel.len() as u64 >= config.slice_bytes {

@@ -64,6 +64,8 @@ struct Call {
     pasts: Vec<Past>,
     /// This node has tried the read and failed, so the leader should.
     failed_here: bool,
+    /// The leader has run the read and could not send the answer, so this node should.
+    too_large: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -157,6 +159,7 @@ impl Calls {
             attempt: 0,
             pasts: Vec::new(),
             failed_here: false,
+            too_large: false,
         };
         self.numbered += 1;
         self.bytes += bytes;
@@ -201,12 +204,18 @@ impl Calls {
         if let Answer::Commit(index) = answer {
             return self.handle_commit(ticket.number, index, cx);
         }
-        let Some(call) = self.calls.get(&ticket.number) else { return };
+        let Some(call) = self.calls.get_mut(&ticket.number) else { return };
         let awaited = ticket.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
         match answer {
             // A slow answer to a read is as good as the answer to its latest attempt.
             Answer::Done(Ok(served)) if awaited || call.is_repeatable() => {
                 self.finish(ticket.number, Ok(served), cx)
+            }
+            Answer::Done(Err(Error::TooLargeToForward)) if !call.is_write() => {
+                call.too_large = true;
+                if matches!(call.stage, Stage::Sent(..)) {
+                    self.try_again(ticket.number, cx);
+                }
             }
             _ if !awaited => {}
             Answer::Done(Err(error))

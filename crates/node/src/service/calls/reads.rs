@@ -91,7 +91,9 @@ impl Calls {
         if serializable && (keeping_up || state.is_some() && self.leader.is_none()) {
             self.enter(number, Stage::Applying(Index(0)), cx);
             self.reads.applying.push(number);
-        } else if !(keeping_up || leading || only_here) {
+        } else if call.too_large && !leading && (state.is_none() || !cx.applier.is_loaded()) {
+            self.finish(number, Err(Error::TooLargeToForward), cx);
+        } else if !(keeping_up || leading || only_here || call.too_large) {
             self.forward(number, Question::Read, cx);
         } else if self.leader.is_some() {
             self.enter(number, Stage::AskingCommit, cx);
