@@ -84,6 +84,11 @@ impl Seats {
         !self.0[member].address.is_empty()
     }
 
+    /// Empty if it is not known.
+    pub fn address(&self, member: Member) -> &str {
+        &self.0[member].address
+    }
+
     pub fn is_elsewhere(&self, member: Member, address: &str) -> bool {
         self.is_known(member) && self.0[member].address != address
     }

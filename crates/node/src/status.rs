@@ -15,6 +15,8 @@ pub struct Status {
     pub loss: Option<Loss>,
     /// One sentence: what is going on, and why.
     pub detail: String,
+    /// What a person must do, if this node is not at the address where its peers expect it.
+    pub misplaced: Option<String>,
     /// The cluster's public id; zero while the node is blank.
     pub cluster_id: u64,
     pub members: Vec<String>,
@@ -46,6 +48,18 @@ pub struct Status {
     pub state_bytes: u64,
     pub pending_requests: u64,
     pub counters: Counters,
+}
+
+impl Status {
+    /// The cluster has this member at `seat`, which is not the address that it was started with.
+    pub fn report_seat_elsewhere(&mut self, seat: &str) {
+        let Status { name, address, .. } = self;
+        self.detail = format!("it was started at {address}, but the cluster has {name} at {seat}");
+        self.misplaced = Some(format!(
+            "If {name}'s address is a mistake, start it with {seat} as its peer URL. If it has moved, stop any node \
+             there: a leader then admits this one, and without a leader `caulk recover` does."
+        ));
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

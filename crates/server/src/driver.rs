@@ -51,6 +51,7 @@ impl Launch {
                 askers: HashMap::new(),
                 watchers: HashMap::new(),
                 requests: 0,
+                misplaced: None,
             };
             driver.run().await
         }));
@@ -67,6 +68,8 @@ struct Driver {
     askers: HashMap<RequestId, Asker>,
     watchers: HashMap<StreamId, Watcher>,
     requests: u64,
+    /// As last logged.
+    misplaced: Option<String>,
 }
 
 impl Driver {
@@ -93,10 +96,20 @@ impl Driver {
                 deliveries.extend(self.carry_out(output));
             }
             // In this order, so that no client is answered by a node whose status does not yet show why.
-            self.handle.publish(self.node.status(), Instant::now());
+            self.publish_status();
             self.handle.0.outbox.post_all(&mut deliveries);
             self.rest(&mut alarm).await;
         }
+    }
+
+    fn publish_status(&mut self) {
+        let mut status = self.node.status();
+        self.links.explain_silence(&mut status);
+        if status.misplaced != self.misplaced {
+            self.misplaced.clone_from(&status.misplaced);
+            self.misplaced.iter().for_each(|advice| tracing::warn!("{}. {advice}", status.detail));
+        }
+        self.handle.publish(status, Instant::now());
     }
 
     fn take_in(&mut self, input: Input) {

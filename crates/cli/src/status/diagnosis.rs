@@ -52,7 +52,7 @@ type Finding = (Condition, String, Option<String>);
 
 pub(super) fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
     let heard = Heard(answers.iter().filter_map(|answer| answer.status.as_ref().ok()).collect());
-    let (condition, summary, action) = heard.finding();
+    let (condition, summary, action) = heard.with_misplaced(heard.finding());
     let waiting_for = heard.waiting_for();
     let node = |Answer { endpoint, status }| NodeReport {
         endpoint: endpoint.to_string(),
@@ -95,6 +95,20 @@ impl Heard<'_> {
         } else {
             self.refusing_writes()
         }
+    }
+
+    /// Such a node answers here, and yet is absent for its peers, so what to do about it comes first.
+    fn with_misplaced(&self, (condition, summary, action): Finding) -> Finding {
+        let names = self.names(|node| node.misplaced.is_some());
+        if names.is_empty() {
+            return (condition, summary, action);
+        }
+        let advice = self.0.iter().filter_map(|node| node.misplaced.clone());
+        (
+            condition.min(Condition::Degraded),
+            format!("{summary} The others cannot find {}.", list(&names)),
+            Some(advice.chain(action).collect::<Vec<_>>().join(" ")),
+        )
     }
 
     fn taking_writes(&self, leader: &Status) -> Finding {

@@ -70,12 +70,15 @@ fn row(node: &NodeReport) -> [String; 8] {
     ]
 }
 
-/// In its own words, for a node that is not simply serving.
-/// What a node says that the `summary` does not.
+/// What a node that is not simply serving says, unless the `summary` has it.
 fn detail(node: &NodeReport, summary: &str) -> Option<String> {
     match (&node.status, &node.error) {
         (Some(status), _) if status.loss.as_ref().is_some_and(|loss| summary.contains(reason(loss))) => None,
-        (Some(status), _) if status.state != State::Serving || !status.waiting_for.is_empty() => {
+        (Some(status), _)
+            if status.state != State::Serving
+                || !status.waiting_for.is_empty()
+                || status.misplaced.is_some() =>
+        {
             Some(format!("{}: {}", status.name, status.detail))
         }
         (_, error) => Some(format!("{}: {}", node.endpoint, error.as_ref()?)),

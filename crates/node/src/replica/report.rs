@@ -91,6 +91,9 @@ impl Open {
                 (State::Lost, reason)
             }
         };
+        if status.state == State::Waiting && consensus.seats().is_elsewhere(config.me, &config.address) {
+            status.report_seat_elsewhere(consensus.seats().address(config.me));
+        }
     }
 
     fn damage(&self) -> Vec<Damage> {

@@ -47,6 +47,8 @@ struct Hello {
 pub(super) struct Welcome {
     pub process: u64,
     pub client_urls: Vec<String>,
+    /// Where the caller is called back.
+    pub calls_at: String,
 }
 
 pub(super) struct Caller {
@@ -111,6 +113,7 @@ impl Greeter {
         &self,
         stream: TcpStream,
         from: SocketAddr,
+        address_of: impl Fn(Member) -> String,
     ) -> io::Result<Option<(Box<dyn Stream>, Caller)>> {
         let (mut stream, shown) = match &self.tls {
             Some(tls) => tls.accept(stream).await?,
@@ -123,7 +126,11 @@ impl Greeter {
             send(&mut stream, &Err::<Welcome, _>(reason)).await?;
             return Ok(None);
         }
-        let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
+        let welcome = Welcome {
+            process: self.process,
+            client_urls: self.roster.client_urls.clone(),
+            calls_at: address_of(hello.from),
+        };
         send(&mut stream, &Ok::<_, String>(welcome)).await?;
         Ok(Some((stream, Caller { member: hello.from, lane: hello.lane, process: hello.process })))
     }

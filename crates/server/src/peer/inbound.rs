@@ -44,7 +44,10 @@ pub(super) async fn listen(links: Rc<Links>, port: Port) {
 
 async fn serve(links: &Links, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
     net::tune(&stream, PATIENCE)?;
-    let Some((stream, caller)) = net::within(PATIENCE, links.greeter.answer(stream, from)).await? else {
+    let address_of = |member| links.peer(member).address.borrow().to_string();
+    let Some((stream, caller)) =
+        net::within(PATIENCE, links.greeter.answer(stream, from, address_of)).await?
+    else {
         links.handle.meters().connections_refused.add(1);
         return Ok(());
     };

@@ -19,12 +19,12 @@ use crate::meters::PeerMeters;
 use crate::net::Port;
 use crate::settings::Url;
 use bytes::Bytes;
-use caulk_node::Member;
+use caulk_node::{Member, State, Status};
 use handshake::Lane;
 use outbound::Outbound;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::spawn_local;
 
 /// How long a peer's machine may leave a connection, a greeting or sent bytes unanswered.
@@ -52,6 +52,10 @@ struct Peer {
     /// Open connections from it, in the prompt lane. An old one may linger, and two processes may claim a name.
     heard_on: Cell<usize>,
     up: Cell<bool>,
+    /// Where it said that it would call this node.
+    calls_at: RefCell<String>,
+    /// Since when it has taken this node's call, and made none of its own.
+    unanswered_since: Cell<Option<Instant>>,
 }
 
 impl Peer {
@@ -73,6 +77,8 @@ impl Links {
             bulk: Outbound::default(),
             heard_on: Cell::new(0),
             up: Cell::new(false),
+            calls_at: RefCell::default(),
+            unanswered_since: Cell::new(None),
         });
         let links = Rc::new(Links { events: Mailbox::default(), peers: peers.collect(), greeter, handle });
         for port in ports {
@@ -107,10 +113,30 @@ impl Links {
         }
     }
 
+    /// A node that reaches its peers and hears from none only knows that it waits. This says why.
+    pub fn explain_silence(&self, status: &mut Status) {
+        let is_overdue = |peer: &&Peer| peer.unanswered_since.get().is_some_and(|at| at.elapsed() > PATIENCE);
+        let Some(peer) = self.peers.iter().find(is_overdue) else { return };
+        if status.state == State::Lost || self.peers.iter().any(|peer| peer.heard_on.get() > 0) {
+            return;
+        }
+        let (name, calls_at) = (&status.name, peer.calls_at.borrow().escape_debug().to_string());
+        if calls_at != status.address {
+            return status.report_seat_elsewhere(&calls_at);
+        }
+        status.detail = format!("it reaches its peers, but their calls to {calls_at} do not arrive");
+        status.misplaced = Some(format!(
+            "Check that {calls_at} leads to {name}'s --listen-peer-urls, and look in its peers' logs for a refusal \
+             or a move of {name}."
+        ));
+    }
+
     /// A link is up while messages can pass both ways.
     fn review(&self, member: Member) {
         let peer = self.peer(member);
         let up = peer.prompt.is_connected() && peer.heard_on.get() > 0;
+        let since = peer.unanswered_since.get().unwrap_or_else(Instant::now);
+        peer.unanswered_since.set(Some(since).filter(|_| peer.prompt.is_connected() && !up));
         if peer.up.replace(up) != up {
             tracing::info!(
                 "the link to {} is {}",

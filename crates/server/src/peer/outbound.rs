@@ -140,6 +140,7 @@ async fn dial(links: &Links, to: Member, lane: Lane) -> io::Result<Box<dyn Strea
     net::tune(&stream, PATIENCE)?;
     let (stream, welcome) = net::within(PATIENCE, links.greeter.call(stream, &url, to, lane)).await?;
     links.handle.0.members.lock()[to.position()].client_urls = welcome.client_urls;
+    links.peer(to).calls_at.replace(welcome.calls_at);
     outbound.process.set(Some(welcome.process));
     links.review(to);
     Ok(stream)
