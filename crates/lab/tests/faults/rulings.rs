@@ -1,11 +1,17 @@
 //! R10: `caulk recover` gives up what it says that it will, and nothing else, and the cluster goes on.
 
 use crate::story::{EVENTUALLY, Landmark, Story};
+use crate::trimming;
 use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
+use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{Plan, RecoverError, RecoverStep, State, Statement};
-use caulk_server::proto::etcdserverpb::{RangeRequest, RangeResponse, kv_client::KvClient};
+use caulk_server::proto::etcdserverpb::{
+    RangeRequest, RangeResponse, WatchCreateRequest, WatchRequest, kv_client::KvClient,
+    watch_client::WatchClient, watch_request::RequestUnion,
+};
+use futures_util::{StreamExt, stream};
 use std::time::Duration;
 use tonic::Code;
 
@@ -222,6 +228,47 @@ fn rot_on_five_running_nodes_costs_no_write_for_the_state_is_kept_from_memory() 
     ensure!(printed.contains("Unreadable") && printed.contains("No entry that any"), "{printed}");
     expect_history(&story, &all, &[&ruined, &after], &[])?;
     live_on(story)
+}
+
+#[test]
+fn the_last_copy_of_a_chunk_is_found_in_a_file_that_nothing_names() -> Result<()> {
+    let (mut story, values) = trimming::begin(&[])?;
+    let all @ [a, b, c, _, _] = story.cast()?;
+    let landmark = story.landmark(&all)?;
+    story.power_loss(&all)?;
+    [a, b].iter().try_for_each(|&node| trimming::flip_in_checkpoints(&story, node, &values[0]))?;
+    for (file, length) in Files::Checkpoints.on(&story[c].disk()?)? {
+        story[c].harm(&Harm::Truncate, &Spot { file, offset: length - 1 })?;
+    }
+    story[c].ruin_metadata(&mut fastrand::Rng::with_seed(0))?;
+    story.start(&[a, b, c])?;
+    wait_for_state(&story, &[a, b, c], State::Waiting)?;
+    ensure!(accept_loss(&story)?.contains("Maybe kept"));
+    expect_history(&story, &[a, b, c], &[&landmark], &[])?;
+    ensure!(read(&story, a, 0)?.kvs.iter().any(|kv| kv.value == values[0]));
+    story.start(&all[3..])?;
+    live_on(story)
+}
+
+#[test]
+fn a_watch_that_resumes_after_a_ruling_is_told_to_start_afresh() -> Result<()> {
+    let (story, _) = lost()?;
+    accept_loss(&story)?;
+    let create = WatchCreateRequest { key: "k".into(), start_revision: 2, ..Default::default() };
+    let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+    let compacted = BACKGROUND.block_on(async {
+        let mut client = WatchClient::connect(story[0].endpoint()).await?;
+        let mut responses =
+            client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
+        loop {
+            let response = tokio::time::timeout(EVENTUALLY, responses.message()).await??;
+            if let Some(response) = Some(response.context("the stream ended")?).filter(|it| it.canceled) {
+                return anyhow::Ok(response.compact_revision);
+            }
+        }
+    })?;
+    ensure!(compacted > 1_000_000_000, "compacted at {compacted}");
+    story.end()
 }
 
 /// One step of a recover that is never finished.

@@ -13,7 +13,7 @@ const BULK_WRITES: usize = 40_000;
 const SLOW: Link = Link::Slow { bytes_per_second: 1_500_000 };
 
 /// Under load, with a large state. Returns values from all over it, which are no longer in any log.
-fn begin(flags: &[&str]) -> Result<(Story, Vec<Vec<u8>>)> {
+pub fn begin(flags: &[&str]) -> Result<(Story, Vec<Vec<u8>>)> {
     let mut story = Story::begin_idle(5, &[&["--retain-bytes", "2MiB"], flags].concat())?;
     let values = story.clients.write_many(BULK_WRITES)?;
     let written = story[story.wait_for_leader()?].status()?.last_index;
@@ -22,7 +22,7 @@ fn begin(flags: &[&str]) -> Result<(Story, Vec<Vec<u8>>)> {
     Ok((story, values.into_iter().skip(BULK_WRITES / 4).step_by(BULK_WRITES / 8).collect()))
 }
 
-fn flip_in_checkpoints(story: &Story, node: usize, value: &[u8]) -> Result<()> {
+pub fn flip_in_checkpoints(story: &Story, node: usize, value: &[u8]) -> Result<()> {
     let spots = story[node].locate(Files::Checkpoints, value)?;
     ensure!(!spots.is_empty(), "no checkpoint of {} holds the value", story[node].name);
     spots.iter().try_for_each(|spot| story[node].harm(&Harm::Flip(1), spot))

@@ -23,6 +23,7 @@ pub struct Pair {
 #[derive(Clone, Copy)]
 pub enum Kind {
     Member(IpAddr),
+    ExpiredMember(IpAddr),
     Client,
     ExpiredClient,
 }
@@ -49,12 +50,14 @@ impl Authority {
         params.serial_number = Some(serial(name));
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         match kind {
-            Kind::Member(ip) => {
+            Kind::Member(ip) | Kind::ExpiredMember(ip) => {
                 params.subject_alt_names = vec![rcgen::SanType::IpAddress(ip)];
                 params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             }
-            Kind::Client => {}
-            Kind::ExpiredClient => params.not_after = date_time_ymd(2001, 1, 1),
+            Kind::Client | Kind::ExpiredClient => {}
+        }
+        if let Kind::ExpiredMember(_) | Kind::ExpiredClient = kind {
+            params.not_after = date_time_ymd(2001, 1, 1);
         }
         let pair =
             Pair { certificate: self.path(&format!("{name}.pem")), key: self.path(&format!("{name}.key")) };

@@ -1,6 +1,6 @@
 //! `init`, `status`, `inspect`, `dev` and `completions`.
 
-use crate::{Running, command, fails, succeeds, wait_for_words};
+use crate::{Running, command, endpoints, fails, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
 use caulk_node::{ClusterId, Founding, State};
@@ -9,18 +9,6 @@ use serde_json::Value;
 use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
-
-fn endpoints(cluster: &Cluster) -> String {
-    format!("--endpoints {}", cluster.endpoints().join(","))
-}
-
-fn post(url: &str, path: &str, body: &str) -> Result<String> {
-    Ok(ureq::post(format!("{url}{path}"))
-        .content_type("application/json")
-        .send(body)?
-        .body_mut()
-        .read_to_string()?)
-}
 
 fn blank_cluster() -> Result<Cluster> {
     let mut cluster = Cluster::new(&Options::default())?;

@@ -1,12 +1,14 @@
 //! The `caulk` program as an operator meets it: its commands, its refusals, and TLS.
 
+mod addresses;
 mod authority;
 mod commands;
+mod monitoring;
 mod starting;
 mod tls;
 
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{PROMISED_RECOVERY, poll, program};
+use caulk_lab::cluster::{Cluster, PROMISED_RECOVERY, poll, program};
 use std::path::Path;
 use std::process::{Child, Command};
 
@@ -49,6 +51,18 @@ fn fails(line: &str, words: &str) -> Result<String> {
     let (succeeded, printed) = outcome(command(line)?)?;
     ensure!(!succeeded && printed.contains(words), "caulk {line} should fail with {words:?}:\n{printed}");
     Ok(printed)
+}
+
+fn endpoints(cluster: &Cluster) -> String {
+    format!("--endpoints {}", cluster.endpoints().join(","))
+}
+
+fn post(url: &str, path: &str, body: &str) -> Result<String> {
+    Ok(ureq::post(format!("{url}{path}"))
+        .content_type("application/json")
+        .send(body)?
+        .body_mut()
+        .read_to_string()?)
 }
 
 /// Waits for `words` to appear in a file, and returns all of it.

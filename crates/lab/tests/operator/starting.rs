@@ -57,6 +57,12 @@ fn the_environment_sets_flags_and_systemd_hears_when_it_listens() -> Result<()> 
 }
 
 #[test]
+fn plain_text_off_loopback_is_served_once_it_is_allowed() -> Result<()> {
+    let flags = ["--allow-plain-text", "--listen-metrics-urls", "http://0.0.0.0:0"];
+    Cluster::found(&lone(&flags)).map(drop)
+}
+
+#[test]
 fn files_are_private() -> Result<()> {
     let mut cluster = Cluster::new(&lone(&[]))?;
     cluster[0].data_dir.push("made-by-caulk");

@@ -169,6 +169,31 @@ fn another_authoritys_member_is_refused_on_the_peer_port() -> Result<()> {
 }
 
 #[test]
+fn an_expired_member_is_refused_on_the_peer_port_until_its_certificate_is_rotated() -> Result<()> {
+    let mut secured = Secured::new()?;
+    let ip = secured.cluster[2].peer_address.ip();
+    let expired = secured.authority.issue("peer", Kind::ExpiredMember(ip))?;
+    secured.start(0, None, "")?;
+    secured.start(2, Some(expired), "")?;
+    let log = wait_for_words(
+        &secured.cluster[0].log,
+        "to the peer port: invalid peer certificate: certificate expired",
+    )?;
+    ensure!(!log.contains("the link to n3 is up"), "{log}");
+    secured.authority.issue("peer", Kind::Member(ip))?;
+    wait_for_words(&secured.cluster[0].log, "the link to n3 is up").map(drop)
+}
+
+#[test]
+fn a_caller_with_no_certificate_is_refused_on_the_peer_port() -> Result<()> {
+    let mut secured = Secured::new()?;
+    secured.start(0, None, "")?;
+    let (port, authority) = (secured.cluster[0].peer_address, secured.authority.file());
+    fails(&format!("status --endpoints https://{port} --cacert {authority}"), "No member answers")?;
+    wait_for_words(&secured.cluster[0].log, "to the peer port: peer sent no certificates").map(drop)
+}
+
+#[test]
 fn a_common_name_that_is_not_listed_is_refused_on_the_peer_port() -> Result<()> {
     let secured = Secured::new()?;
     let pair = secured.authority.issue("intruder", Kind::Member(secured.cluster[2].peer_address.ip()))?;
