@@ -55,6 +55,11 @@ Fenced nodes could have fetched manifests from each other. But one at a new addr
 `recover` could not have told a slow fetch from a hopeless one. So it carries them itself, and knows when each search is over.
 Since a search can also find damage, `recover` now stops if it would keep less than the person accepted.
 
+**A loss that is none.** The README says that `recover` then keeps every acknowledged write, if all members are present. The simulator
+had followed only the two common kinds with a `recover`, often with members absent or under new faults. Now each such seed is run a
+second time, for an operator who reaches everyone, so that the first run stays as it was. It found nothing: 674 such refusals in 8,000
+seeds, and the nine rare ones of the long run at 64ab23f, replayed there. Two of the three rare kinds have scripts.
+
 **Given up.** If a majority is replaced and the old majority lives on, out of reach, it can continue the old history. No
 protocol can prevent that, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
 later entries hold the effects of transactions whose guards read what was lost.

@@ -1,6 +1,7 @@
 //! What takes several clients at once, or messages too large for the comparison with etcd.
 
-use crate::tools::{PATIENCE, cluster, connect, http};
+use crate::tools::{PATIENCE, cluster, connect, http, start};
+use caulk_lab::cluster::{Cluster, Link, Options};
 use caulk_server::proto::etcdserverpb::{
     self as pb, kv_client::KvClient, lease_client::LeaseClient, watch_client::WatchClient,
     watch_request::RequestUnion,
@@ -143,9 +144,9 @@ async fn progress_never_overtakes_the_events_of_a_client_that_stopped_reading() 
 #[tokio::test]
 async fn a_response_too_large_to_forward_is_read_locally_or_refused_with_the_reason() {
     const KEYS: usize = 40;
-    let cluster = cluster();
+    let mut cluster = start(Cluster::new(&Options { links: true, ..Options::default() }).unwrap());
     let leader = cluster.wait_for_leader().unwrap();
-    let follower = connect(cluster[(leader + 1) % 5].endpoint()).await;
+    let (follower, wiped) = (connect(cluster[(leader + 1) % 5].endpoint()).await, (leader + 2) % 5);
     for key in 0..KEYS {
         put(&follower, &format!("large/{key}"), vec![7; 1 << 20]).await;
     }
@@ -153,6 +154,16 @@ async fn a_response_too_large_to_forward_is_read_locally_or_refused_with_the_rea
     let (key, range_end) = ("large/".into(), "large0".into());
     let all = pb::RangeRequest { key, range_end, ..Default::default() };
     assert_eq!(client.range(all.clone()).await.unwrap().into_inner().kvs.len(), KEYS);
+
+    // This one has no state for as long as the test lasts.
+    cluster.power_loss(&[wiped]).unwrap();
+    cluster[wiped].wipe().unwrap();
+    cluster.set_border(&[wiped], Link::Slow { bytes_per_second: 100_000 });
+    cluster.start(&[wiped]).unwrap();
+    cluster.wait_for(&[wiped], "a leader", PATIENCE, |status| status.leader.is_some()).unwrap();
+    let refusal =
+        KvClient::new(connect(cluster[wiped].endpoint()).await).range(all.clone()).await.unwrap_err();
+    assert!(refusal.message().contains("too large to pass from the leader"), "{refusal}");
 
     let deletion = pb::DeleteRangeRequest { key: all.key, range_end: all.range_end, prev_kv: true };
     let refusal = client.delete_range(deletion).await.unwrap_err();
