@@ -9,9 +9,13 @@ use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// At least the physical sector of any disk in use, and the page that buffered I/O writes.
 const BLOCK_BYTES: usize = 4096;
+/// A removed file's space is given back this much at a time, with a pause after each step.
+const RELEASE_BYTES: u64 = 1 << 20;
+const RELEASE_PAUSE: Duration = Duration::from_millis(2);
 
 /// A real directory, locked against other processes.
 pub struct Directory {
@@ -79,12 +83,32 @@ impl Disk for Directory {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        let path = self.path.join(name);
+        let file = OpenOptions::new().write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&path);
+        fs::remove_file(path)?;
+        // Whatever is left of it goes when it is closed.
+        _ = file.and_then(|file| release_gently(&file));
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
+}
+
+/// A disk may discard a file's blocks as they are freed, and serve no sync meanwhile. Freed at once, the segments
+/// of one trim held up the log for tens of milliseconds.
+fn release_gently(file: &fs::File) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    // It has another name, such as a backup's.
+    if metadata.nlink() > 0 {
+        return Ok(());
+    }
+    for steps_left in (1..metadata.len().div_ceil(RELEASE_BYTES)).rev() {
+        file.set_len(steps_left * RELEASE_BYTES)?;
+        std::thread::sleep(RELEASE_PAUSE);
+    }
+    Ok(())
 }
 
 struct RealFile {

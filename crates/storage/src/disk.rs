@@ -14,6 +14,7 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Replaces `to`, if it exists.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Slow, for a large file. Whoever still has it open may find it cut short.
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }

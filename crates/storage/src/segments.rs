@@ -180,13 +180,9 @@ pub struct Spare {
 
 impl Spare {
     pub fn prepare(self, spend: &mut dyn FnMut(u64)) -> Result<Spare, Failure> {
-        match self.write(spend) {
-            Ok(()) => Ok(self),
-            Err(failure) => {
-                self.discard();
-                Err(failure)
-            }
-        }
+        // If the removal fails too, the next boot does it.
+        self.write(spend).inspect_err(|_| _ = self.segments.disk.remove(&self.name))?;
+        Ok(self)
     }
 
     fn write(&self, spend: &mut dyn FnMut(u64)) -> Result<(), Failure> {
@@ -204,10 +200,5 @@ impl Spare {
             file.set_len(end - start)?;
         }
         sync_file(&*file)
-    }
-
-    pub(crate) fn discard(&self) {
-        // If this fails, the next boot removes it.
-        _ = self.segments.disk.remove(&self.name);
     }
 }

@@ -305,7 +305,11 @@ impl Storage {
     }
 
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
-        self.log.install(spare)
+        if self.log.still_wants(&spare) {
+            return self.log.install(spare);
+        }
+        self.condemned.push(spare.name);
+        Ok(())
     }
 
     /// Whether entries can be put in `span` without first making a segment.

@@ -141,13 +141,13 @@ impl Writer {
         (next - self.end < self.segment_bytes / 2).then(|| self.spare_for(next))
     }
 
-    /// Takes a prepared segment into use, unless one had to be made in a hurry meanwhile.
+    /// It does not if a segment had to be made in a hurry meanwhile, or the log was cut.
+    pub fn still_wants(&self, spare: &Spare) -> bool {
+        let is_missing = self.segments.within(spare.span.clone()).next().is_none();
+        is_missing && spare.fill_from <= self.end.max(spare.span.start)
+    }
+
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
-        let needed = self.segments.within(spare.span.clone()).next().is_none();
-        if !needed || spare.fill_from > self.end.max(spare.span.start) {
-            spare.discard();
-            return Ok(());
-        }
         self.segments.disk.rename(&spare.name, &self.segments.name(&spare.span))?;
         self.segments.insert(spare.span);
         sync_names(&*self.segments.disk)

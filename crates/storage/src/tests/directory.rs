@@ -49,6 +49,20 @@ fn only_files_are_listed_and_creating_one_again_keeps_its_bytes() {
 }
 
 #[test]
+fn removing_a_large_file_leaves_its_other_names_whole() {
+    let root = tempfile::tempdir().unwrap();
+    let (disk, length) = (Directory::open(root.path()).unwrap(), 3 << 20);
+    for name in ["alone", "linked"] {
+        disk.create(name).unwrap().set_len(length).unwrap();
+    }
+    fs::hard_link(root.path().join("linked"), root.path().join("backup")).unwrap();
+    for name in ["alone", "linked"] {
+        disk.remove(name).unwrap();
+    }
+    assert_eq!(disk.list().unwrap(), [("backup".into(), length)]);
+}
+
+#[test]
 fn a_log_outlasts_a_restart_and_a_copy_of_it_is_known_for_one() {
     let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let start = |folder: &tempfile::TempDir| {
