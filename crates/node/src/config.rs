@@ -19,7 +19,7 @@ pub struct Config {
     pub election_timeout: Duration,
     /// How long a request may wait for an answer.
     pub request_timeout: Duration,
-    /// A busy leader starts at most one batch in this time.
+    /// A busy leader starts at most one batch in this time, on average.
     pub batch_interval: Duration,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,

@@ -78,6 +78,11 @@ impl Replica {
         self.with_open(|open, context| open.examine(context, suspect));
     }
 
+    /// Every batch is padded to a multiple of this.
+    pub fn block_bytes(&self) -> u64 {
+        self.context.machine.disk.block_bytes()
+    }
+
     /// An empty batch after `end`, if this node leads and may add to the log now. It may not while it hands
     /// over, or while too much is uncommitted. The replica itself writes each reign's opening entry.
     pub fn draft(&mut self) -> Option<Draft> {

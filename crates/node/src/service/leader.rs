@@ -84,7 +84,7 @@ impl Leader {
         let reign = cx.replica.leader().filter(|&(leader, _)| leader == cx.config.me).map(|(_, reign)| reign);
         if reign != self.office.as_ref().map(|office| office.reign) {
             self.step_down(cx);
-            self.office = reign.map(|reign| Office::new(reign, cx.replica.end().index));
+            self.office = reign.map(|reign| Office::new(reign, cx));
         }
     }
 

@@ -102,7 +102,7 @@ pub struct TuningArgs {
     /// How long a request may wait for its answer
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "7s")]
     pub request_timeout: Duration,
-    /// A busy leader starts at most one batch in this time
+    /// A busy leader starts at most one batch in this time, on average
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "1ms")]
     pub batch_interval: Duration,
     /// How often an idle watch that asked for it is told the current revision

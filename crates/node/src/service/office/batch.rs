@@ -4,6 +4,7 @@ use super::super::Context;
 use super::super::calls::weigh;
 use super::super::pasts::{self, Found};
 use super::super::post::{Answer, Served};
+use super::cadence::log_bytes;
 use super::{Office, Owed, SLICES_PER_BATCH, Work};
 use crate::api::{Error, Receipt, Request};
 use caulk_consensus::{Hash, Identity, Index};
@@ -46,7 +47,14 @@ impl Office {
         drafting.keep_house(cx);
 
         let full = (SLICES_PER_BATCH * cx.config.slice_bytes) as usize;
+        let mut rest = self.queue.log_bytes();
         while let Some(work) = self.queue.ready.pop_front() {
+            let next = log_bytes(1, weigh(&work.request));
+            if self.cadence.ends_before(cx.now, drafting.draft.bytes(), next, rest) {
+                self.queue.ready.push_front(work);
+                break;
+            }
+            rest -= next;
             self.queue.parked.extend(drafting.execute(work, cx));
             if drafting.draft.bytes() >= full || drafting.results.len() >= MAX_COMMANDS {
                 break;
@@ -78,13 +86,13 @@ impl Office {
         if draft.is_empty() {
             confirmation = results.first().and_then(|_| cx.replica.request_confirmation());
         } else if let Some(proposed) = cx.replica.propose(draft) {
-            self.next_batch_at = cx.now + cx.config.batch_interval;
+            self.cadence.proposed(cx.now);
             (self.proposed, witness) = (proposed.run.last.index, proposed.run.last.index);
             self.effects.extend(effects);
             batch = Some(proposed);
         } else {
             // The tip now holds what the log never will. A new one is made once all before is committed.
-            self.next_batch_at = cx.now + cx.config.heartbeat_interval;
+            self.cadence.rest_until(cx.now + cx.config.heartbeat_interval);
             let deposed = cx.replica.leader().is_none();
             for (work, ..) in results {
                 cx.post.answer(

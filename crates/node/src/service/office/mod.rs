@@ -4,12 +4,14 @@
 //! has been proposed. Nothing that came from the tip is told to anyone until the entries behind it are committed.
 
 mod batch;
+mod cadence;
 
 use super::Context;
 use super::calls::{MAX_BYTES, MAX_CALLS, weigh};
 use super::lease_clock::LeaseClock;
 use super::post::{Answer, Served, Ticket};
 use crate::api::{Error, Request};
+use cadence::{Cadence, log_bytes};
 use caulk_consensus::{Identity, Index, Reign, Time};
 use caulk_kv::{Effects, Past, Store};
 use caulk_storage::MAX_PAYLOAD_BYTES;
@@ -32,7 +34,7 @@ pub(super) struct Office {
     effects: VecDeque<(Index, Effects)>,
     /// Questions about the commit, with the confirmation that each waits for once that has been requested.
     commit_questions: VecDeque<(Ticket, Option<u64>)>,
-    next_batch_at: Time,
+    cadence: Cadence,
     /// The last batch was for one request, and none came while it was under way. That is a client that waits
     /// for each answer, and holding its next request back would gain nothing.
     lone_client: bool,
@@ -47,6 +49,12 @@ struct Queue {
     /// When they are next tried, if no job finishes before.
     retry_at: Time,
     bytes: usize,
+}
+
+impl Queue {
+    fn log_bytes(&self) -> usize {
+        log_bytes(self.ready.len(), self.bytes)
+    }
 }
 
 struct Work {
@@ -69,18 +77,18 @@ pub(super) struct Owed {
 }
 
 impl Office {
-    /// `opening` is the log's end as the reign is first noticed.
-    pub fn new(reign: Reign, opening: Index) -> Office {
+    /// As the reign is first noticed.
+    pub fn new(reign: Reign, cx: &Context) -> Office {
         Office {
             reign,
             tip: None,
             clock: None,
-            proposed: opening,
+            proposed: cx.replica.end().index,
             queue: Queue::default(),
             owed: VecDeque::new(),
             effects: VecDeque::new(),
             commit_questions: VecDeque::new(),
-            next_batch_at: Time::ZERO,
+            cadence: Cadence::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
             lone_client: true,
             wake: Time::ZERO,
         }
@@ -100,9 +108,11 @@ impl Office {
             return cx.post.answer(ticket, Answer::Done(Err(Error::Overloaded)));
         }
         self.lone_client &= self.owed.is_empty() && self.queue.ready.is_empty();
+        let queued = self.queue.log_bytes();
         self.queue.bytes += weigh(&request);
         let expires = cx.now + cx.config.request_timeout;
         self.queue.ready.push_back(Work { ticket, request, pasts: Vec::new(), expires });
+        self.cadence.queue_grew(cx.now, queued, self.queue.log_bytes());
     }
 
     pub fn admit_commit_question(&mut self, ticket: Ticket) {
@@ -147,7 +157,7 @@ impl Office {
             self.wake = self.wake.min(self.queue.retry_at);
         }
         // A batch that is about to go out carries the confirmation for nothing.
-        if !(held_back && self.wake <= cx.now + cx.config.batch_interval) {
+        if !(held_back && self.wake <= cx.now + self.cadence.longest_wait()) {
             let unasked = self.commit_questions.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
@@ -206,6 +216,6 @@ impl Office {
         }
         let has_chores = cx.replica.era().is_news_to(tip) || batch::trim_point(tip, cx).is_some();
         let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
-        wanted.max(self.next_batch_at)
+        wanted.max(self.cadence.due())
     }
 }

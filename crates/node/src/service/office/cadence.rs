@@ -1,0 +1,105 @@
+//! When a busy leader starts its next batch, and where that ends.
+//!
+//! A batch is padded to whole blocks, and one cut off by the clock alone wastes half a block on every disk. So it
+//! starts at the moment when a request arrives that no longer fits into its last block, and leaves that request for
+//! the next. Batches then come at uneven times, but on average no more often than the interval.
+
+use caulk_consensus::Time;
+use caulk_storage::HEADER_BYTES;
+use std::time::Duration;
+
+/// About what an entry takes beyond its keys and values. A wrong guess costs only padding.
+const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
+
+pub(super) struct Cadence {
+    interval: Duration,
+    block_bytes: usize,
+    earliest: Time,
+    latest: Time,
+    /// The queue has grown into a new block since `earliest`.
+    has_spilled: bool,
+}
+
+/// The length that requests are expected to have in the log.
+pub(super) fn log_bytes(requests: usize, weight: usize) -> usize {
+    requests * ENTRY_OVERHEAD + weight
+}
+
+impl Cadence {
+    pub fn new(interval: Duration, block_bytes: usize) -> Cadence {
+        Cadence { interval, block_bytes, earliest: Time::ZERO, latest: Time::ZERO, has_spilled: false }
+    }
+
+    pub fn due(&self) -> Time {
+        if self.has_spilled { self.earliest } else { self.latest }
+    }
+
+    pub fn longest_wait(&self) -> Duration {
+        self.interval * 3 / 2
+    }
+
+    pub fn queue_grew(&mut self, now: Time, from_bytes: usize, to_bytes: usize) {
+        self.has_spilled |=
+            now >= self.earliest && from_bytes / self.block_bytes < to_bytes / self.block_bytes;
+    }
+
+    /// Whether a batch of `drafted` bytes is to end here, because the `rest` of the queue would begin a block and
+    /// not fill it. `next` is the first request of the rest.
+    pub fn ends_before(&self, now: Time, drafted: usize, next: usize, rest: usize) -> bool {
+        let room = drafted.next_multiple_of(self.block_bytes) - drafted;
+        drafted > 0 && next > room && rest < self.block_bytes && now < self.latest
+    }
+
+    pub fn proposed(&mut self, now: Time) {
+        self.earliest = (self.earliest + self.interval).clamp(now + self.interval / 2, now + self.interval);
+        (self.latest, self.has_spilled) = (now + self.longest_wait(), false);
+    }
+
+    pub fn rest_until(&mut self, until: Time) {
+        (self.earliest, self.latest, self.has_spilled) = (until, until, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(micros: u64) -> Time {
+        Time::ZERO + Duration::from_micros(micros)
+    }
+
+    fn after_a_batch() -> Cadence {
+        let mut cadence = Cadence::new(Duration::from_millis(1), 4096);
+        cadence.proposed(at(10_000));
+        cadence
+    }
+
+    #[test]
+    fn a_batch_starts_when_a_block_spills_unless_that_is_too_soon() {
+        let mut cadence = after_a_batch();
+        cadence.queue_grew(at(10_400), 4000, 4500);
+        cadence.queue_grew(at(10_600), 4500, 8000);
+        assert_eq!(cadence.due(), at(11_500));
+        cadence.queue_grew(at(10_700), 8000, 8500);
+        assert!(cadence.due() <= at(10_700));
+    }
+
+    #[test]
+    fn only_what_would_leave_a_block_part_empty_is_left_behind_and_never_once_it_is_late() {
+        let cadence = after_a_batch();
+        assert!(cadence.ends_before(at(10_700), 4000, 500, 500));
+        assert!(!cadence.ends_before(at(10_700), 3000, 500, 1500));
+        assert!(!cadence.ends_before(at(10_700), 4000, 500, 5000));
+        assert!(!cadence.ends_before(at(10_700), 0, 500, 500));
+        assert!(!cadence.ends_before(at(11_500), 4000, 500, 500));
+    }
+
+    #[test]
+    fn a_queue_that_always_spills_gets_one_batch_in_each_interval() {
+        let mut cadence = after_a_batch();
+        for _ in 0..100 {
+            cadence.proposed(cadence.earliest);
+        }
+        assert_eq!(cadence.earliest, at(110_500));
+    }
+}
