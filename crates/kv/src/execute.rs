@@ -63,9 +63,12 @@ impl Store {
     }
 
     /// An entry that begins an epoch. It calls for a checkpoint once the log since the last is as large as the
-    /// state, so that checkpoints at most double what is written.
+    /// state, so that checkpoints at most double what is written. One that would add over a quarter waits for a
+    /// second epoch, but no longer: a restart replays all that it waits for.
     pub fn begin_epoch(&mut self, anchor: Bytes, moment: Moment) -> Effects {
-        let checkpoint = moment.place.saturating_sub(self.epochs.checkpointed) >= self.bytes();
+        let states_of_log = if self.epochs.checkpointed == self.epochs.start() { 4 } else { 1 };
+        let checkpoint =
+            moment.place.saturating_sub(self.epochs.checkpointed) >= states_of_log * self.bytes();
         self.note(Deed::Epoch { checkpoint, anchor }, moment)
     }
 
