@@ -22,6 +22,9 @@ pub enum Priority {
 pub trait Pace {
     /// Returns once `bytes` may be moved.
     fn spend(&mut self, bytes: u64);
+    /// Pauses in proportion to the work done since the last `spend`, so that the log's writes seldom find the
+    /// disk busy with it. A job loses a few seconds at most that way.
+    fn make_way(&mut self);
 }
 
 /// Run it on any thread, in any order with other jobs, and hand the result to `Node::handle_done`.

@@ -14,9 +14,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 pub const PREFIX: &str = "checkpoint-";
-/// Chunks are gathered into writes of about this size.
-const WRITE_BYTES: usize = 256 << 10;
-const READ_BYTES: u64 = 1 << 20;
+/// Chunks are written and verified about this much at a time: little enough not to hold up the log.
+const STEP_BYTES: u64 = 256 << 10;
+const LOAD_BYTES: u64 = 1 << 20;
 /// What a chunk's hash is bound to. Its place is the manifest's business, so that it can be reused.
 const CHUNK_PLACE: u64 = 6;
 
@@ -88,8 +88,9 @@ impl Checkpoints {
         for bytes in chunks {
             let (offset, length) = (written + buffer.len() as u64, bytes.len() as u32);
             manifest.chunks.push(Chunk { offset, length, hash: self.cluster.hash(CHUNK_PLACE, &bytes) });
-            buffer.extend(self.padded(&bytes));
-            if buffer.len() >= WRITE_BYTES {
+            buffer.extend_from_slice(&bytes);
+            buffer.resize((offset - written + self.extent(bytes.len())) as usize, 0);
+            if buffer.len() as u64 >= STEP_BYTES {
                 spend(buffer.len() as u64);
                 file.write(written, &buffer)?;
                 written += buffer.len() as u64;
@@ -116,15 +117,20 @@ impl Checkpoints {
         let (Some(manifest), Ok(file)) = (manifest, self.disk.open(&name(at))) else {
             return (Pieces::all(), None);
         };
-        let (mut bad, mut read) = (Pieces::default(), 0);
-        for (piece, chunk) in (1..).zip(&manifest.chunks).skip(first.saturating_sub(1) as usize) {
+        let (mut bad, mut read, mut piece) = (Pieces::default(), 0, first.max(1));
+        while let Some(rest @ [_, ..]) = manifest.chunks.get(piece as usize - 1..) {
             if read >= max_bytes {
                 return (bad, Some(piece));
             }
-            spend(chunk.length.into());
-            read += u64::from(chunk.length);
-            if self.read_chunk(&*file, chunk).is_none() {
-                bad.insert(piece);
+            let chunks = self.first_few(rest, STEP_BYTES.min(max_bytes - read));
+            let bytes = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
+            spend(bytes);
+            read += bytes;
+            for chunk in self.read_together(&*file, chunks) {
+                if chunk.is_none() {
+                    bad.insert(piece);
+                }
+                piece += 1;
             }
         }
         (bad, None)
@@ -152,7 +158,8 @@ impl Checkpoints {
             }
             (Some((manifest, file)), _) => {
                 if ahead.is_empty() {
-                    ahead = this.read_ahead(&**file, &manifest.chunks[piece as usize - 1..end as usize - 1]);
+                    let rest = &manifest.chunks[piece as usize - 1..end as usize - 1];
+                    ahead = this.read_together(&**file, this.first_few(rest, LOAD_BYTES));
                 }
                 ahead.pop_front().flatten().ok_or(piece)
             }
@@ -260,17 +267,24 @@ impl Checkpoints {
     }
 
     fn chunks_end(&self, manifest: &Manifest) -> u64 {
-        manifest.chunks.last().map_or(0, |chunk| chunk.offset + self.extent(chunk.length as usize))
+        manifest.chunks.last().map_or(0, |chunk| self.end_of(chunk))
     }
 
-    /// The first few of `chunks`, in one read. With a read for each, a large state on a busy disk took longer to
-    /// load than promise 5 allows.
-    fn read_ahead(&self, file: &dyn File, chunks: &[Chunk]) -> VecDeque<Option<Bytes>> {
+    fn end_of(&self, chunk: &Chunk) -> u64 {
+        chunk.offset + self.extent(chunk.length as usize)
+    }
+
+    /// The first of `chunks`, and those after it that a read of `bytes` takes in.
+    fn first_few<'a>(&self, chunks: &'a [Chunk], bytes: u64) -> &'a [Chunk] {
         let start = chunks[0].offset;
-        let end_of = |chunk: &Chunk| chunk.offset + self.extent(chunk.length as usize);
-        let near = |chunk: &&Chunk| chunk.offset >= start && end_of(chunk) - start <= READ_BYTES;
-        let chunks = &chunks[..1 + chunks[1..].iter().take_while(near).count()];
-        let end = chunks.iter().map(end_of).max().unwrap_or(start);
+        let near = |chunk: &&Chunk| chunk.offset >= start && self.end_of(chunk) - start <= bytes;
+        &chunks[..1 + chunks[1..].iter().take_while(near).count()]
+    }
+
+    /// With a read for each, a large state on a busy disk took longer to load than promise 5 allows.
+    fn read_together(&self, file: &dyn File, chunks: &[Chunk]) -> VecDeque<Option<Bytes>> {
+        let start = chunks[0].offset;
+        let end = chunks.iter().map(|chunk| self.end_of(chunk)).max().unwrap_or(start);
         match envelope::read_exactly(file, start, end - start).map(Bytes::from) {
             Some(bytes) => chunks
                 .iter()

@@ -9,19 +9,22 @@ use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 /// At least the physical sector of any disk in use, and the page that buffered I/O writes.
 const BLOCK_BYTES: usize = 4096;
 /// A removed file's space is given back this much at a time, with a pause after each step.
 const RELEASE_BYTES: u64 = 1 << 20;
-const RELEASE_PAUSE: Duration = Duration::from_millis(2);
+const RELEASE_PAUSE: Duration = Duration::from_millis(8);
 
 /// A real directory, locked against other processes.
 pub struct Directory {
     path: PathBuf,
     /// Holds the lock, which is on the directory itself so that there is no lock file to lose.
     handle: fs::File,
+    /// How many files are being removed at this moment.
+    removals: AtomicU32,
 }
 
 impl Directory {
@@ -35,7 +38,23 @@ impl Directory {
         }
         let handle = fs::File::open(&path)?;
         rustix::fs::flock(&handle, FlockOperation::NonBlockingLockExclusive)?;
-        Ok(Directory { path, handle })
+        Ok(Directory { path, handle, removals: AtomicU32::new(0) })
+    }
+
+    /// A disk may discard a file's blocks as they are freed, and serve no sync meanwhile. Freed at once, the
+    /// segments of one trim held up the log for tens of milliseconds.
+    fn release_gently(&self, file: &fs::File) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        // It has another name, such as a backup's.
+        if metadata.nlink() > 0 {
+            return Ok(());
+        }
+        for steps_left in (1..metadata.len().div_ceil(RELEASE_BYTES)).rev() {
+            file.set_len(steps_left * RELEASE_BYTES)?;
+            // Removals that overlap are falling behind.
+            std::thread::sleep(RELEASE_PAUSE / self.removals.load(Relaxed).pow(2));
+        }
+        Ok(())
     }
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
@@ -86,29 +105,16 @@ impl Disk for Directory {
         let path = self.path.join(name);
         let file = OpenOptions::new().write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&path);
         fs::remove_file(path)?;
+        self.removals.fetch_add(1, Relaxed);
         // Whatever is left of it goes when it is closed.
-        _ = file.and_then(|file| release_gently(&file));
+        _ = file.and_then(|file| self.release_gently(&file));
+        self.removals.fetch_sub(1, Relaxed);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
-}
-
-/// A disk may discard a file's blocks as they are freed, and serve no sync meanwhile. Freed at once, the segments
-/// of one trim held up the log for tens of milliseconds.
-fn release_gently(file: &fs::File) -> io::Result<()> {
-    let metadata = file.metadata()?;
-    // It has another name, such as a backup's.
-    if metadata.nlink() > 0 {
-        return Ok(());
-    }
-    for steps_left in (1..metadata.len().div_ceil(RELEASE_BYTES)).rev() {
-        file.set_len(steps_left * RELEASE_BYTES)?;
-        std::thread::sleep(RELEASE_PAUSE);
-    }
-    Ok(())
 }
 
 struct RealFile {

@@ -304,6 +304,10 @@ impl Storage {
         self.log.spare_wanted()
     }
 
+    pub fn is_short_of_room(&self) -> bool {
+        self.log.room() < self.settings.segment_bytes / 2
+    }
+
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
         if self.log.still_wants(&spare) {
             return self.log.install(spare);

@@ -135,10 +135,15 @@ impl Writer {
         self.provide(self.end..end.max(self.end) + HEADER_BYTES as u64)
     }
 
-    /// The next segment, if it is time to prepare it.
+    /// How far the log can grow in the segments that there are.
+    pub fn room(&self) -> u64 {
+        self.segments.unbroken_to(self.end) - self.end
+    }
+
+    /// The next segment, if it is time to prepare it: a little before room is short, so that there is no hurry.
     pub fn spare_wanted(&mut self) -> Option<Spare> {
-        let next = self.segments.unbroken_to(self.end);
-        (next - self.end < self.segment_bytes / 2).then(|| self.spare_for(next))
+        let room = self.room();
+        (room < self.segment_bytes * 5 / 8).then(|| self.spare_for(self.end + room))
     }
 
     /// It does not if a segment had to be made in a hurry meanwhile, or the log was cut.

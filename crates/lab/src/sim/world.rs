@@ -100,6 +100,7 @@ struct Unpaced;
 
 impl Pace for Unpaced {
     fn spend(&mut self, _bytes: u64) {}
+    fn make_way(&mut self) {}
 }
 
 impl World {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use caulk_consensus::{Batch, Goods, Identity, Member, Offset, Pieces, Task, Time, Want};
 use caulk_storage::{Failure, ReadError, Reader, Spare};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
@@ -193,6 +194,7 @@ impl Open {
     }
 
     fn prepare_segment(&mut self, context: &mut Context) {
+        self.needs_spare.store(self.storage.is_short_of_room(), Relaxed);
         let due = match self.room {
             Room::Enough => true,
             Room::Preparing { .. } => false,
@@ -204,8 +206,9 @@ impl Open {
         let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted());
         let Some(spare) = wanted.flatten() else { return self.room = Room::Enough };
         self.room = Room::Preparing { full: !self.room.is_left() };
-        self.start(context, "prepare", Priority::Client, |pace| {
-            Outcome::Prepared(spare.prepare(&mut |bytes| pace.spend(bytes)))
+        let is_urgent = self.needs_spare.clone();
+        self.start(context, "prepare", Priority::Client, move |pace| {
+            Outcome::Prepared(spare.prepare(&mut |bytes| pay(pace, bytes, is_urgent.load(Relaxed))))
         });
     }
 
@@ -253,9 +256,10 @@ impl Open {
         }
         self.checkpointer.writing = true;
         let priority = if log.is_whole() { Priority::Checkpoint } else { self.repair_priority() };
+        let is_urgent = !self.consensus.is_serving() || !self.room.is_left();
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
         self.start(context, "checkpoint", priority, move |pace| {
-            let spend = &mut |bytes| pace.spend(bytes);
+            let spend = &mut |bytes| pay(pace, bytes, is_urgent);
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
@@ -329,6 +333,14 @@ impl Open {
         }
         Ok(read.ok())
     }
+}
+
+/// The node's thread blocks on the log, so whatever delays one write of it delays a request many times over.
+fn pay(pace: &mut dyn Pace, bytes: u64, is_urgent: bool) {
+    if !is_urgent {
+        pace.make_way();
+    }
+    pace.spend(bytes);
 }
 
 /// Damage after the first piece only ends the goods early.

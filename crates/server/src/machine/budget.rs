@@ -18,6 +18,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const FILE_BYTES: usize = 512;
 /// A sleeper looks again this often, in case the run directory was emptied.
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
+/// A job that makes way pauses this many times as long as it has worked, within these bounds.
+const PAUSE_PER_WORK: u32 = 15;
+const LONGEST_PAUSE: Duration = Duration::from_millis(10);
+const PAUSES_PER_JOB: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub(crate) struct Budget {
@@ -33,12 +37,18 @@ impl Budget {
     }
 
     pub fn claim(&self, priority: Priority) -> Claim<'_> {
-        Claim { budget: self, priority, give_up: None }
+        Claim {
+            budget: self,
+            priority,
+            give_up: None,
+            working_since: Instant::now(),
+            pauses_left: PAUSES_PER_JOB,
+        }
     }
 
     /// For optional work: no `spend` waits beyond `patience` from now.
     pub fn brief_claim(&self, patience: Duration) -> Claim<'_> {
-        Claim { budget: self, priority: Priority::Scrub, give_up: Some(Instant::now() + patience) }
+        Claim { give_up: Some(Instant::now() + patience), ..self.claim(Priority::Scrub) }
     }
 
     fn wait_for_turn(&self, class: usize, cost: Duration, give_up: Option<Instant>) {
@@ -95,6 +105,8 @@ pub(crate) struct Claim<'a> {
     budget: &'a Budget,
     priority: Priority,
     give_up: Option<Instant>,
+    working_since: Instant,
+    pauses_left: Duration,
 }
 
 impl Pace for Claim<'_> {
@@ -109,6 +121,13 @@ impl Pace for Claim<'_> {
             self.budget.wait_for_turn(class, cost, self.give_up);
             meters.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
         }
+        self.working_since = Instant::now();
+    }
+
+    fn make_way(&mut self) {
+        let pause = (self.working_since.elapsed() * PAUSE_PER_WORK).min(LONGEST_PAUSE).min(self.pauses_left);
+        self.pauses_left -= pause;
+        sleep(pause);
     }
 }
 
