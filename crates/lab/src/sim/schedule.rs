@@ -228,18 +228,11 @@ impl World {
         };
         // A deed that does not come is not waited for beyond a few commits.
         let mut commits_left: u32 = self.rng.pick(&[2, 4, 12]);
-        // Nor is a group in which nothing happens always given the time to form a trio.
-        let (lull, end) = (self.patience() / self.rng.pick(&[1, 2, 2, 4, 12]), self.now + self.patience());
-        while let Some((doer, deed)) = self.run_until(lull.min(end.saturating_sub(self.now)), |_, deed| {
-            deed == Committed || deed == Recovered || discriminant(&deed) == discriminant(&kind)
-        })? {
+        self.run_until(self.patience(), |_, deed| {
             left -= u32::from(discriminant(&deed) == discriminant(&kind));
             commits_left -= u32::from(deed == Committed && kind != Committed);
-            if left == 0 || commits_left == 0 {
-                return Ok(Some((doer, deed)));
-            }
-        }
-        Ok(None)
+            left == 0 || commits_left == 0
+        })
     }
 
     /// Hits `victim` just after it answered `asker`, and lets it recover behind the asker's back while the

@@ -112,8 +112,7 @@ impl Clients {
         if self.load.watches {
             self.tend_watchers(awake, &mut inputs);
         }
-        let holds_back = self.winding_down || leaders.is_empty() && self.rng.percent(80);
-        for _ in 0..if holds_back { 0 } else { self.rng.pick(&[1, 1, 2, 4]) } {
+        for _ in 0..if self.winding_down { 0 } else { self.rng.pick(&[1, 1, 2, 4]) } {
             let pool = if leaders.is_empty() || self.rng.percent(40) { awake } else { leaders };
             if let Some(member) =
                 self.rng.one_of(pool).filter(|&member| self.pending_on(member).count() < MAX_PENDING)
