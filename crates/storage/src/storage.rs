@@ -9,8 +9,8 @@ use crate::segments::{self, Segments, Spare, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, Draft, HEADER_BYTES, Memory, Reader, aside};
 use caulk_consensus::{
-    Checkpoint, Found, Holdings, Identity, Index, Leftovers, Offset, Pieces, Record, Reign, Remembered, Rng,
-    Run, Stage, Write,
+    Checkpoint, Found, Head, Holdings, Identity, Index, Leftovers, Offset, Pieces, Record, Reign, Remembered,
+    Rng, Run, Stage, Write,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -353,6 +353,8 @@ impl Storage {
             }
             Write::Save(record) => {
                 self.log.sync()?;
+                let head = record.head.filter(|_| record.refilling != Head::default());
+                self.log.unacknowledged_from = head.map_or(Offset::MAX, |head| head.end);
                 self.metadata.save(&*disk, *record)?;
                 if self.note.previous_run.take().is_some() {
                     self.note.store(memory)?;

@@ -36,6 +36,9 @@ pub struct Writer {
     end: Offset,
     /// Nothing has been written from here on.
     written_to: Offset,
+    /// From here on a new segment is filled even before the log's end. Past a recovering node's head, a gap with no
+    /// fill would look like entries that it had acknowledged, if it lost power before it had fetched them.
+    pub unacknowledged_from: Offset,
     /// Adjoining puts, gathered so that they are one write.
     pending: (Offset, Vec<u8>),
     /// The files in use, by their segment's start, and whether each awaits a sync.
@@ -46,7 +49,17 @@ pub struct Writer {
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
         let (pending, open) = Default::default();
-        Writer { segments, segment_bytes, end: 0, written_to: 0, pending, open, rng: Rng::new(seed) }
+        let unacknowledged_from = Offset::MAX;
+        Writer {
+            segments,
+            segment_bytes,
+            end: 0,
+            written_to: 0,
+            unacknowledged_from,
+            pending,
+            open,
+            rng: Rng::new(seed),
+        }
     }
 
     pub fn end(&self) -> Offset {
@@ -63,7 +76,7 @@ impl Writer {
 
     pub fn put(&mut self, start: Offset, bytes: &[u8]) -> Result<(), Failure> {
         let end = start + bytes.len() as u64;
-        self.provide(start..end)?;
+        self.provide(start..if end < self.unacknowledged_from { end } else { end + HEADER_BYTES as u64 })?;
         if end > self.end {
             self.make_room(end)?;
             self.end = end;
@@ -261,7 +274,8 @@ impl Writer {
 
     fn spare_for(&mut self, offset: Offset) -> Spare {
         let span = self.segments.gap_for(offset, self.segment_bytes);
-        Spare { segments: self.segments.clone(), name: self.temporary_name(), span, fill_from: self.end }
+        let fill_from = self.end.min(self.unacknowledged_from);
+        Spare { segments: self.segments.clone(), name: self.temporary_name(), span, fill_from }
     }
 
     fn flush(&mut self) -> Result<(), Failure> {
