@@ -152,6 +152,9 @@ impl Oracle {
             // A tear can leave less than a word of the fill, and then looks just like damage.
             let is_ambiguous =
                 matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_fill(member, &entry);
+            if is_ambiguous {
+                self.nodes[member].torn_unseen = self.nodes[member].torn_unseen.max(entry.identity.rank());
+            }
             let is_silent = is_silent || is_damage && self.is_hidden_by_a_drop(member, &entry);
             let (dropped, destroyed) =
                 (fate.dropped || is_silent, fate.destroyed || is_damage || is_ambiguous);
@@ -406,7 +409,7 @@ impl Oracle {
             let remembers = || known.taken_back >= rank && saved_head() >= Some(Head::of(entry.identity));
             known.end_hidden
                 || known.end_blurred.is_some()
-                || known.reached >= rank
+                || known.reached.max(known.torn_unseen) >= rank
                 || holds_more()
                 || self.has_ruined_copy(member, entry)
                 || remembers()

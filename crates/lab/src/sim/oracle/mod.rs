@@ -62,6 +62,8 @@ struct Known {
     reached: Rank,
     /// The highest entry that its disk held whole and then silently lost, since it last served.
     taken_back: Rank,
+    /// The highest entry that a tear has left looking like damage, since it last served.
+    torn_unseen: Rank,
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
@@ -220,7 +222,7 @@ impl Oracle {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();
-            (known.taken_back, known.has_lied) = Default::default();
+            (known.taken_back, known.torn_unseen, known.has_lied) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
         check_standing(member, &seen.before, status)?;
