@@ -6,8 +6,8 @@ use bytes::Bytes;
 /// Slow work. Each is answered by the `handle_*` call that it names, in any order.
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Read a slice of the entries after `after`, for a follower. `handle_catch_up`.
-    CatchUp { peer: Member, after: Identity, urgent: bool },
+    /// Read about `bytes` of the entries after `after`, for a follower. `handle_catch_up`.
+    CatchUp { peer: Member, after: Identity, bytes: u64, urgent: bool },
     /// Read the first part of `want` that is held, for a peer's repair. `handle_served`.
     Serve { peer: Member, want: Want, urgent: bool },
     /// Wait until the machine's budget allows a fetch of `bytes`. `handle_allowance`.

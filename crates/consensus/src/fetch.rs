@@ -3,6 +3,7 @@
 //! Each peer has at most one request out, so a transfer draws on all of them at their own speeds. A peer
 //! that refuses, or does not reply, is not asked for the same thing again for a while.
 
+use crate::stride::Stride;
 use crate::{MAX_MEMBERS, Member, Members, PerMember, Time, Want};
 use std::time::Duration;
 
@@ -10,12 +11,17 @@ use std::time::Duration;
 const MAX_REFUSALS: usize = 64;
 /// How far a peer's time limit may grow, as a multiple of the first.
 const MAX_PATIENCE: u32 = 16;
+/// A repair crawls if it gets fewer replies than this in a lap, which lasts four of the first time limits.
+const BRISK_REPLIES: u32 = 64;
 
 #[derive(Debug)]
 pub struct Fetcher {
     sources: PerMember<Source>,
     /// The first time limit for a reply, and how long a refusal is remembered.
     patience: Duration,
+    stride: Stride,
+    /// When this lap began, and the replies since.
+    lap: Option<(Time, u32)>,
 }
 
 #[derive(Debug, Default)]
@@ -36,7 +42,24 @@ struct Request {
 
 impl Fetcher {
     pub fn new(patience: Duration) -> Fetcher {
-        Fetcher { sources: PerMember::default(), patience }
+        Fetcher { sources: PerMember::default(), patience, stride: Stride::default(), lap: None }
+    }
+
+    /// How many slices to ask for at once.
+    pub fn stride(&self) -> u64 {
+        self.stride.slices()
+    }
+
+    /// A reply has brought something. A repair that crawls asks for more at once.
+    pub fn count_progress(&mut self, now: Time) {
+        let (began_at, replies) = self.lap.get_or_insert((now, 0));
+        *replies += 1;
+        if *began_at + self.patience * 4 <= now {
+            if *replies < BRISK_REPLIES {
+                self.stride.lengthen();
+            }
+            self.lap = Some((now, 0));
+        }
     }
 
     pub fn is_busy(&self, peer: Member) -> bool {
@@ -103,7 +126,7 @@ impl Fetcher {
 
     /// There is nothing left to fetch.
     pub fn rest(&mut self) {
-        self.sources = PerMember::default();
+        *self = Fetcher::new(self.patience);
     }
 
     pub fn expire(&mut self, peers: Members, now: Time) {
@@ -111,6 +134,9 @@ impl Fetcher {
             let source = &mut self.sources[peer];
             source.refusals.retain(|&(_, until)| now < until);
             if source.request.as_ref().and_then(|request| request.due).is_some_and(|due| due <= now) {
+                if source.slowness == MAX_PATIENCE {
+                    self.stride = Stride::default();
+                }
                 source.slowness = (source.slowness.max(1) * 2).min(MAX_PATIENCE);
                 self.refused(peer, now);
             }

@@ -21,6 +21,7 @@ mod rounds;
 mod ruling;
 mod seats;
 mod strain;
+mod stride;
 mod survey;
 #[cfg(test)]
 mod tests;

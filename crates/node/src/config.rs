@@ -26,7 +26,7 @@ pub struct Config {
     pub retain_bytes: u64,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
-    /// The unit of bulk work: one fetch, one read of the scrubber. Buffers and windows are multiples of it.
+    /// The unit of bulk work: one fetch (more if they crawl), one read of the scrubber. Buffers and windows are multiples of it.
     pub slice_bytes: u64,
     /// The usual size of a checkpoint's chunks. The same on every member.
     pub chunk_bytes: u64,

@@ -22,6 +22,7 @@ pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use job::{Done, Job, Pace, Priority};
 pub use node::Node;
 pub use replica::{
-    OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, describe_message, restore,
+    OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, describe_message, message_checksum,
+    restore,
 };
 pub use status::*;

@@ -183,7 +183,7 @@ impl Consensus {
         self.now = now;
         let Role::Leader(leadership) = &mut self.role else { return };
         let follower = &mut leadership.followers[peer];
-        follower.reading = false;
+        (follower.reading, follower.read_at) = (false, now);
         match batch {
             Some(batch) if batch.run.after == follower.sent && self.log.chain().contains(batch.run.last) => {
                 self.send_append(peer, Cargo::Entries(batch));
@@ -383,9 +383,15 @@ impl Consensus {
             let urgent = self.alive(leadership).len() < self.config.wide_quorum()
                 && leadership.trio.is_none()
                 || leadership.trio.is_some_and(|trio| trio.contains(peer));
-            self.out.start(Task::CatchUp { peer, after, urgent });
             if let Role::Leader(leadership) = &mut self.role {
-                leadership.followers[peer].reading = true;
+                let prompt = self.config.election_timeout / 4;
+                let slices = leadership.followers[peer].begin_read(self.log.end().end, self.now, prompt);
+                self.out.start(Task::CatchUp {
+                    peer,
+                    after,
+                    bytes: slices * self.config.slice_bytes,
+                    urgent,
+                });
             }
         }
     }

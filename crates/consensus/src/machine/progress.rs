@@ -1,6 +1,7 @@
 //! What a leader knows of one follower.
 
 use crate::message::{Ack, Fitness};
+use crate::stride::Stride;
 use crate::{Identity, Offset, Time};
 use std::time::Duration;
 
@@ -20,6 +21,10 @@ pub struct Progress {
     pub paused_until: Time,
     /// Entries are being read from disk for it.
     pub reading: bool,
+    /// When the last of those reads ended, and how far behind it was when that began.
+    pub read_at: Time,
+    lag_at_read: u64,
+    stride: Stride,
     /// It is owed an append even if there are no entries for it.
     pub due: bool,
     pub sent_at: Time,
@@ -56,6 +61,19 @@ impl Progress {
 
     pub fn lags_less_than(&self, span: Duration, now: Time) -> bool {
         self.caught_up_to.is_some_and(|at| now < at + span)
+    }
+
+    /// Returns how many slices to read. A follower that loses ground gets more, unless its link is what holds
+    /// it up: it took longer than `prompt` to want this read, and heartbeats queue behind what it is sent.
+    pub fn begin_read(&mut self, leaders_end: Offset, now: Time, prompt: Duration) -> u64 {
+        let lag = leaders_end.saturating_sub(self.sent.end);
+        if self.read_at + prompt < now {
+            self.stride = Stride::default();
+        } else if lag >= self.lag_at_read {
+            self.stride.lengthen();
+        }
+        (self.reading, self.lag_at_read) = (true, lag);
+        self.stride.slices()
     }
 
     pub fn acknowledged(&mut self, ack: Ack, leaders_end: Offset, now: Time) {

@@ -301,6 +301,7 @@ impl Consensus {
     /// What to fetch next: first the state, then the log.
     fn wants(&self) -> Vec<Want> {
         let (config, mut wants) = (&self.config, Vec::new());
+        let stride = self.repair.fetcher.stride();
         let holes = self.repair.unreadable.yet_to_come(self.wanted_holes());
         if self.log.rebuild_from().is_none() && !self.has_hope() {
             wants.push(Want::AnyCheckpoint);
@@ -315,7 +316,8 @@ impl Consensus {
                 continue;
             }
             let spans = lacking.ranges().iter().map(|pieces| pieces.start.into()..pieces.end.into());
-            let slices = spans.flat_map(|span| slices(span, config.slice_pieces.into())).take(LOOKAHEAD);
+            let slices =
+                spans.flat_map(|span| slices(span, stride * u64::from(config.slice_pieces))).take(LOOKAHEAD);
             wants.extend(
                 slices.map(|slice| Want::Pieces { at, pieces: slice.start as u32..slice.end as u32 }),
             );
@@ -324,7 +326,7 @@ impl Consensus {
             holes.iter().partition(|hole| hole.last.end <= self.log.trim().end);
         for holes in [below_trim, owed] {
             let slice_up = |hole: Run| {
-                slices(hole.span(), config.slice_bytes)
+                slices(hole.span(), stride * config.slice_bytes)
                     .map(move |span| Want::Entries { reign: hole.reign(), span })
             };
             wants.extend(holes.into_iter().flat_map(slice_up).take(LOOKAHEAD));
@@ -430,6 +432,7 @@ impl Consensus {
 
     fn on_progress(&mut self, from: Member) {
         self.repair.fetcher.delivered(from);
+        self.repair.fetcher.count_progress(self.now);
         self.repair.progress_at = self.now;
         self.retention.mark_is_stale(self.now);
     }

@@ -2,6 +2,7 @@
 
 use super::Consensus;
 use crate::message::{Note, Offer, Pin};
+use crate::stride::Stride;
 use crate::{Goods, Member, Task, Time, Want};
 use std::time::Duration;
 
@@ -35,17 +36,18 @@ impl Consensus {
 
     /// The first unbroken stretch of `want` that this node holds.
     fn held_part(&self, want: &Want) -> Option<Want> {
+        let most = Stride::LONGEST.slices();
         match want {
             Want::Entries { reign, span } => self.log.intact_of(*reign).runs().iter().find_map(|run| {
                 let start = span.start.max(run.after.end);
-                let span =
-                    start..span.end.min(run.last.end).min(start.saturating_add(self.config.slice_bytes));
+                let span = start
+                    ..span.end.min(run.last.end).min(start.saturating_add(most * self.config.slice_bytes));
                 (!span.is_empty()).then_some(Want::Entries { reign: *reign, span })
             }),
             Want::Pieces { at, pieces } => {
                 let held = self.log.checkpoints().iter().find(|checkpoint| checkpoint.at == *at)?;
                 let has = |piece: &u32| held.lacking().is_none_or(|lacking| !lacking.contains(*piece));
-                let mut asked = pieces.clone().take(self.config.slice_pieces as usize);
+                let mut asked = pieces.clone().take(most as usize * self.config.slice_pieces as usize);
                 let first = asked.find(has)?;
                 Some(Want::Pieces {
                     at: *at,

@@ -23,7 +23,7 @@ pub fn peer(input: &[u8]) {
             let mut body = packets[position].message.to_vec();
             body.truncate(body.len() - 8);
             edit(&mut body, edits);
-            body.extend(xxhash_rust::xxh3::xxh3_64_with_seed(&body, 1).to_le_bytes());
+            body.extend(caulk_node::message_checksum(&body));
             packets[position].message = body.into();
         }
         packets.into_iter().for_each(|packet| world.deliver(packet.to, Input::Message(packet)));

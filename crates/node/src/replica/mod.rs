@@ -28,7 +28,7 @@ use caulk_consensus::{
 use caulk_storage::{self as storage, Boot, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
 use packet::Packet;
-pub use packet::describe_message;
+pub use packet::{describe_message, message_checksum};
 use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::sync::Arc;

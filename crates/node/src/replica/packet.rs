@@ -38,6 +38,11 @@ pub fn describe_message(message: &[u8]) -> String {
     }
 }
 
+/// The bytes that end a message.
+pub fn message_checksum(body: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(body, VERSION).to_le_bytes()
+}
+
 impl Packet {
     /// TCP's own checksum is too weak for a vote or an acknowledgement to rest on.
     pub fn encode(&self) -> Bytes {
@@ -48,13 +53,12 @@ impl Packet {
         };
         let mut bytes =
             postcard::to_extend(self, Vec::with_capacity(cargo + 320)).expect("our own types encode");
-        bytes.extend_from_slice(&xxh3_64_with_seed(&bytes, VERSION).to_le_bytes());
+        bytes.extend_from_slice(&message_checksum(&bytes));
         bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Packet> {
         let (body, checksum) = bytes.split_last_chunk()?;
-        (xxh3_64_with_seed(body, VERSION).to_le_bytes() == *checksum)
-            .then(|| postcard::from_bytes(body).ok())?
+        (message_checksum(body) == *checksum).then(|| postcard::from_bytes(body).ok())?
     }
 }

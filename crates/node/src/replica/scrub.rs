@@ -19,6 +19,8 @@ const REST: Duration = Duration::from_secs(5);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
 const SLICES_PER_ROLL_CALL: u64 = 32;
+/// In the first pass, so that it ends soon even where each job is slow to start.
+const SLICES_PER_JOB: u64 = 32;
 
 pub struct Scrubber {
     place: Place,
@@ -33,7 +35,8 @@ pub struct Scrubber {
 enum Place {
     /// The log before this offset. The newest goes first: that is where a power loss does its harm.
     Log(Offset),
-    /// The first checkpoint from this offset on, from this piece.
+    /// The last checkpoint up to this offset, from this piece. Newer ones were read back when they were written,
+    /// and a pass that went on to them might never end.
     Checkpoint(Offset, u32),
     /// It stops where the segments ended when it began, or it would chase the writes for ever.
     Fill(Range<Offset>),
@@ -79,12 +82,12 @@ impl Open {
             VerifyOnStart::Budget => context.now() + TIME_ON_START,
             VerifyOnStart::Full => {
                 // Storage has just read the whole log.
-                self.scrubber.place = Place::Checkpoint(0, 0);
+                self.scrubber.place = Place::Checkpoint(Offset::MAX, 0);
                 Time::MAX
             }
         };
         while context.now() < until
-            && let Some(slice) = self.next_slice(context)
+            && let Some(slice) = self.next_slice(context, 1)
         {
             let scrubbed = slice(pace);
             context.counters.bytes_read_at_start += scrubbed.bytes;
@@ -93,31 +96,34 @@ impl Open {
         Ok(())
     }
 
-    /// The next slice to read, if it is time for one.
+    /// The next slices to read, if it is time for them.
     pub(super) fn slice_to_scrub(&mut self, context: &mut Context) -> Option<Slice> {
-        let slice = (self.scrubber.due_at <= context.now()).then(|| self.next_slice(context))??;
+        let slices = if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB };
+        let slice = (self.scrubber.due_at <= context.now()).then(|| self.next_slice(context, slices))??;
         self.scrubber.due_at = Time::MAX;
         Some(slice)
     }
 
     /// Returns `None`, having set when to look again, if there is nothing to read now.
-    fn next_slice(&mut self, context: &mut Context) -> Option<Slice> {
+    fn next_slice(&mut self, context: &mut Context, slices: u64) -> Option<Slice> {
         let (log, size) = (self.consensus.log(), context.config.slice_bytes);
         loop {
             self.scrubber.place = match self.scrubber.place.clone() {
                 Place::Log(before) => {
-                    match log.holdings().runs().iter().rfind(|run| run.after.end < before) {
+                    let runs = log.holdings().runs();
+                    match runs.iter().rfind(|run| run.after.end < before) {
                         Some(run) => {
                             let end = run.last.end.min(before);
-                            return Some(self.log_slice(end.saturating_sub(size)..end));
+                            let start = end.saturating_sub(slices * size).max(runs[0].after.end);
+                            return Some(self.log_slice(start..end, size));
                         }
-                        None => Place::Checkpoint(0, 0),
+                        None => Place::Checkpoint(Offset::MAX, 0),
                     }
                 }
-                Place::Checkpoint(from, piece) => {
-                    match log.checkpoints().iter().find(|held| held.is_whole() && held.at.end >= from) {
-                        Some(held) if held.at.end == from => {
-                            return Some(self.checkpoint_slice(held.at, piece, size));
+                Place::Checkpoint(upto, piece) => {
+                    match log.checkpoints().iter().rfind(|held| held.is_whole() && held.at.end <= upto) {
+                        Some(held) if held.at.end == upto => {
+                            return Some(self.checkpoint_slice(held.at, piece, slices * size));
                         }
                         Some(held) => Place::Checkpoint(held.at.end, 0),
                         None => Place::Fill(0..self.storage.unwritten().end),
@@ -132,7 +138,7 @@ impl Open {
                     let unwritten = self.storage.unwritten();
                     let (start, end) = (rest.start.max(unwritten.start), rest.end.min(unwritten.end));
                     if start < end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
-                        return Some(self.fill_slice(start..end, size));
+                        return Some(self.fill_slice(start..end, slices, size));
                     }
                     self.scrubber =
                         Scrubber { passes: self.scrubber.passes + 1, ..Scrubber::new(context.now() + REST) };
@@ -143,13 +149,17 @@ impl Open {
         }
     }
 
-    fn log_slice(&self, span: Range<Offset>) -> Slice {
+    fn log_slice(&self, span: Range<Offset>, size: u64) -> Slice {
         let reader = self.reader();
         Box::new(move |pace| {
-            let bytes = span.end - span.start;
-            pace.spend(bytes);
-            let doubt = (!reader.is_sound(span.clone())).then(|| Doubt::Log(span.clone()));
-            Scrubbed { next: Place::Log(span.start), bytes, doubt }
+            let (mut before, mut doubt) = (span.end, None);
+            while span.start < before && doubt.is_none() {
+                let slice = before.saturating_sub(size).max(span.start)..before;
+                before = slice.start;
+                pace.spend(slice.end - slice.start);
+                doubt = (!reader.is_sound(slice.clone())).then_some(Doubt::Log(slice));
+            }
+            Scrubbed { next: Place::Log(before), bytes: span.end - before, doubt }
         })
     }
 
@@ -157,23 +167,30 @@ impl Open {
         let checkpoints = self.storage.checkpoints().clone();
         Box::new(move |pace| {
             let mut bytes = 0;
-            let (bad, next) = checkpoints.verify(at, first, size, &mut |chunk| bytes += chunk);
-            pace.spend(bytes);
+            let (bad, next) = checkpoints.verify(at, first, size, &mut |chunk| {
+                bytes += chunk;
+                pace.spend(chunk);
+            });
             let pieces =
                 if bad.contains(0) { vec![0] } else { bad.ranges().iter().cloned().flatten().collect() };
-            let next =
-                next.map_or(Place::Checkpoint(at.end + 1, 0), |piece| Place::Checkpoint(at.end, piece));
+            let next = next.map_or(Place::Checkpoint(at.end.saturating_sub(1), 0), |piece| {
+                Place::Checkpoint(at.end, piece)
+            });
             Scrubbed { next, bytes, doubt: Some(Doubt::Pieces(at, pieces)) }
         })
     }
 
-    fn fill_slice(&self, rest: Range<Offset>, size: u64) -> Slice {
-        let (reader, span) = (self.reader(), rest.start..rest.end.min(rest.start + size));
+    fn fill_slice(&self, rest: Range<Offset>, slices: u64, size: u64) -> Slice {
+        let (reader, end) = (self.reader(), rest.end.min(rest.start + slices * size));
         Box::new(move |pace| {
-            let bytes = span.end - span.start;
-            pace.spend(bytes);
-            let doubt = (!reader.is_fill(span.clone())).then(|| Doubt::Fill(span.clone()));
-            Scrubbed { next: Place::Fill(span.end..rest.end), bytes, doubt }
+            let (mut from, mut doubt) = (rest.start, None);
+            while from < end && doubt.is_none() {
+                let slice = from..end.min(from + size);
+                from = slice.end;
+                pace.spend(slice.end - slice.start);
+                doubt = (!reader.is_fill(slice.clone())).then_some(Doubt::Fill(slice));
+            }
+            Scrubbed { next: Place::Fill(from..rest.end), bytes: from - rest.start, doubt }
         })
     }
 

@@ -6,7 +6,7 @@ use crate::api::{Level, Output};
 use crate::job::{Done, Job, Pace, Priority};
 use bytes::Bytes;
 use caulk_consensus::{Batch, Goods, Identity, Member, Offset, Pieces, Task, Time, Want};
-use caulk_storage::{Failure, ReadError, Reader, Spare};
+use caulk_storage::{Failure, ReadError, Reader, Spare, Suspect};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -100,13 +100,18 @@ impl Open {
 
     pub(super) fn start_task(&self, context: &mut Context, task: Task) {
         let slice = context.config.slice_bytes;
+        // A long stride waits for the budget slice by slice, so that more urgent work can come in between.
+        let spend = move |pace: &mut dyn Pace, bytes: u64| {
+            let draws = (bytes / slice).max(1);
+            (0..draws).for_each(|_| pace.spend(bytes.div_ceil(draws)));
+        };
         let for_peer = |urgent| if urgent { Priority::Quorum { lacking_bytes: 0 } } else { Priority::Repair };
         match task {
-            Task::CatchUp { peer, after, urgent } => {
+            Task::CatchUp { peer, after, bytes, urgent } => {
                 let reader = self.reader();
                 self.start(context, "catch-up", for_peer(urgent), move |pace| {
-                    let batch = reader.batch(after, Offset::MAX, slice);
-                    pace.spend(batch.as_ref().map_or(0, |batch| batch.run.bytes()));
+                    let batch = reader.batch(after, Offset::MAX, bytes);
+                    spend(pace, batch.as_ref().map_or(0, |batch| batch.run.bytes()));
                     Outcome::CaughtUp(peer, batch)
                 });
             }
@@ -119,13 +124,13 @@ impl Open {
                 };
                 self.start(context, "serve", for_peer(urgent), move |pace| {
                     let goods = read_goods(&reader, want);
-                    pace.spend(goods.as_ref().map_or(0, size_of_goods));
+                    spend(pace, goods.as_ref().map_or(0, size_of_goods));
                     Outcome::Served(peer, goods)
                 });
             }
             Task::Allowance { peer, bytes } => {
                 self.start(context, "fetch", self.repair_priority(), move |pace| {
-                    pace.spend(bytes);
+                    spend(pace, bytes);
                     Outcome::Allowed(peer)
                 })
             }
@@ -279,7 +284,12 @@ impl Open {
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Stored { peer, at, stored } => {
-                self.consensus.handle_stored(context.now(), peer, at, stored)
+                let has_failed = stored.is_none();
+                self.consensus.handle_stored(context.now(), peer, at, stored);
+                // No chunk can be stored without the manifest, and the scrubber reads only whole checkpoints.
+                if has_failed {
+                    self.examine(context, Suspect::Checkpoint { at, piece: 0 })?;
+                }
             }
             Outcome::Verified { at, bad } => self.consensus.handle_verified(context.now(), at, bad),
             Outcome::Searched { at, bad, manifest } => {
