@@ -17,8 +17,9 @@ unsynced writes in the process. It writes through and journals the old bytes. Th
 power loss is one function for both.
 
 **Speed.** Figures are from a busy 32-core machine. The first version took 400 steps for each crash, a good part of them clients
-asking a cluster that had no leader, or waiting out an episode in which nothing could happen. With fewer of both it is about
-210 steps and 1.7 ms of one core. The profile is flat (copying 10%, the allocator about 20% before mimalloc), so we stopped.
+asking a cluster that had no leader, or waiting out an episode in which nothing could happen. We cut both, which made
+the test lighter, and have put both back. That costs 28% more steps and 11% more time: 5.6 seeds a second on one core, not 6.1.
+The profile is flat (copying 10%, the allocator about 20% before mimalloc), so we stopped.
 A fault that takes the last copy of something is undone in 85% of seeds, or few runs would reach their later episodes.
 
 ## What it found
@@ -39,6 +40,17 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 The three without a script need a crash or a late job at one exact moment, which the scripts cannot say. Of the other
 scripts, four were seen to fail with their fix taken out again. `read_errors_that_pass` passed without the second look, so it tells the
 story and does not guard that fix; `loss_that_is_ruled_out` was not tried.
+
+## Slow jobs
+
+The fair phase had been given fast links and jobs, because seeds failed without. Putting each back, in the same 3,000 seeds: slow links
+failed none, late jobs 15, and the scrubber's own lateness 273. We had blamed the sizes, but the system was at fault:
+
+- A follower was sent one slice for each read, and a repair fetched one from each peer. Where a job starts late, that is less than
+  the clients write. Reading ahead needs the next entry's identity, and larger slices for all would cost memory and fairness where
+  nothing is wrong. So only a transfer that is getting nowhere doubles its stride, up to 16 slices (`stride.rs`).
+- The scrubber's first pass read one slice for each job. It now reads 32, and draws on the budget for each.
+- That alone left 367 failures in 6,000 seeds: the pass went on to each newer checkpoint, for ever. It now goes from the newest back.
 
 ## Wrong guesses
 

@@ -20,9 +20,9 @@ impl World {
         self.calm();
         self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
         self.setup.hazards.spare_last_copy = false;
-        // Slow links and late jobs are faults too. With tiny slices, they move less than the clients write.
-        self.network.latency = self.network.latency.min(millis(1));
-        self.setup.timing.job = self.setup.timing.job.min(millis(1));
+        if self.pins_lapse_within_a_transfer() {
+            self.setup.timing.job = self.setup.timing.job.min(millis(1));
+        }
         let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
         self.run_for(stalls.fold(self.now, Duration::max) - self.now)?;
         if self.rng.percent(50) {
@@ -171,6 +171,12 @@ impl World {
         self.must_resume(self.running(), "the followers of a crashed leader, over slow links,")?;
         self.network.distant = Default::default();
         Ok(())
+    }
+
+    /// Whether the clients write all that a pin may keep (R9) in the few jobs that the shortest transfer takes.
+    fn pins_lapse_within_a_transfer(&self) -> bool {
+        let (config, timing) = (&self.setup.config, self.setup.timing);
+        config.pin_bytes <= 8 << 10 && config.retain_bytes <= 32 << 10 && self.setup.load.pause < timing.job
     }
 
     /// Whether the log is trimmed much faster than a pin fills up, and a slow link still carries the load.

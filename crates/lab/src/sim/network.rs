@@ -27,7 +27,7 @@ pub struct Weather {
 }
 
 pub struct Network {
-    pub latency: Duration,
+    latency: Duration,
     pub weather: Weather,
     /// Messages to and from these members take this much longer.
     pub distant: (Members, Duration),

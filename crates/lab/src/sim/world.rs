@@ -14,7 +14,9 @@ use super::trace::{Detail, Trace, note, standing};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
-use caulk_node::{ClusterId, Config, Founding, Job, Level, Node, Output, Pace, Role, State, Status};
+use caulk_node::{
+    ClusterId, Config, Founding, Job, Level, Node, Output, Pace, Priority, Role, State, Status,
+};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -430,7 +432,11 @@ impl World {
                 self.clients.handle_watch_closed(stream);
             }
             Output::Job(job) => {
-                let slowest = self.setup.timing.job * if self.rng.percent(3) { 10 } else { 1 };
+                let slowest = match job.priority {
+                    Priority::Scrub => self.setup.config.election_timeout / 2,
+                    _ if self.rng.percent(3) => self.setup.timing.job * 10,
+                    _ => self.setup.timing.job,
+                };
                 let start = at + self.rng.up_to(slowest);
                 self.schedule(start, Event::Job { member, life: self[member].life, job });
             }
