@@ -1,6 +1,6 @@
 //! What consensus asks of its node besides writes and messages, and what it has to tell.
 
-use crate::{Grounds, Identity, Loss, Member, Members, Run, Term, Want};
+use crate::{Grounds, Identity, Loss, Member, Members, Offset, Run, Term, Want};
 use bytes::Bytes;
 
 /// Slow work. Each is answered by the `handle_*` call that it names, in any order.
@@ -8,8 +8,9 @@ use bytes::Bytes;
 pub enum Task {
     /// Read about `bytes` of the entries after `after`, for a follower. `handle_catch_up`.
     CatchUp { peer: Member, after: Identity, bytes: u64, urgent: bool },
-    /// Read the first part of `want` that is held, for a peer's repair. `handle_served`.
-    Serve { peer: Member, want: Want, urgent: bool },
+    /// Read the first part of `want` that is held, for a peer's repair, and the reigns that follow it
+    /// up to `until`. `handle_served`.
+    Serve { peer: Member, want: Want, until: Offset, urgent: bool },
     /// Wait until the machine's budget allows a fetch of `bytes`. `handle_allowance`.
     Allowance { peer: Member, bytes: u64 },
     /// Check and write pieces of a checkpoint that `peer` sent. `handle_stored`.

@@ -11,8 +11,6 @@ use std::time::Duration;
 const MAX_REFUSALS: usize = 64;
 /// How far a peer's time limit may grow, as a multiple of the first.
 const MAX_PATIENCE: u32 = 16;
-/// A repair crawls if it gets fewer replies than this in a lap, which lasts four of the first time limits.
-const BRISK_REPLIES: u32 = 64;
 
 #[derive(Debug)]
 pub struct Fetcher {
@@ -20,8 +18,6 @@ pub struct Fetcher {
     /// The first time limit for a reply, and how long a refusal is remembered.
     patience: Duration,
     stride: Stride,
-    /// When this lap began, and the replies since.
-    lap: Option<(Time, u32)>,
 }
 
 #[derive(Debug, Default)]
@@ -42,7 +38,7 @@ struct Request {
 
 impl Fetcher {
     pub fn new(patience: Duration) -> Fetcher {
-        Fetcher { sources: PerMember::default(), patience, stride: Stride::default(), lap: None }
+        Fetcher { sources: PerMember::default(), patience, stride: Stride::default() }
     }
 
     /// How many slices to ask for at once.
@@ -52,14 +48,7 @@ impl Fetcher {
 
     /// A reply has brought something. A repair that crawls asks for more at once.
     pub fn count_progress(&mut self, now: Time) {
-        let (began_at, replies) = self.lap.get_or_insert((now, 0));
-        *replies += 1;
-        if *began_at + self.patience * 4 <= now {
-            if *replies < BRISK_REPLIES {
-                self.stride.lengthen();
-            }
-            self.lap = Some((now, 0));
-        }
+        self.stride.count_step(now, self.patience * 2);
     }
 
     pub fn is_busy(&self, peer: Member) -> bool {
@@ -135,7 +124,7 @@ impl Fetcher {
             source.refusals.retain(|&(_, until)| now < until);
             if source.request.as_ref().and_then(|request| request.due).is_some_and(|due| due <= now) {
                 if source.slowness == MAX_PATIENCE {
-                    self.stride = Stride::default();
+                    self.stride.shorten();
                 }
                 source.slowness = (source.slowness.max(1) * 2).min(MAX_PATIENCE);
                 self.refused(peer, now);

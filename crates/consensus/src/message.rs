@@ -165,7 +165,13 @@ pub enum Want {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Goods {
     Entries(Batch),
-    Pieces { at: Identity, first: u32, pieces: Vec<Bytes> },
+    Pieces {
+        at: Identity,
+        first: u32,
+        pieces: Vec<Bytes>,
+    },
+    /// Entries of a later reign than the one asked for, within the same span. They are not the reply.
+    Sequel(Batch),
 }
 
 /// What a node asks its sources not to delete yet.
@@ -191,7 +197,7 @@ impl Message {
                 Cargo::Entries(batch) => Some(batch),
                 _ => None,
             },
-            Body::Note(Note::Fetched(Goods::Entries(batch))) => Some(batch),
+            Body::Note(Note::Fetched(Goods::Entries(batch) | Goods::Sequel(batch))) => Some(batch),
             _ => None,
         }
     }

@@ -1,22 +1,39 @@
 //! How many slices one job moves.
 //!
-//! A peer is sent one read at a time, so where each job is slow to start, a slice for each can be less than the
-//! clients write. The transfer would then never end. Only one that is getting nowhere takes longer strides.
+//! A peer is sent one read at a time, so where jobs are slow to start, or the link is long, a slice for each can be
+//! less than the clients write. The transfer would then never end. Only one that crawls takes longer strides.
+
+use crate::Time;
+use std::time::Duration;
+
+/// Twice as many fit a link's queue.
+pub const MOST_SLICES: u64 = 16;
+/// A transfer crawls if it takes fewer steps than this in a lap.
+const BRISK_STEPS: u32 = 32;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stride {
     doublings: u32,
+    /// When this lap began, and the steps since.
+    lap: Option<(Time, u32)>,
 }
 
 impl Stride {
-    /// It fits a link's queue twice.
-    pub const LONGEST: Stride = Stride { doublings: 4 };
-
-    pub fn slices(self) -> u64 {
+    pub fn slices(&self) -> u64 {
         1 << self.doublings
     }
 
-    pub fn lengthen(&mut self) {
-        self.doublings = Stride::LONGEST.doublings.min(self.doublings + 1);
+    pub fn count_step(&mut self, now: Time, lap: Duration) {
+        let (began_at, steps) = self.lap.get_or_insert((now, 0));
+        *steps += 1;
+        if *began_at + lap <= now {
+            self.doublings = MOST_SLICES.ilog2().min(self.doublings + u32::from(*steps < BRISK_STEPS));
+            self.lap = Some((now, 0));
+        }
+    }
+
+    /// The link cannot carry so much in time.
+    pub fn shorten(&mut self) {
+        *self = Stride { doublings: self.doublings.saturating_sub(1), lap: None };
     }
 }

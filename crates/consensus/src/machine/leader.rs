@@ -365,7 +365,9 @@ impl Consensus {
         let window = WINDOW_SLICES * self.config.slice_bytes;
         while let Some(leadership) = self.leadership() {
             let follower = &leadership.followers[peer];
-            let (after, in_flight) = (follower.sent, follower.in_flight());
+            // However long a stride is, it counts as one slice here, so that the next can follow it.
+            let beyond_a_slice = (follower.stride.slices() - 1) * self.config.slice_bytes;
+            let (after, in_flight) = (follower.sent, follower.in_flight().saturating_sub(beyond_a_slice));
             if after == self.log.end() || in_flight >= window || self.now < follower.paused_until {
                 return;
             }
@@ -384,14 +386,9 @@ impl Consensus {
                 && leadership.trio.is_none()
                 || leadership.trio.is_some_and(|trio| trio.contains(peer));
             if let Role::Leader(leadership) = &mut self.role {
-                let prompt = self.config.election_timeout / 4;
-                let slices = leadership.followers[peer].begin_read(self.log.end().end, self.now, prompt);
-                self.out.start(Task::CatchUp {
-                    peer,
-                    after,
-                    bytes: slices * self.config.slice_bytes,
-                    urgent,
-                });
+                let slices = leadership.followers[peer].begin_read(self.now, self.config.election_timeout);
+                let bytes = slices * self.config.slice_bytes;
+                self.out.start(Task::CatchUp { peer, after, bytes, urgent });
             }
         }
     }

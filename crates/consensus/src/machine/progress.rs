@@ -21,10 +21,9 @@ pub struct Progress {
     pub paused_until: Time,
     /// Entries are being read from disk for it.
     pub reading: bool,
-    /// When the last of those reads ended, and how far behind it was when that began.
+    /// When the last of those reads ended.
     pub read_at: Time,
-    lag_at_read: u64,
-    stride: Stride,
+    pub stride: Stride,
     /// It is owed an append even if there are no entries for it.
     pub due: bool,
     pub sent_at: Time,
@@ -63,16 +62,14 @@ impl Progress {
         self.caught_up_to.is_some_and(|at| now < at + span)
     }
 
-    /// Returns how many slices to read. A follower that loses ground gets more, unless its link is what holds
-    /// it up: it took longer than `prompt` to want this read, and heartbeats queue behind what it is sent.
-    pub fn begin_read(&mut self, leaders_end: Offset, now: Time, prompt: Duration) -> u64 {
-        let lag = leaders_end.saturating_sub(self.sent.end);
-        if self.read_at + prompt < now {
-            self.stride = Stride::default();
-        } else if lag >= self.lag_at_read {
-            self.stride.lengthen();
+    /// Returns how many slices to read. They are fewer if the link is slow to take them, for the follower hears
+    /// nothing else meanwhile.
+    pub fn begin_read(&mut self, now: Time, election_timeout: Duration) -> u64 {
+        if self.read_at + election_timeout / 2 < now {
+            self.stride.shorten();
         }
-        (self.reading, self.lag_at_read) = (true, lag);
+        self.stride.count_step(now, election_timeout);
+        self.reading = true;
         self.stride.slices()
     }
 
@@ -87,6 +84,9 @@ impl Progress {
         if ack.upto.end >= self.goal.0 {
             self.caught_up_to = Some(if ack.upto.end >= leaders_end { now } else { self.goal.1 });
             self.goal = (leaders_end, now);
+        }
+        if ack.upto.end >= leaders_end {
+            self.stride = Stride::default();
         }
     }
 

@@ -325,11 +325,7 @@ impl Consensus {
         let (below_trim, owed): (Vec<Run>, Vec<Run>) =
             holes.iter().partition(|hole| hole.last.end <= self.log.trim().end);
         for holes in [below_trim, owed] {
-            let slice_up = |hole: Run| {
-                slices(hole.span(), stride * config.slice_bytes)
-                    .map(move |span| Want::Entries { reign: hole.reign(), span })
-            };
-            wants.extend(holes.into_iter().flat_map(slice_up).take(LOOKAHEAD));
+            wants.extend(slice_up(&holes, stride * config.slice_bytes, stride > 1));
         }
         wants
     }
@@ -417,6 +413,7 @@ impl Consensus {
                     self.on_progress(from);
                 }
             }
+            Goods::Sequel(batch) => self.fill_holes(&batch),
             Goods::Pieces { at, first, pieces } => {
                 let wanted =
                     |lacking: &Pieces| lacking.contains(first) && lacking.contains(0) == (first == 0);
@@ -505,4 +502,25 @@ impl Consensus {
 fn slices(span: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
     (span.start / size..span.end.div_ceil(size))
         .map(move |n| (n * size).max(span.start)..((n + 1) * size).min(span.end))
+}
+
+/// The first slices of `holes`. With `across_reigns`, adjoining holes share one, under the first one's reign: a
+/// log of many short reigns would otherwise take a round trip for each.
+fn slice_up(holes: &[Run], size: u64, across_reigns: bool) -> Vec<Want> {
+    let mut wants = Vec::new();
+    for (reign, span) in
+        holes.iter().flat_map(|hole| slices(hole.span(), size).map(|span| (hole.reign(), span)))
+    {
+        let is_full = wants.len() == LOOKAHEAD;
+        match wants.last_mut() {
+            Some(Want::Entries { span: last, .. })
+                if across_reigns && last.end == span.start && span.start % size != 0 =>
+            {
+                last.end = span.end
+            }
+            _ if is_full => break,
+            _ => wants.push(Want::Entries { reign, span }),
+        }
+    }
+    wants
 }

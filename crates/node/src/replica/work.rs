@@ -10,6 +10,9 @@ use caulk_storage::{Failure, ReadError, Reader, Spare, Suspect};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+/// The most reigns that follow the one which a peer has asked for.
+const MAX_SEQUELS: usize = 64;
+
 type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 struct Finished {
@@ -19,7 +22,7 @@ struct Finished {
 
 enum Outcome {
     CaughtUp(Member, Result<Batch, ReadError>),
-    Served(Member, Result<Goods, ReadError>),
+    Served(Member, Result<Goods, ReadError>, Vec<Batch>),
     Allowed(Member),
     Stored { peer: Member, at: Identity, stored: Option<Vec<Range<u32>>> },
     Verified { at: Identity, bad: Pieces },
@@ -115,7 +118,8 @@ impl Open {
                     Outcome::CaughtUp(peer, batch)
                 });
             }
-            Task::Serve { peer, want, urgent } => {
+            Task::Serve { peer, want, until, urgent } => {
+                let log = self.reader();
                 let reader = match want {
                     Want::Entries { reign, .. } => {
                         self.storage.reader(&self.consensus.log().intact_of(reign))
@@ -124,8 +128,12 @@ impl Open {
                 };
                 self.start(context, "serve", for_peer(urgent), move |pace| {
                     let goods = read_goods(&reader, want);
-                    spend(pace, goods.as_ref().map_or(0, size_of_goods));
-                    Outcome::Served(peer, goods)
+                    let sequels = match &goods {
+                        Ok(Goods::Entries(batch)) => read_sequels(&log, batch.run.last, until),
+                        _ => Vec::new(),
+                    };
+                    spend(pace, goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels));
+                    Outcome::Served(peer, goods, sequels)
                 });
             }
             Task::Allowance { peer, bytes } => {
@@ -277,10 +285,11 @@ impl Open {
                 context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.run.bytes());
                 self.consensus.handle_catch_up(context.now(), peer, batch);
             }
-            Outcome::Served(peer, goods) => {
+            Outcome::Served(peer, goods, sequels) => {
                 let goods = self.unless_suspect(context, goods)?;
-                context.counters.bytes_served += goods.as_ref().map_or(0, size_of_goods);
-                self.consensus.handle_served(context.now(), peer, goods);
+                context.counters.bytes_served +=
+                    goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels);
+                self.consensus.handle_served(context.now(), peer, goods, sequels);
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Stored { peer, at, stored } => {
@@ -370,9 +379,19 @@ fn read_goods(reader: &Reader, want: Want) -> Result<Goods, ReadError> {
     }
 }
 
+/// Damage only ends them early: it is met again when it is asked for by name.
+fn read_sequels(reader: &Reader, after: Identity, until: Offset) -> Vec<Batch> {
+    let read = |after: Identity| (after.end < until).then(|| reader.batch(after, until, u64::MAX).ok())?;
+    std::iter::successors(read(after), |batch| read(batch.run.last)).take(MAX_SEQUELS).collect()
+}
+
+fn size_of_batches(batches: &[Batch]) -> u64 {
+    batches.iter().map(|batch| batch.run.bytes()).sum()
+}
+
 fn size_of_goods(goods: &Goods) -> u64 {
     match goods {
-        Goods::Entries(batch) => batch.run.bytes(),
+        Goods::Entries(batch) | Goods::Sequel(batch) => batch.run.bytes(),
         Goods::Pieces { pieces, .. } => pieces.iter().map(|piece| piece.len() as u64).sum(),
     }
 }
