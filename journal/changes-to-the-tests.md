@@ -17,6 +17,11 @@ someone who did not write the change checks it. These are the changes that could
 | Nor need it spare an entry in a block that could not be read | No reader could have had those bytes | Sound |
 | That holds until the entry is mended, and not only until its node serves | A node can serve without meeting the block (seed 3109038) | Sound: it ends as soon as the disk shows the entry |
 | A node also doubts an entry that it had written whole, that its disk then took back, and up to which it has saved its head | Its memo had shown it that entry. With a majority in doubt, no node can tell this from a commit of which the others dropped their copies, so any safe system refuses | Sound. Alone on 64ab23f, it passes the six seeds in question and still fails the three whose refusals were needless. It trusts a saved head only as far as the node truly wrote, and only until it serves |
+| A node witnesses only as far as its log ended when it was last proven | The oracle took a recovery's target, which the node may never have written, for its log | Sound: a mark still counts, and so does all that a proven node answers for |
+| A node doubts an entry of which it has a ruined copy, also past a gap | The system has counted those since 964c849, and must | Sound: it is judged from the bytes, and a majority must still doubt |
+| A torn entry counts as destroyed once damage has hidden its fill | It then looks finished and ruined | **Tightened.** A wipe or an older copy counted too, though it leaves nothing to mistake |
+| A mark that names a cut entry is excused on any node whose disk has lied since it served | A memo can bring that mark back at a later start, when there is no fault to note it | Sound: the mark must be on the disk, and the entry uncommitted and gone. A mark that is not lowered before a cut still fails on honest disks |
+| A rack outage need not end if a survivor was still filling in a jump, and no running node has some entry | With slow links the outage struck that early. No system can serve without the entry, and fewer than three are healthy | Not yet checked |
 | A ruined header beyond a dropped write counts as dropped | It is, byte for byte, damage to unwritten space | Sound: the disk must have lied first |
 | Only a node that has recovered is barred from voting, and only while the reign lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | **Undone** |

@@ -48,7 +48,9 @@ failed none, late jobs 15, and the scrubber's own lateness 273. We had blamed th
 
 - A follower was sent one slice for each read, and a repair fetched one from each peer. Where a job starts late, that is less than
   the clients write. Reading ahead needs the next entry's identity, and larger slices for all would cost memory and fairness where
-  nothing is wrong. So only a transfer that is getting nowhere doubles its stride, up to 16 slices (`stride.rs`).
+  nothing is wrong. So only a transfer that crawls doubles its stride, up to 16 slices (`stride.rs`). Our first rule for followers,
+  to double while one loses ground, left one that gained too slowly, and one behind a long link. And a fetch stopped at the end of a
+  reign, so a log of 56 reigns took a round trip for each. A long stride now crosses them.
 - The scrubber's first pass read one slice for each job. It now reads 32, and draws on the budget for each.
 - That alone left 367 failures in 6,000 seeds: the pass went on to each newer checkpoint, for ever. It now goes from the newest back.
 

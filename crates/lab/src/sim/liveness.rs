@@ -107,6 +107,7 @@ impl World {
             promises == 0
         })?;
         note!(self, Story, "== rack outage of {rack:?}");
+        let is_catching_up = !everyone.except(rack).except(self.serving()).is_empty();
         self.tally.add("checks that two survivors and one more resume", 1);
         for member in rack.iter() {
             // This leaves at least one copy of the metadata: a node without any must wait for all five.
@@ -126,7 +127,16 @@ impl World {
         }
         let returning = self.rng.subset(rack, 1);
         self.start_all(returning)?;
-        self.must_resume(self.running(), "two survivors and one that returned")
+        match self.must_resume(self.running(), "two survivors and one that returned") {
+            // A survivor that has jumped (R9) is not healthy yet, and the only copies of what it lacks may be away.
+            Err(Stop::NeedlessRefusal(_))
+                if is_catching_up && !self.oracle.has_every_entry(self.running()) =>
+            {
+                self.tally.add("rack outages that took the only copies of an entry", 1);
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     fn injure_sparing_metadata(&mut self, member: Member) {

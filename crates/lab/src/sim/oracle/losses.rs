@@ -67,6 +67,15 @@ impl Oracle {
         self.setup.everyone().filter(|member| self.holds(member, entry))
     }
 
+    /// Whether `group` has a copy of each committed entry that one of them still owes.
+    pub fn has_every_entry(&self, group: Members) -> bool {
+        let trim = group.iter().map(|member| self.nodes[member].trim).min().unwrap_or_default();
+        self.ledger
+            .committed_after(trim)
+            .iter()
+            .all(|entry| group.iter().any(|member| self.holds(member, entry)))
+    }
+
     /// For [`Oracle::weigh`] to compare with after a fault.
     pub fn before_fault(&self, member: Member) -> Before {
         let entries = self.survey(member);
@@ -122,7 +131,8 @@ impl Oracle {
             || matches!(cause, Cause::Injury(Injury::Wipe)) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild();
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
-        let is_disguised = |entry: &&Rc<Written>| is_injury && !self.shows_fill(member, entry);
+        let is_local = matches!(cause, Cause::Injury(Injury::At(..) | Injury::Unreadable(_)));
+        let is_disguised = |entry: &&Rc<Written>| is_local && !self.shows_fill(member, entry);
         let disguised = before.torn.iter().filter(is_disguised).cloned().collect();
         Effect { cause, reopened_end, lost, disguised, is_fatal }
     }
