@@ -9,8 +9,12 @@ impl Command {
         let Command::Op(op) = self else { return Ok(()) };
         op.validate(max_txn_ops)?;
         if let Op::Txn(txn) = op {
-            Writes::of(&txn.success)?;
-            Writes::of(&txn.failure)?;
+            for branch in [&txn.success, &txn.failure] {
+                // The usual branch has one plain step, which cannot clash with another.
+                if matches!(branch[..], [Op::Txn(_)] | [_, _, ..]) {
+                    Writes::of(branch)?;
+                }
+            }
         }
         Ok(())
     }
@@ -37,6 +41,11 @@ impl Command {
     pub fn bytes(&self) -> usize {
         if let Command::Op(op) = self { op.bytes() } else { 0 }
     }
+
+    /// The first key that it names.
+    pub fn first_key(&self) -> Option<&[u8]> {
+        if let Command::Op(op) = self { op.first_key() } else { None }
+    }
 }
 
 impl Txn {
@@ -47,6 +56,18 @@ impl Txn {
 }
 
 impl Op {
+    fn first_key(&self) -> Option<&[u8]> {
+        match self {
+            Op::Range(range) => Some(&range.keys.key),
+            Op::Put(put) => Some(&put.key),
+            Op::Delete(delete) => Some(&delete.keys.key),
+            Op::Txn(txn) => match txn.compares.first() {
+                Some(compare) => Some(&compare.keys.key),
+                None => txn.ops().next()?.first_key(),
+            },
+        }
+    }
+
     fn any(&self, test: &impl Fn(&Op) -> bool) -> bool {
         if let Op::Txn(txn) = self { txn.ops().any(|op| op.any(test)) } else { test(self) }
     }

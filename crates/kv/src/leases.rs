@@ -131,4 +131,8 @@ impl Item for Arc<[u8]> {
     fn fence(&self) -> Self {
         self.clone()
     }
+
+    fn spelling(key: &[u8]) -> &[u8] {
+        key
+    }
 }

@@ -9,7 +9,6 @@ use crate::codec::{Malformed, Sink, Source};
 use crate::tree::Item;
 use bytes::Bytes;
 use std::sync::Arc;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Where in the log an entry was written.
 pub type Place = u64;
@@ -151,8 +150,8 @@ impl Item for Record {
         Record::key(self).into()
     }
 
-    fn tag(key: &[u8]) -> Option<u32> {
-        Some(xxh3_64(key) as u32)
+    fn spelling(key: &[u8]) -> &[u8] {
+        key
     }
 }
 

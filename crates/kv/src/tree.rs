@@ -3,10 +3,15 @@
 //! A clone is O(1), so checkpoints and long reads work on a snapshot while writes go on; a node that no
 //! snapshot shares is changed in place. Branches know how many items lie under each child, which makes the
 //! size of a range, and so every page of a list, cost O(log n).
+//!
+//! A look-up's time goes into missing the cache. So keys that lie outside their items are seldom compared: a
+//! leaf has a hash of each, and a branch eight bytes of each. And [`Tree::warm`] lets many look-ups wait together.
 
 use std::borrow::Borrow;
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The most items in a leaf, and children in a branch. Every node but the root has at least a quarter.
 const WIDTH: usize = 32;
@@ -19,14 +24,14 @@ pub(crate) trait Item: Clone {
     fn key(&self) -> &Self::Key;
     fn fence(&self) -> Self::Fence;
 
-    /// A hash of a key that lies outside its item, where each comparison is likely to miss the cache.
-    fn tag(_: &Self::Key) -> Option<u32> {
-        None
+    /// Bytes that sort as the key does. A key that is cheap to compare need give none.
+    fn spelling(_: &Self::Key) -> &[u8] {
+        &[]
     }
 }
 
-/// An item, and its key's tag.
-type Slot<T> = (Option<u32>, T);
+/// An item, and its key's [`tag`].
+type Slot<T> = (u32, T);
 
 #[derive(Clone)]
 pub(crate) struct Tree<T: Item> {
@@ -37,13 +42,22 @@ pub(crate) struct Tree<T: Item> {
 #[derive(Clone)]
 enum Node<T: Item> {
     Leaf(Vec<Slot<T>>),
-    Branch(Vec<Child<T>>),
+    Branch(Branch<T>),
+}
+
+#[derive(Clone)]
+struct Branch<T: Item> {
+    children: Vec<Child<T>>,
+    /// The fences of all children but the first begin with the same bytes, this many.
+    shared: usize,
 }
 
 #[derive(Clone)]
 struct Child<T: Item> {
     /// No key under this child is lower, unless it is the first of its whole level.
     fence: T::Fence,
+    /// The fence's [`head`] after the shared bytes.
+    head: u64,
     len: usize,
     node: Arc<Node<T>>,
 }
@@ -64,9 +78,31 @@ impl<T: Item> Tree<T> {
         loop {
             match node {
                 Node::Leaf(items) => return search(items, key).ok().map(|at| &items[at].1),
-                Node::Branch(children) => node = &children[route(children, key)].node,
+                Node::Branch(branch) => node = &branch.children[branch.route(key)].node,
             }
         }
+    }
+
+    /// Draws the way to these keys into the cache, and returns the items that probably have them. It goes a step
+    /// at a time for all, in loops so short that the processor waits for many loads at once.
+    pub fn warm<'t, 'k>(&'t self, keys: impl Iterator<Item = &'k T::Key>) -> Vec<&'t T>
+    where
+        T::Key: 'k,
+    {
+        let mut walks: Vec<_> = keys.map(|key| (key, &*self.root)).collect();
+        while let Some((_, Node::Branch(_))) = walks.first() {
+            for (key, node) in &mut walks {
+                let Node::Branch(branch) = node else { unreachable!("siblings are of one height") };
+                *node = &branch.children[branch.route(key)].node;
+            }
+            black_box(walks.iter().fold(0, |all, (_, node)| all ^ node.width()));
+            black_box(walks.iter().fold(0, |all, (_, node)| all ^ node.touch()));
+        }
+        let find = |(key, node): (_, &'t Node<T>)| {
+            let (Node::Leaf(items), tag) = (node, tag::<T>(key)) else { return None };
+            items.iter().find(|slot| slot.0 == tag).map(|(_, item)| item)
+        };
+        walks.into_iter().filter_map(find).collect()
     }
 
     /// The caller must leave the item's key as it is.
@@ -75,9 +111,9 @@ impl<T: Item> Tree<T> {
         loop {
             match Arc::make_mut(node) {
                 Node::Leaf(items) => return search(items, key).ok().map(|at| &mut items[at].1),
-                Node::Branch(children) => {
-                    let at = route(children, key);
-                    node = &mut children[at].node;
+                Node::Branch(branch) => {
+                    let at = branch.route(key);
+                    node = &mut branch.children[at].node;
                 }
             }
         }
@@ -89,10 +125,10 @@ impl<T: Item> Tree<T> {
         loop {
             match node {
                 Node::Leaf(items) => return rank + search(items, key).unwrap_or_else(|at| at),
-                Node::Branch(children) => {
-                    let at = route(children, key);
-                    rank += count(&children[..at]);
-                    node = &children[at].node;
+                Node::Branch(branch) => {
+                    let at = branch.route(key);
+                    rank += count(&branch.children[..at]);
+                    node = &branch.children[at].node;
                 }
             }
         }
@@ -121,7 +157,7 @@ impl<T: Item> Tree<T> {
         loop {
             match node {
                 Node::Leaf(items) => return &items[rank..],
-                Node::Branch(children) => {
+                Node::Branch(Branch { children, .. }) => {
                     let mut at = 0;
                     while rank >= children[at].len {
                         rank -= children[at].len;
@@ -140,7 +176,7 @@ impl<T: Item> Tree<T> {
         self.len += usize::from(replaced.is_none());
         if let Some(right) = overflow {
             let left = std::mem::replace(root, Node::Leaf(Vec::new()));
-            *root = Node::Branch(vec![left.into_child(), right]);
+            *root = Node::Branch(Branch::new(vec![left.into_child(), right]));
         }
         replaced
     }
@@ -148,8 +184,8 @@ impl<T: Item> Tree<T> {
     pub fn remove(&mut self, key: &T::Key) -> Option<T> {
         let removed = Arc::make_mut(&mut self.root).remove(key)?;
         self.len -= 1;
-        if let Node::Branch(children) = &*self.root
-            && let [only] = &children[..]
+        if let Node::Branch(branch) = &*self.root
+            && let [only] = &branch.children[..]
         {
             self.root = only.node.clone();
         }
@@ -161,16 +197,28 @@ impl<T: Item> Node<T> {
     fn width(&self) -> usize {
         match self {
             Node::Leaf(items) => items.len(),
-            Node::Branch(children) => children.len(),
+            Node::Branch(branch) => branch.children.len(),
+        }
+    }
+
+    /// Reads a word here and there, which brings in the rest. The result means nothing.
+    fn touch(&self) -> usize {
+        match self {
+            Node::Leaf(items) => items.iter().step_by(4).fold(0, |all, slot| all ^ slot.0 as usize),
+            Node::Branch(branch) => branch
+                .children
+                .get(1)
+                .and_then(|child| child.spelling().first())
+                .map_or(0, |&byte| byte.into()),
         }
     }
 
     fn into_child(self) -> Child<T> {
         let (fence, len) = match &self {
             Node::Leaf(items) => (items[0].1.fence(), items.len()),
-            Node::Branch(children) => (children[0].fence.clone(), count(children)),
+            Node::Branch(Branch { children, .. }) => (children[0].fence.clone(), count(children)),
         };
-        Child { fence, len, node: Arc::new(self) }
+        Child { fence, head: 0, len, node: Arc::new(self) }
     }
 
     /// Returns the item replaced, and a new right sibling if this node had to split.
@@ -179,18 +227,19 @@ impl<T: Item> Node<T> {
             Node::Leaf(items) => match search(items, item.key()) {
                 Ok(at) => return (Some(std::mem::replace(&mut items[at].1, item)), None),
                 Err(at) => {
-                    items.insert(at, (T::tag(item.key()), item));
+                    items.insert(at, (tag::<T>(item.key()), item));
                     at
                 }
             },
-            Node::Branch(children) => {
-                let at = route(children, item.key());
-                let child = &mut children[at];
+            Node::Branch(branch) => {
+                let at = branch.route(item.key());
+                let child = &mut branch.children[at];
                 let (replaced, overflow) = Arc::make_mut(&mut child.node).insert(item);
                 child.len += usize::from(replaced.is_none());
                 let Some(right) = overflow else { return (replaced, None) };
                 child.len -= right.len;
-                children.insert(at + 1, right);
+                branch.children.insert(at + 1, right);
+                branch.note_heads();
                 at + 1
             }
         };
@@ -206,20 +255,24 @@ impl<T: Item> Node<T> {
         }
         (self.width() > WIDTH).then(|| match self {
             Node::Leaf(items) => Node::Leaf(split(items, keep)).into_child(),
-            Node::Branch(children) => Node::Branch(split(children, keep)).into_child(),
+            Node::Branch(branch) => {
+                let right = Branch::new(split(&mut branch.children, keep));
+                branch.note_heads();
+                Node::Branch(right).into_child()
+            }
         })
     }
 
     fn remove(&mut self, key: &T::Key) -> Option<T> {
         match self {
             Node::Leaf(items) => search(items, key).ok().map(|at| items.remove(at).1),
-            Node::Branch(children) => {
-                let at = route(children, key);
-                let child = &mut children[at];
+            Node::Branch(branch) => {
+                let at = branch.route(key);
+                let child = &mut branch.children[at];
                 let removed = Arc::make_mut(&mut child.node).remove(key)?;
                 child.len -= 1;
                 if child.node.width() < WIDTH / 4 {
-                    merge(children, at.saturating_sub(1));
+                    branch.merge(at.saturating_sub(1));
                 }
                 Some(removed)
             }
@@ -227,32 +280,78 @@ impl<T: Item> Node<T> {
     }
 }
 
-/// Joins a child with the next, and parts them again evenly if that is too much for one node.
-fn merge<T: Item>(children: &mut Vec<Child<T>>, at: usize) {
-    let right = children.remove(at + 1);
-    let left = &mut children[at];
-    left.len += right.len;
-    let node = Arc::make_mut(&mut left.node);
-    match (&mut *node, Arc::unwrap_or_clone(right.node)) {
-        (Node::Leaf(items), Node::Leaf(more)) => items.extend(more),
-        (Node::Branch(children), Node::Branch(more)) => children.extend(more),
-        _ => unreachable!("siblings are of one height"),
+impl<T: Item> Branch<T> {
+    fn new(children: Vec<Child<T>>) -> Branch<T> {
+        let mut branch = Branch { children, shared: 0 };
+        branch.note_heads();
+        branch
     }
-    if let Some(right) = node.split_if_wide(node.width() / 2) {
-        left.len -= right.len;
-        children.insert(at + 1, right);
+
+    /// After any change to the list of children.
+    fn note_heads(&mut self) {
+        let fenced = &mut self.children[1..];
+        let Some((first, last)) = fenced.first().zip(fenced.last()) else { return };
+        self.shared = first.spelling().iter().zip(last.spelling()).take_while(|(a, b)| a == b).count();
+        for child in fenced {
+            child.head = head(&child.spelling()[self.shared..]);
+        }
     }
+
+    /// The child under which `key` belongs.
+    fn route(&self, key: &T::Key) -> usize {
+        let fenced = &self.children[1..];
+        let (spelling, shared) = (T::spelling(key), &fenced[0].spelling()[..self.shared]);
+        match spelling.strip_prefix(shared).map(head) {
+            Some(head) => fenced.partition_point(|child| {
+                if child.head == head { child.fence.borrow() <= key } else { child.head < head }
+            }),
+            None if spelling < shared => 0,
+            None => fenced.len(),
+        }
+    }
+
+    /// Joins a child with the next, and parts them again evenly if that is too much for one node.
+    fn merge(&mut self, at: usize) {
+        let right = self.children.remove(at + 1);
+        let left = &mut self.children[at];
+        left.len += right.len;
+        let node = Arc::make_mut(&mut left.node);
+        match (&mut *node, Arc::unwrap_or_clone(right.node)) {
+            (Node::Leaf(items), Node::Leaf(more)) => items.extend(more),
+            (Node::Branch(branch), Node::Branch(more)) => {
+                branch.children.extend(more.children);
+                branch.note_heads();
+            }
+            _ => unreachable!("siblings are of one height"),
+        }
+        if let Some(right) = node.split_if_wide(node.width() / 2) {
+            left.len -= right.len;
+            self.children.insert(at + 1, right);
+        }
+        self.note_heads();
+    }
+}
+
+impl<T: Item> Child<T> {
+    fn spelling(&self) -> &[u8] {
+        T::spelling(self.fence.borrow())
+    }
+}
+
+/// The first eight bytes, padded with zeros. Where two heads differ, they sort as the bytes do.
+fn head(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0)))
+}
+
+fn tag<T: Item>(key: &T::Key) -> u32 {
+    xxh3_64(T::spelling(key)) as u32
 }
 
 /// A key that is present is found by its tag, with one comparison.
 fn search<T: Item>(items: &[Slot<T>], key: &T::Key) -> Result<usize, usize> {
-    let tagged =
-        T::tag(key).and_then(|tag| items.iter().position(|slot| slot.0 == Some(tag) && slot.1.key() == key));
+    let tag = tag::<T>(key);
+    let tagged = items.iter().position(|slot| slot.0 == tag && slot.1.key() == key);
     tagged.map_or_else(|| items.binary_search_by(|(_, item)| item.key().cmp(key)), Ok)
-}
-
-fn route<T: Item>(children: &[Child<T>], key: &T::Key) -> usize {
-    children[1..].partition_point(|child| child.fence.borrow() <= key)
 }
 
 fn count<T: Item>(children: &[Child<T>]) -> usize {
@@ -262,15 +361,22 @@ fn count<T: Item>(children: &[Child<T>]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::LeaseId;
     use std::collections::BTreeSet;
 
-    type Pair = (u64, LeaseId);
+    type Key = Arc<[u8]>;
+
+    /// Keys that are prefixes of each other, that differ only far in, and that end in zeros.
+    fn key(number: u16) -> Key {
+        let stems: [&[u8]; 4] = [b"", b"\0", b"/registry/pods/", b"/registry/pods/of/one/long/name/"];
+        let digits =
+            std::iter::successors(Some(number / 4), |rest| Some(rest / 3)).take_while(|&rest| rest > 0);
+        stems[usize::from(number % 4)].iter().copied().chain(digits.map(|rest| (rest % 3) as u8)).collect()
+    }
 
     /// Returns the height.
-    fn check_shape(node: &Node<Pair>, is_root: bool) -> usize {
+    fn check_shape(node: &Node<Key>, is_root: bool) -> usize {
         assert!(node.width() <= WIDTH && (is_root || node.width() >= WIDTH / 4));
-        let Node::Branch(children) = node else { return 0 };
+        let Node::Branch(Branch { children, .. }) = node else { return 0 };
         let heights: BTreeSet<usize> = children.iter().map(|child| check_shape(&child.node, false)).collect();
         assert_eq!(heights.len(), 1);
         heights.first().unwrap() + 1
@@ -279,20 +385,21 @@ mod tests {
     #[test]
     fn it_agrees_with_a_plain_set_and_its_snapshots_never_change() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut tree, mut set, mut snapshots) = (Tree::<Pair>::default(), BTreeSet::new(), Vec::new());
+        let (mut tree, mut set, mut snapshots) = (Tree::<Key>::default(), BTreeSet::new(), Vec::new());
         for step in 0..120_000 {
             // It grows to three levels, shrinks to nearly nothing, and does so again.
             let growing = step / 30_000 % 2 == 0;
-            let item = (rng.u64(..4000), LeaseId(0));
+            let item = key(rng.u16(..4000));
+            assert!(!set.contains(&item) || tree.warm([&*item].into_iter()) == [&item]);
             if rng.u8(..200) < if growing { 170 } else { 1 } {
-                assert_eq!(tree.insert(item).is_none(), set.insert(item));
+                assert_eq!(tree.insert(item.clone()).is_none(), set.insert(item.clone()));
             } else {
                 assert_eq!(tree.remove(&item), set.take(&item));
             }
             assert_eq!((tree.get(&item), tree.len()), (set.get(&item), set.len()));
             if step % 500 == 0 {
                 let rank = tree.rank(&item);
-                assert_eq!(rank, set.range(..item).count());
+                assert_eq!(rank, set.range(..item.clone()).count());
                 assert!(tree.slice(rank..tree.len().min(rank + 70)).eq(set.range(item..).take(70)));
                 check_shape(&tree.root, true);
                 snapshots.push((tree.clone(), set.clone()));

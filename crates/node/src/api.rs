@@ -41,6 +41,12 @@ pub enum Request {
     MoveLeader(Member),
 }
 
+impl Request {
+    pub(crate) fn first_key(&self) -> Option<&[u8]> {
+        if let Request::Kv { command, .. } = self { command.first_key() } else { None }
+    }
+}
+
 #[derive(Debug)]
 pub enum Reply {
     Kv(kv::Response),

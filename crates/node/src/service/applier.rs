@@ -150,12 +150,11 @@ impl Applier {
                 follows = replica.end() == state.at && commit.end < enough;
                 break;
             };
-            for entry in entries(&batch).take_while(|entry| entry.identity.index <= commit.index) {
-                let observe = |change| self.recent.push(change);
-                if state.apply(&entry, known(entry.identity), &mut duties, observe).is_err() {
-                    (follows, failure) = (false, Some(Failure::Malformed(entry.identity)));
-                    break;
-                }
+            let committed = entries(&batch).take_while(|entry| entry.identity.index <= commit.index);
+            if let Err(at) =
+                state.apply_all(committed, &mut known, &mut duties, |change| self.recent.push(change))
+            {
+                (follows, failure) = (false, Some(Failure::Malformed(at)));
             }
         }
         if follows && state.at.end >= enough {
@@ -288,11 +287,7 @@ fn replay(mut state: State, reader: &Reader, commit: Identity, slice: u64, pace:
                 Err(ReadError::Absent) if state.at.end > start => break,
                 Err(error) => return Err(Failure::Unreadable(error)),
             };
-            for entry in entries(&batch) {
-                state
-                    .apply(&entry, None, &mut duties, drop)
-                    .map_err(|_| Failure::Malformed(entry.identity))?;
-            }
+            state.apply_all(entries(&batch), |_| None, &mut duties, drop).map_err(Failure::Malformed)?;
         }
         Ok(())
     };

@@ -40,11 +40,40 @@ impl State {
         State { store, at, last_record: at.index, reign_ends: VecDeque::new() }
     }
 
-    /// `known` spares the leader decoding its own entry, and lets both of its stores share the records.
-    pub fn apply(
+    /// Stops before the first entry that cannot be applied, and names it. `known` spares the leader decoding its
+    /// own entries, and lets both of its stores share the records.
+    pub fn apply_all(
+        &mut self,
+        entries: impl Iterator<Item = Entry>,
+        mut known: impl FnMut(Identity) -> Option<Effects>,
+        duties: &mut Duties,
+        mut observe: impl FnMut(Change),
+    ) -> Result<(), Identity> {
+        let mut decoded = entries.map(|entry| {
+            let effects = match &entry.content {
+                Content::Data(payload) => known(entry.identity).or_else(|| Effects::decode(payload).ok()),
+                _ => None,
+            };
+            (entry, effects)
+        });
+        let mut group = Vec::new();
+        loop {
+            group.extend(decoded.by_ref().take(Store::LOOK_AHEAD));
+            if group.is_empty() {
+                return Ok(());
+            }
+            let changes = group.iter().flat_map(|(_, effects)| effects).flat_map(Effects::changes);
+            self.store.expect(changes.map(|(record, _)| record.key()));
+            for (entry, effects) in group.drain(..) {
+                self.apply(&entry, effects, duties, &mut observe).map_err(|Malformed| entry.identity)?;
+            }
+        }
+    }
+
+    fn apply(
         &mut self,
         entry: &Entry,
-        known: Option<Effects>,
+        effects: Option<Effects>,
         duties: &mut Duties,
         observe: impl FnMut(Change),
     ) -> Result<(), Malformed> {
@@ -56,8 +85,8 @@ impl State {
                 self.store.apply_trim(to.end);
                 duties.trim = Some(*to);
             }
-            Content::Data(payload) => {
-                let effects = known.map_or_else(|| Effects::decode(payload), Ok)?;
+            Content::Data(_) => {
+                let effects = effects.ok_or(Malformed)?;
                 self.store.apply(&effects, observe)?;
                 if effects.calls_for_checkpoint() {
                     duties.checkpoint = Some((entry.identity, self.store.clone()));

@@ -55,6 +55,10 @@ impl Office {
                 break;
             }
             rest -= next;
+            if drafting.results.len().is_multiple_of(Store::LOOK_AHEAD) {
+                let coming = std::iter::once(&work).chain(&self.queue.ready).take(Store::LOOK_AHEAD);
+                drafting.tip.expect(coming.filter_map(|work| work.request.first_key()));
+            }
             self.queue.parked.extend(drafting.execute(work, cx));
             if drafting.draft.bytes() >= full || drafting.results.len() >= MAX_COMMANDS {
                 break;
