@@ -1,19 +1,24 @@
-//! The node's thread: take in all that is at hand, step once, send what came of it, sleep.
+//! The node's thread: take in all that is at hand, step once, send what came of it, serve clients, sleep.
 //!
-//! A step blocks while the log syncs. Meanwhile requests gather in the inbox and messages in the sockets, and
+//! A step blocks while the log syncs. Meanwhile requests and messages gather in the sockets, and
 //! they share the next sync. That is all the batching there is on this side of the node.
 
 use crate::handle::{Asker, Delivery, Handle, Input, Watcher};
 use crate::machine::{Alarm, Budget, Jobs, Monotonic};
 use crate::net::Port;
 use crate::peer::{Event, Greeter, Links};
+use crate::understudy::Understudy;
 use anyhow::Result;
-use caulk_node::{Config, Level, Machine, Node, Output, RequestId, StreamId};
+use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId, Time};
 use std::collections::HashMap;
-use std::pin::pin;
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+use tokio::task::{LocalSet, yield_now};
 
 /// How long a start may wait for the budget, to verify more than it must.
 const VERIFY_PATIENCE: Duration = Duration::from_millis(500);
@@ -32,31 +37,63 @@ pub(crate) struct Launch {
 
 impl Launch {
     /// Opens the node and drives it on the calling thread, until it is told to stop.
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, runtime: &Runtime, understudy: &Understudy) -> Result<()> {
         let Launch { config, machine, budget, greeter, ports, handle } = self;
         let node = Node::open(config, machine, &mut budget.brief_claim(VERIFY_PATIENCE))?;
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .thread_name("job")
-            // A few more, for looking up names.
-            .max_blocking_threads(Jobs::MAX_THREADS + 16)
-            .build_local(Default::default())?;
-        // A spawned task is woken without a system call. The future given to `block_on` is not.
-        let result = runtime.block_on(runtime.spawn_local(async {
-            let driver = Driver {
-                node,
-                links: Links::start(greeter, ports),
-                jobs: Jobs::new(budget),
-                handle,
-                askers: HashMap::new(),
-                watchers: HashMap::new(),
-                requests: 0,
-                misplaced: None,
-            };
-            driver.run().await
-        }));
-        runtime.shutdown_background();
-        result?
+        let mut tasks = Tasks { runtime, links: LocalSet::new() };
+        let _context = (runtime.enter(), tasks.links.enter());
+        let mut driver = Driver {
+            node,
+            links: Links::start(greeter, ports),
+            jobs: Jobs::new(budget),
+            alarm: Alarm::new()?,
+            handle,
+            askers: HashMap::new(),
+            watchers: HashMap::new(),
+            requests: 0,
+            misplaced: None,
+            events: Vec::new(),
+            inputs: Vec::new(),
+            deliveries: Vec::new(),
+        };
+        while understudy.cover(|| driver.step()).is_continue() {
+            match driver.node.nap_until() {
+                Some(until) => tasks.nap(until),
+                None => tasks.run_until(driver.rest()),
+            }
+        }
+        // Closing the node's files may block too.
+        understudy.take_over();
+        Ok(())
+    }
+}
+
+/// What runs between two steps.
+struct Tasks<'a> {
+    runtime: &'a Runtime,
+    /// These stay on the node's thread, whichever drives the runtime.
+    links: LocalSet,
+}
+
+impl Tasks<'_> {
+    /// Unlike `LocalSet::run_until`, this lets the links read what has come before it asks `done`.
+    fn run_until(&mut self, done: impl Future<Output = ()>) {
+        let mut done = pin!(done);
+        self.runtime.block_on(poll_fn(|context| {
+            let _ = Pin::new(&mut self.links).poll(context);
+            done.as_mut().poll(context)
+        }))
+    }
+
+    /// Sleeps deaf, since to wake for a call costs more than to carry it out.
+    fn nap(&mut self, until: Time) {
+        self.run_until(yield_now());
+        std::thread::sleep(until.saturating_sub(Monotonic.now()));
+        // Once to learn which sockets are ready, and once for the clients' tasks to read them.
+        self.run_until(async {
+            yield_now().await;
+            yield_now().await;
+        });
     }
 }
 
@@ -64,42 +101,46 @@ struct Driver {
     node: Node,
     links: Rc<Links>,
     jobs: Jobs,
+    alarm: Alarm,
     handle: Handle,
     askers: HashMap<RequestId, Asker>,
     watchers: HashMap<StreamId, Watcher>,
     requests: u64,
     /// As last logged.
     misplaced: Option<String>,
+    // Empty between steps, and kept for their memory.
+    events: Vec<Event>,
+    inputs: Vec<Input>,
+    deliveries: Vec<Delivery>,
 }
 
 impl Driver {
-    async fn run(mut self) -> Result<()> {
-        let mut alarm = Alarm::new()?;
-        let (mut events, mut inputs, mut deliveries) = (Vec::new(), Vec::new(), Vec::new());
-        loop {
-            self.links.events.collect(&mut events);
-            for event in events.drain(..) {
-                match event {
-                    Event::Message(from, message) => self.node.handle_message(from, message),
-                    Event::Link { peer, up } => self.node.handle_link(peer, up),
-                }
+    fn step(&mut self) -> ControlFlow<()> {
+        self.links.events.collect(&mut self.events);
+        for event in self.events.drain(..) {
+            match event {
+                Event::Message(from, message) => self.node.handle_message(from, message),
+                Event::Link { peer, up } => self.node.handle_link(peer, up),
             }
-            self.handle.0.inbox.collect(&mut inputs);
-            for input in inputs.drain(..) {
-                if matches!(input, Input::Stop) {
-                    return Ok(());
-                }
-                self.take_in(input);
-            }
-            self.node.step();
-            while let Some(output) = self.node.poll_output() {
-                deliveries.extend(self.carry_out(output));
-            }
-            // In this order, so that no client is answered by a node whose status does not yet show why.
-            self.publish_status();
-            self.handle.0.outbox.post_all(&mut deliveries);
-            self.rest(&mut alarm).await;
         }
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.handle.0.inbox.collect(&mut inputs);
+        for input in inputs.drain(..) {
+            if matches!(input, Input::Stop) {
+                return ControlFlow::Break(());
+            }
+            self.take_in(input);
+        }
+        self.inputs = inputs;
+        self.node.step();
+        while let Some(output) = self.node.poll_output() {
+            let delivery = self.carry_out(output);
+            self.deliveries.extend(delivery);
+        }
+        // In this order, so that no client is answered by a node whose status does not yet show why.
+        self.publish_status();
+        self.handle.0.outbox.post_all(&mut self.deliveries);
+        ControlFlow::Continue(())
     }
 
     fn publish_status(&mut self) {
@@ -170,18 +211,18 @@ impl Driver {
 
     /// Returns when there is work, but never before the links have had a turn. They must send what this step
     /// made; and after a slow sync, the next step must see the heartbeats that arrived, not only the time.
-    async fn rest(&self, alarm: &mut Alarm) {
-        let deadline = self.node.deadline().min(caulk_node::Clock::now(&Monotonic) + LONGEST_SLEEP);
+    async fn rest(&mut self) {
+        let deadline = self.node.deadline().min(Monotonic.now() + LONGEST_SLEEP);
         let mut work = pin!(async {
             tokio::select! {
                 biased;
                 () = self.links.events.arrival() => {}
                 () = self.handle.0.inbox.arrival() => {}
-                () = alarm.until(deadline) => {}
+                () = self.alarm.until(deadline) => {}
             }
         });
-        match std::future::poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
-            Poll::Ready(()) => tokio::task::yield_now().await,
+        match poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+            Poll::Ready(()) => yield_now().await,
             Poll::Pending => work.await,
         }
     }

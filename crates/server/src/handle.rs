@@ -1,6 +1,6 @@
-//! The node, as the threads that serve clients see it.
+//! The node, as the tasks that serve clients see it.
 //!
-//! The node lives on a thread of its own, which blocks in every sync. What is asked of it goes through a
+//! They may run on another thread than the node, which blocks in every sync. What is asked of it goes through a
 //! mailbox; what it says about itself is published after each step, and so can be read while it is stuck.
 
 use crate::mailbox::Mailbox;
@@ -207,7 +207,7 @@ impl Handle {
         published.opened = true;
     }
 
-    /// Runs among the clients' tasks, so that a batch of answers costs one wake-up across threads.
+    /// Runs among the clients' tasks, so that a batch of answers costs at most one wake-up across threads.
     pub(crate) async fn deliver(self) {
         let mut batch = Vec::new();
         loop {

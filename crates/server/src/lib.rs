@@ -1,6 +1,6 @@
 //! Sockets, threads and etcd's wire around a node.
 //!
-//! [`serve`] puts the parts together. `driver` runs the node on a thread of its own, with its `peer` links and
+//! [`serve`] puts the parts together. `driver` runs the node, with its `peer` links and an `understudy`,
 //! on the real `machine`. `front` takes clients' connections and hands their requests to `client` or `admin`,
 //! which reach the node through a [`Handle`]. `dial` is the other end, for programs.
 
@@ -25,6 +25,7 @@ mod restore;
 mod serve;
 mod settings;
 mod tls;
+mod understudy;
 
 pub use handle::{Glance, Handle, MemberInfo, WatchReceiver, WatchSender};
 pub use net::Stream;

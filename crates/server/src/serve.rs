@@ -1,27 +1,30 @@
 //! `caulk serve`, from its flags to its clean stop.
 //!
-//! The calling thread serves clients, a second one drives the node and its links, and jobs come and go.
+//! One thread drives the node, its links and its clients. The calling thread is its understudy, and jobs come and go.
 
 use crate::driver::Launch;
 use crate::front::{Front, Offer};
 use crate::handle::{Handle, Input};
-use crate::machine::{Budget, MeteredDisk, Monotonic, RunDir};
+use crate::machine::{Budget, Jobs, MeteredDisk, Monotonic, RunDir};
 use crate::net::Port;
 use crate::peer::Greeter;
 use crate::process::{self, StopSignals};
 use crate::settings::{Roster, ServeArgs, Url};
 use crate::tls::Tls;
+use crate::understudy::Understudy;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::storage::{Directory, Disk};
 use caulk_node::{Machine, Role, Status};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 /// How long each step of a clean stop may take. Giving up is safe: it is no worse than a crash.
 const STOP_STEP: Duration = Duration::from_secs(1);
+/// The most that clients' tasks are run before the sockets are looked at, and the node may step.
+const TASKS_PER_TURN: u32 = 256;
 
 /// Runs a node until SIGTERM or Ctrl-C. It reaches its data directory through what `wrap_disk` returns.
 ///
@@ -66,17 +69,16 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     let budget = Budget::new(run_dir, args.storage.recovery_budget, meters);
     let launch = Launch { config, machine, budget, greeter, ports, handle: handle.clone() };
 
-    let runtime = client_runtime(args.tuning.client_threads.into())?;
-    let result = runtime.block_on(async {
-        let front = Arc::new(Front::new(&args, client_tls, handle.clone()));
-        for (ports, offer) in [(client_ports, Offer::Everything), (monitoring_ports, Offer::Monitoring)] {
-            ports.into_iter().for_each(|port| drop(tokio::spawn(front.clone().listen(port, offer))));
-        }
-        tokio::spawn(handle.clone().deliver());
-        supervise(launch, &front).await.with_context(|| format!("cannot run on {}", data_dir.display()))
-    });
-    runtime.shutdown_background();
-    result
+    let front = Arc::new(Front::new(&args, client_tls, handle));
+    let offers = [(client_ports, Offer::Everything), (monitoring_ports, Offer::Monitoring)];
+    let runtime = Arc::new(runtime(args.tuning.client_threads.into())?);
+    for (ports, offer) in offers {
+        ports.into_iter().for_each(|port| drop(runtime.spawn(front.clone().listen(port, offer))));
+    }
+    let result = run(launch, front, &runtime);
+    // To drop it would wait for jobs, and one may hang in the disk.
+    std::mem::forget(runtime);
+    result.with_context(|| format!("cannot run on {}", data_dir.display()))
 }
 
 /// Locks it against other processes, and makes it if there is none.
@@ -112,16 +114,31 @@ fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: 
     Ok(())
 }
 
-fn client_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
+fn runtime(threads: usize) -> std::io::Result<Runtime> {
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    builder.worker_threads(threads).max_blocking_threads(8).thread_name("client").enable_all().build()
+    // A few more than the jobs need, for looking up names and for encoding large answers.
+    builder.worker_threads(threads).max_blocking_threads(Jobs::MAX_THREADS + 24).thread_name("job");
+    builder.event_interval(TASKS_PER_TURN).enable_all().build()
 }
 
-async fn supervise(launch: Launch, front: &Front) -> Result<()> {
-    let handle = launch.handle.clone();
-    let mut signals = StopSignals::catch()?;
-    let (finish, mut finished) = oneshot::channel();
-    std::thread::Builder::new().name("node".into()).spawn(|| finish.send(launch.run()))?;
+fn run(launch: Launch, front: Arc<Front>, runtime: &Arc<Runtime>) -> Result<()> {
+    let (handle, understudy) = (launch.handle.clone(), Arc::new(Understudy::new()));
+    let signals = runtime.block_on(async { StopSignals::catch() })?;
+    runtime.spawn(handle.clone().deliver());
+    let (finish, finished) = oneshot::channel();
+    let cast = (runtime.clone(), understudy.clone());
+    std::thread::Builder::new()
+        .name("node".into())
+        .spawn(move || finish.send(launch.run(&cast.0, &cast.1)))?;
+    understudy.attend(runtime, async move { supervise(handle, &front, signals, finished).await })
+}
+
+async fn supervise(
+    handle: Handle,
+    front: &Front,
+    mut signals: StopSignals,
+    mut finished: oneshot::Receiver<Result<()>>,
+) -> Result<()> {
     // Ready means that it answers `/status`. To wait for a quorum would hang the start of the first member.
     process::notify_systemd("READY=1");
     tokio::select! {

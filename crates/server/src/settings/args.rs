@@ -121,7 +121,7 @@ pub struct TuningArgs {
     /// Client connections beyond this many are closed at once
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "10000")]
     pub max_client_connections: u32,
-    /// Threads that serve clients
+    /// Threads that serve clients. With one, the node's own does that until it has too much work
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256), default_value = "1")]
     pub client_threads: u16,
 }

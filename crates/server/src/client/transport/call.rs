@@ -3,7 +3,7 @@
 use crate::client::api::{Answer, Port};
 use crate::meters::{Counter, Histogram};
 use bytes::{BufMut, Bytes};
-use futures_util::future::{self, BoxFuture, FutureExt};
+use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use prost::Message;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use tonic::{Code, Status};
 
 /// gRPC puts a flag and a length before each message. Responses are encoded behind one, to save a copy.
 pub const PREFIX_BYTES: usize = 5;
+const ASIDE_BYTES: usize = 1 << 20;
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
 pub type UnaryFn = Box<dyn Fn(Arc<Port>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
@@ -41,11 +42,11 @@ impl Call {
     ) -> Call
     where
         Q: Message + Default,
-        A: Message,
+        A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
         let function = Function::Unary(Box::new(move |port, request| match decode(request) {
-            Ok(request) => function(port, request).map(|response| encode(response?)).boxed(),
+            Ok(request) => function(port, request).and_then(encode_aside).boxed(),
             Err(error) => future::err(error).boxed(),
         }));
         Call { name, paths, function, meters: Arc::default() }
@@ -113,14 +114,31 @@ fn decode<Q: Message + Default>(request: Bytes) -> Answer<Q> {
         .map_err(|error| Status::internal(format!("grpc: error unmarshalling request: {error}")))
 }
 
+/// Work on this many bytes of a message. Much of it is done on another thread, since the node shares this one.
+pub(super) async fn aside<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes < ASIDE_BYTES {
+        return work();
+    }
+    tokio::task::spawn_blocking(work).await.expect("a panic ends the process")
+}
+
+async fn encode_aside(response: impl Message + 'static) -> Answer<Bytes> {
+    let length = response.encoded_len();
+    aside(length, move || frame(response, length)).await
+}
+
 fn encode(response: impl Message) -> Answer<Bytes> {
     let length = response.encoded_len();
+    frame(response, length)
+}
+
+fn frame(response: impl Message, length: usize) -> Answer<Bytes> {
     let too_large = |_| Status::resource_exhausted("grpc: trying to send message larger than max");
     let prefix = i32::try_from(length).map_err(too_large)?;
     let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
     framed.put_u8(0);
     framed.put_i32(prefix);
-    response.encode(&mut framed).expect("a vector has room");
+    response.encode_raw(&mut framed);
     Ok(framed.into())
 }
 

@@ -4,7 +4,7 @@
 //! each wrapped in `result`.
 
 use super::body::{self, respond};
-use super::call::{Call, Function, Messages, PREFIX_BYTES};
+use super::call::{Call, Function, Messages, PREFIX_BYTES, aside};
 use super::limits::{Claim, Reader};
 use super::{Body, Transports};
 use crate::client::api::{Answer, errors};
@@ -60,7 +60,7 @@ where
         Function::Unary(function) => {
             let request = only_object(reader, method.input(), limit).await;
             let response = transports.unary(function, call.start(), needs_leader, request).await?;
-            let json = to_json(method.output(), response, ["", ""])?;
+            let json = aside(response.len(), move || to_json(method.output(), response, ["", ""])).await?;
             return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {
