@@ -31,14 +31,24 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A read error that had passed left a checkpoint or an entry damaged for ever | `read_errors_that_pass` |
 | A transfer never ended: an offered checkpoint was not pinned, and each jump renewed the hope for dead ones | `transfer_overtaken_by_trimming` |
 | A node stood for election while it still repeated a peer's `lost` | `loss_that_is_ruled_out` |
-| Boot acted on a trim entry that was not committed | none |
+| Boot acted on a trim entry that was not committed | `a_trim_that_was_never_committed` |
 | The scrubber's pass over the fill chased the end of the log, and never ended | none |
 | A late job made anew a checkpoint that had been given up, and nobody removed it | none |
 | A late append made a node record a permit that it had dropped, and so wait after a rack outage | `late_append_for_an_abandoned_trio` |
+| A corrupt entry beyond a dropped one did not count, and history was rewritten | `a_corrupt_entry_beyond_a_dropped_one` |
+| An old copy of the metadata bounded a garbled entry's term, and history was rewritten | `old_metadata_bounds_no_term` |
+| A head stayed above entries that a recovery had given up | `a_head_falls_to_the_target` |
+| A crash in mid-recovery raised the head, and so did a power loss | `a_head_outlives_a_crash_in_mid_recovery`, `a_refill_leaves_fill_in_its_gaps` |
+| A manifest that rotted during a repair stopped it for ever | `a_manifest_is_damaged_during_its_repair` |
+| One late message took a member's seat | `a_lone_knock_takes_no_seat` |
+| Transfers and the scrubber's pass did not end where jobs were late | `a_follower_catches_up_though_jobs_are_late`, `a_repair_crosses_many_short_reigns`, `the_scrubber_ends_its_pass_under_load` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
 
-The three without a script need a crash or a late job at one exact moment, which the scripts cannot say. Of the other
-scripts, four were seen to fail with their fix taken out again. `read_errors_that_pass` passed without the second look, so it tells the
+These have a unit test and no script: a `lost` just before two witnesses would have settled it, a failed sync of entries that are
+set aside, and three in rewriting blocks (`storage/src/tests/mend.rs`). Only the simulator itself guards the two above that have none,
+an election that never ends over slow links, a fetch that overtakes a ruling, and a dead branch in a ruling. A few scripts strike in
+a window of some 100 ms, so a change of timing can leave them passing and guarding nothing. Of the
+scripts above, fifteen were seen to fail with their fix taken out again. `read_errors_that_pass` passed without the second look, so it tells the
 story and does not guard that fix; `loss_that_is_ruled_out` was not tried.
 
 ## Slow jobs

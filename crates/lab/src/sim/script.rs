@@ -5,19 +5,21 @@
 
 use super::clients::{linearizable, signed};
 use super::dice::millis;
+use super::host::Host;
 use super::mishap::{Blow, Injury};
+use super::network::Packet;
 use super::oracle::Written;
 use super::outcome::Stop;
 use super::process::Input;
 use super::setup::Setup;
 use super::trace::Detail;
-use super::world::World;
+use super::world::{Unpaced, World};
 use crate::disk::damage::{Backup, Files, Harm, Spot};
 use crate::disk::{Change, Faults, Medium, Remains, Rng};
 use bytes::Bytes;
 use caulk_consensus::{Identity, Member, Members};
 use caulk_node::kv::{Keys, Op, Outcome, Put, Range};
-use caulk_node::{Reply, Request, RequestId, Role, Status};
+use caulk_node::{Config, Node, Output, Reply, Request, RequestId, Role, Status, VerifyOnStart};
 use caulk_storage::Disk;
 use goldenscript::{Argument, Command, Context};
 use std::collections::BTreeMap;
@@ -100,6 +102,9 @@ impl Story {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
+        if args.has("verify-tail") {
+            config.verify_on_start = VerifyOnStart::Tail;
+        }
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
         config.slice_bytes = args.number("slice")?.unwrap_or(config.slice_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
@@ -142,6 +147,8 @@ impl Story {
                 }
             }
             "heal" => world.calm(),
+            "late-jobs" => world.setup.timing.job = args.time("by")?.ok_or("by how much?")?,
+            "hand-over" => self.hand_over(args.number("times")?.ok_or("how many times?")?)?,
             _ => nodes.iter().try_for_each(|member| self.harm(member, args))?,
         }
         Ok(String::new())
@@ -181,6 +188,7 @@ impl Story {
             "tear" => self.tear(member, args)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
             "move-disk" => world.move_disk(member),
+            "knock-once" => self.knock_once(member)?,
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
             "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
             "readable" => world[member].host.state().unreadable.clear(),
@@ -302,6 +310,31 @@ impl Story {
             self.world.submit(member, input);
         }
         Ok(self.world.run_for(millis(100))?)
+    }
+
+    /// Makes many short reigns.
+    fn hand_over(&mut self, times: u64) -> Result<()> {
+        for _ in 0..times {
+            let leader = self.world.leader().ok_or("no leader")?;
+            self.world.deliver(leader, Input::HandOver);
+            self.world.run_for(millis(200))?;
+        }
+        Ok(())
+    }
+
+    /// Delivers the first words of a blank machine at another address, which then says no more.
+    fn knock_once(&mut self, from: Member) -> Result<()> {
+        let world = &mut self.world;
+        let config = Config { address: "http://elsewhere:2380".into(), ..world.setup.config_of(from) };
+        let machine = Host::new(&world.setup, world.rng.fork()).machine(0);
+        let mut node = Node::open(config, machine, &mut Unpaced)?;
+        node.step();
+        while let Some(output) = node.poll_output() {
+            if let Output::Send { to, message, .. } = output {
+                world.deliver(to, Input::Message(Packet { from, to, message }));
+            }
+        }
+        Ok(())
     }
 
     /// Writes enough to fill segments, or to bring on checkpoints and trimming.

@@ -98,7 +98,7 @@ pub enum Event {
 }
 
 /// The simulator has no budget: it makes jobs late instead.
-struct Unpaced;
+pub struct Unpaced;
 
 impl Pace for Unpaced {
     fn spend(&mut self, _bytes: u64) {}

@@ -111,6 +111,14 @@ fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows
 }
 
 #[test]
+fn a_failed_sync_of_entries_that_are_set_aside_is_a_failed_sync() {
+    let mut node = filled(1);
+    let strays = node.record.holdings.runs().to_vec();
+    node.disk.state().syncs_fail = true;
+    assert!(matches!(node.write(Write::SetAside(strays)), Err(crate::Failure::Sync(_))));
+}
+
+#[test]
 fn a_directory_is_refused_to_another_member_and_under_another_list_of_members() {
     let node = filled(1);
     let before = node.disk.copy();

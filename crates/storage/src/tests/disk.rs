@@ -17,6 +17,7 @@ pub struct State {
     pub tears_after: Option<usize>,
     /// So many reads will fail.
     pub read_errors: usize,
+    pub syncs_fail: bool,
     pub open_files: usize,
     pub most_open_files: usize,
 }
@@ -121,7 +122,7 @@ impl File for TestFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        Ok(())
+        if self.disk.state().syncs_fail { Err(io::Error::other("not synced")) } else { Ok(()) }
     }
 
     fn origin(&self) -> io::Result<Origin> {
