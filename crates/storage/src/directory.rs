@@ -60,7 +60,14 @@ impl Directory {
     fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create(create).mode(0o600);
-        Ok(Box::new(RealFile { file: options.open(self.path.join(name))?, direct: false }))
+        let path = self.path.join(name);
+        match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(&path) {
+            Ok(file) => Ok(Box::new(RealFile { file, direct: true })),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                Ok(Box::new(RealFile { file: options.open(&path)?, direct: false }))
+            }
+            Err(error) => Err(error),
+        }
     }
 }
 
@@ -147,7 +154,10 @@ impl File for RealFile {
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(blocks, offset)
+        with_aligned(blocks.len(), |aligned| {
+            aligned.copy_from_slice(blocks);
+            self.file.write_all_at(aligned, offset)
+        })
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {
