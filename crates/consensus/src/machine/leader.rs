@@ -483,7 +483,7 @@ impl Consensus {
         {
             let holders =
                 config.everyone().filter(|m| promise(m).is_some_and(|(upto, _)| upto.end >= entry.end));
-            if entry.end > commit.end && holders.len() >= config.majority() {
+            if entry.end > commit.end && is_quorum(config, holders, |holder| promise(holder)?.1) {
                 commit = entry;
             }
             if holders.len() >= config.wide_quorum() {
