@@ -21,16 +21,16 @@ someone who did not write the change checks it. These are the changes that could
 | A node doubts an entry of which it has a ruined copy, also past a gap | The system has counted those since 964c849, and must | Sound: it is judged from the bytes, and a majority must still doubt |
 | A torn entry counts as destroyed once damage has hidden its fill | It then looks finished and ruined | **Tightened.** A wipe or an older copy counted too, though it leaves nothing to mistake |
 | A mark that names a cut entry is excused on any node whose disk has lied since it served | A memo can bring that mark back at a later start, when there is no fault to note it | Sound: the mark must be on the disk, and the entry uncommitted and gone. A mark that is not lowered before a cut still fails on honest disks |
-| A rack outage need not end if a survivor was still filling in a jump, and no running node has some entry | With slow links the outage struck that early. No system can serve without the entry, and fewer than three are healthy | Not yet checked |
+| A rack outage need not end if a survivor was still filling in a jump, and no running node has some entry | With slow links the outage struck that early. No system can serve without the entry, and fewer than three are healthy | **Tightened.** The returned node, which knows no trim point until it has a target, made trimmed entries count as lacking |
 | A ruined header beyond a dropped write counts as dropped | It is, byte for byte, damage to unwritten space | Sound: the disk must have lied first |
 | Only a node that has recovered is barred from voting, and only while the reign lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | **Undone** |
 | A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Sound, by a second reader: it only ends a run in which that loss was already excused |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
 | The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone**, but for the next row. It hid an endless election, and [more faults](simulator.md#slow-jobs) |
-| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | The clients then write all that a pin may keep within the six or so jobs of the shortest transfer, and R9 has the source let go. We have not shown that no system could be quick enough | Not yet checked |
+| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | The clients then write all that a pin may keep within the six or so jobs of the shortest transfer, and R9 has the source let go. We have not shown that no system could be quick enough | Stricter than what it replaced, and still a gap: those seeds never meet slow jobs once the faults stop |
 | The scrubber's jobs are no later than others | It was not wrong | **Undone.** It hid a pass that never ended |
-| A node doubts an entry that its own tear has left looking like damage | The tightening above overlooked that node. In a lone member, six bytes of fill were left in a header; one or two cannot be told from flipped bits | Not yet checked |
+| A node doubts an entry that its own tear has left looking like damage | The tightening above overlooked that node. In a lone member, six bytes of fill were left in a header; one or two cannot be told from flipped bits | Sound: the entry must show no word of fill, and a majority must doubt |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
 | The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails. It is back since 8b3e9dc, whose check catches it |
 | R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |

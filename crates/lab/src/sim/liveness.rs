@@ -130,7 +130,7 @@ impl World {
         match self.must_resume(self.running(), "two survivors and one that returned") {
             // A survivor that has jumped (R9) is not healthy yet, and the only copies of what it lacks may be away.
             Err(Stop::NeedlessRefusal(_))
-                if is_catching_up && !self.oracle.has_every_entry(self.running()) =>
+                if is_catching_up && !self.oracle.has_every_entry(self.running(), everyone.except(rack)) =>
             {
                 self.tally.add("rack outages that took the only copies of an entry", 1);
                 Ok(())

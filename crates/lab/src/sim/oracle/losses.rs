@@ -67,9 +67,9 @@ impl Oracle {
         self.setup.everyone().filter(|member| self.holds(member, entry))
     }
 
-    /// Whether `group` has a copy of each committed entry that one of them still owes.
-    pub fn has_every_entry(&self, group: Members) -> bool {
-        let trim = group.iter().map(|member| self.nodes[member].trim).min().unwrap_or_default();
+    /// Whether `group` has a copy of each committed entry that one of `debtors` still owes.
+    pub fn has_every_entry(&self, group: Members, debtors: Members) -> bool {
+        let trim = debtors.iter().map(|member| self.nodes[member].trim).min().unwrap_or_default();
         self.ledger
             .committed_after(trim)
             .iter()
