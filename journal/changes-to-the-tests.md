@@ -43,3 +43,5 @@ someone who did not write the change checks it. These are the changes that could
 | Rack drill: a permit held before the cut excuses no refusal, nor does silence with all five back; a write sent and acknowledged in the dark fails | It passed needless refusals as right ones, and did not look at the dark | Stricter |
 | Rack drill: four copies of the metadata, not three | The format changed | Stricter: more nodes must recover |
 | Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/compatibility.md` |
+| The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | Not yet checked |
+| The old machine goes for good only once a majority of the others is proven, for which the two get up to four more turns | A node that had crashed in mid-recovery needed the old machine's word, and no seat moves without a leader. One member of three was healthy (seed 5165482) | Not yet checked |

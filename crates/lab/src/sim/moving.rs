@@ -38,6 +38,16 @@ impl World {
             }
         }
 
+        // A node that is unproven may need the word of whichever machine has the seat, and no seat moves without a leader.
+        for _ in 0..4 {
+            self.start_all(others)?;
+            if self.those(|status| status.proven).without(member).len() < self.setup.majority() {
+                self.switch_machines();
+                self.network.heal();
+                self.start_all(everyone)?;
+                self.run_for(self.patience())?;
+            }
+        }
         self.strike(member, Blow::Crash)?;
         if self[member].address == address(member) {
             self.switch_machines();

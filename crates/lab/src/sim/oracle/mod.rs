@@ -225,6 +225,9 @@ impl Oracle {
             (known.taken_back, known.torn_unseen, known.has_lied) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
+        if has_failed {
+            self.look_for_metadata(member);
+        }
         check_standing(member, &seen.before, status)?;
         self.check_repairs(member, seen, status)?;
         self.check_neighbours(member, status)?;
