@@ -51,3 +51,9 @@ have halted the cluster.
 was retried after 25 to 125 ms, to keep failover fast. On an overloaded machine, where messages took 100 to 400 ms, 6 of 197 clusters stood
 against themselves in lockstep for over a minute. Now a node that hears a better rival's poll (a higher log, then a loaded state, then the
 earlier name) holds back for a timeout, and each split doubles the spread.
+
+**That was not enough.** Seed 5039288, after some forty million crashes, had both machines counted and history rewritten. A member that was
+cut off during the move jumped to a peer's committed chain through a repair's offer, and so had the entries without the seats, which only
+appends carried. It then won with the old machine and a voter that knew better. "Every quorum has a member that refuses the old one" was true and
+useless: it is the *candidate* who counts. Adding the seats to offers would have closed that one way. They now go with every message instead,
+which is one byte until a member moves.

@@ -13,6 +13,8 @@ use std::ops::Range;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) claim: Claim,
+    /// R7: whoever counts this node's word must first stop counting a machine that this node knows is replaced.
+    pub(crate) moves: Moves,
     pub(crate) era: Reign,
     pub(crate) term: Term,
     pub(crate) body: Body,
@@ -67,7 +69,6 @@ pub struct Append {
     pub trio_changes: u32,
     /// The newest entry of this term that four nodes hold.
     pub wide: Option<Index>,
-    pub moves: Moves,
     /// Echoed, to confirm reads.
     pub ticket: u64,
     /// Echoed, so that the leader rewinds once for one gap.

@@ -39,7 +39,7 @@ pub enum Admission {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seats(PerMember<Seat>);
 
-/// The seats that have moved: usually none, so every append can carry them.
+/// The seats that have moved: usually none, so every message can carry them.
 pub type Moves = Vec<(Member, Seat)>;
 
 impl Seats {

@@ -166,6 +166,12 @@ impl Checkpoints {
         })
     }
 
+    /// Makes the file for `store`, which never does: it may run after the checkpoint has been given up.
+    pub fn reserve(&self, at: Identity) {
+        // If this fails, so does `store`.
+        _ = self.disk.create(&name(at));
+    }
+
     /// Writes pieces from a peer, if they check. Returns the pieces that are thereby in place: with a
     /// manifest, all the chunks that the file already has or that one of the `donors` does.
     pub fn store(
@@ -204,8 +210,8 @@ impl Checkpoints {
                 files.push(file);
             }
         }
-        let existed = self.disk.open(&name(manifest.at)).is_ok();
-        let file = self.disk.create(&name(manifest.at))?;
+        let file = self.disk.open(&name(manifest.at))?;
+        let existed = !matches!(file.read(0, &mut vec![0; self.disk.block_bytes() as usize]), Ok(0));
         let mut stored = vec![0..1, manifest.chunks.len() as u32 + 1..u32::MAX];
         for (piece, chunk) in (1..).zip(&manifest.chunks) {
             let donor = elsewhere.get(&chunk.hash);

@@ -29,7 +29,6 @@ impl Consensus {
         self.forget_reported_losses();
         let leader = Some((from, append.reign, self.now));
         self.role = Role::Follower(Following { leader, until: self.election_deadline() });
-        self.raise_seats(append.moves);
         if !self.is_acknowledging() {
             return None;
         }

@@ -6,7 +6,7 @@
 
 use super::Consensus;
 use crate::ruling::Inventory;
-use crate::{Identity, Manifest, Pieces, Stage, Task, Time, Write};
+use crate::{Identity, Manifest, Pieces, Stage, Task, Time};
 use bytes::Bytes;
 
 impl Consensus {
@@ -29,13 +29,7 @@ impl Consensus {
     pub fn handle_searched(&mut self, now: Time, at: Identity, lacking: Pieces, manifest: Option<Bytes>) {
         self.now = now;
         self.inventory.searches -= 1;
-        let Some(stage) = self.log.stage(at) else {
-            // It was given up meanwhile, and the task may have made its file anew.
-            return self.out.write(Write::DeleteCheckpoint(at.index));
-        };
-        if self.fenced_for.is_none() {
-            return;
-        }
+        let Some(stage) = self.log.stage(at).filter(|_| self.fenced_for.is_some()) else { return };
         self.inventory.manifests.retain(|known| known.at != at);
         self.inventory
             .manifests

@@ -420,7 +420,6 @@ impl Consensus {
             trio: leadership.trio,
             trio_changes: leadership.trio_changes,
             wide: leadership.wide,
-            moves: self.seats.moves(self.config.everyone()),
             ticket: leadership.ticket,
             attempt: follower.attempt,
         };

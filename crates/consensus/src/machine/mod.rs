@@ -142,6 +142,7 @@ impl Consensus {
         }
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
+        self.raise_seats(message.moves);
         match message.body {
             Body::Request { round, stamp, request } => {
                 if let Request::Survey { recovery, .. } = request
@@ -459,6 +460,7 @@ impl Consensus {
     fn message(&self, body: Body) -> Message {
         Message {
             claim: self.seats.claim(self.config.me, &self.config.address),
+            moves: self.seats.moves(self.config.everyone()),
             era: self.era(),
             term: self.term,
             body,

@@ -91,6 +91,10 @@ impl Progress {
     }
 
     pub fn rewind(&mut self, to: Identity, now: Time, pause: Duration) {
+        // Only a heartbeat has gone out since the last rewind. Pausing for that could go on for ever.
+        if self.sent == to {
+            return;
+        }
         (self.sent, self.landed) = (to, to.end);
         self.attempt = self.attempt.wrapping_add(1);
         if std::mem::replace(&mut self.stuck, true) {

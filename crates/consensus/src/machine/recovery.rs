@@ -15,6 +15,8 @@ pub struct Recovery {
     id: RecoveryId,
     /// `None` once the log is the target, and only its holes remain to be filled.
     survey: Option<Survey>,
+    /// The log is a target. That stays so if repair stalls and the node surveys again.
+    has_target: bool,
     /// It stands until there is a target, whoever goes away meanwhile.
     loss: Option<Loss>,
     waiting_for: Option<Members>,
@@ -37,12 +39,12 @@ struct Survey {
 impl Recovery {
     pub fn new(rng: &mut Rng, now: Time) -> Recovery {
         let (id, survey) = (RecoveryId::draw(rng), Some(Survey::default()));
-        Recovery { id, survey, loss: None, waiting_for: None, since: now }
+        Recovery { id, survey, has_target: false, loss: None, waiting_for: None, since: now }
     }
 
     /// For a node that has been told its target.
     pub fn with_target(rng: &mut Rng, now: Time) -> Recovery {
-        Recovery { survey: None, ..Recovery::new(rng, now) }
+        Recovery { survey: None, has_target: true, ..Recovery::new(rng, now) }
     }
 
     pub fn obstacle(&self) -> Option<Condition> {
@@ -161,10 +163,10 @@ impl Consensus {
             // R2: it was proven all along, and its holes are filled.
             self.recovery = None;
             self.stand_soon();
+        } else if recovery.has_target && self.log.is_whole() && self.quiet_until <= self.now {
+            self.finish_recovery();
         } else if recovery.survey.is_some() {
             self.advance_survey();
-        } else if self.log.is_whole() && self.quiet_until <= self.now {
-            self.finish_recovery();
         }
     }
 
@@ -250,6 +252,7 @@ impl Consensus {
         let Some(recovery) = &mut self.recovery else { return };
         let Some(survey) = recovery.survey.take() else { return };
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
+        recovery.has_target = true;
         let (mark, head) = self.mark_and_head();
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);

@@ -152,10 +152,6 @@ impl Consensus {
     /// bring many with it, from this node's other checkpoints.
     pub fn handle_stored(&mut self, now: Time, peer: Member, at: Identity, stored: Option<Vec<Range<u32>>>) {
         self.now = now;
-        if self.log.stage(at).is_none() {
-            // It was given up meanwhile, and the task may have made its file anew.
-            self.out.write(Write::DeleteCheckpoint(at.index));
-        }
         let (Some(stored), Some(Stage::Lacking(lacking))) = (stored, self.log.stage(at)) else {
             return self.repair.fetcher.refused(peer, now);
         };

@@ -145,6 +145,9 @@ impl Open {
             Task::Store { peer, at, first, pieces } => {
                 context.counters.bytes_fetched += pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
                 let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
+                if first == 0 {
+                    self.reserve_checkpoint(at);
+                }
                 self.start(context, "store", self.repair_priority(), move |pace| {
                     let stored =
                         checkpoints.store(at, first, &pieces, &donors, &mut |bytes| pace.spend(bytes));
@@ -169,6 +172,9 @@ impl Open {
 
     fn start_search(&self, context: &mut Context, at: Identity, manifest: Option<Bytes>) {
         let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
+        if manifest.is_some() {
+            self.reserve_checkpoint(at);
+        }
         self.start(context, "search", self.repair_priority(), move |pace| {
             let spend = &mut |bytes| pace.spend(bytes);
             if let Some(manifest) = manifest {
@@ -178,6 +184,13 @@ impl Open {
             let (bad, _) = checkpoints.verify(at, 0, u64::MAX, spend);
             Outcome::Searched { at, bad, manifest: checkpoints.read(at, 0..1).find_map(Result::ok) }
         });
+    }
+
+    /// It may have been given up in the very step that asked for the task.
+    fn reserve_checkpoint(&self, at: Identity) {
+        if self.donors().contains(&at) {
+            self.storage.checkpoints().reserve(at);
+        }
     }
 
     /// The checkpoints that may have chunks in common with another.

@@ -177,6 +177,7 @@ fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_sam
         node.storage.checkpoints().store(new, first, std::slice::from_ref(piece), &[old], &mut |_| {})
     };
 
+    node.storage.checkpoints().reserve(new);
     let in_place = store(0, &pieces[0]).unwrap();
     assert_eq!([1, 2].map(|piece| in_place.iter().any(|pieces| pieces.contains(&piece))), [true, false]);
     assert_eq!(store(2, &pieces[1]), None);
