@@ -7,10 +7,11 @@ use crate::logging::Throttle;
 use crate::net::{self, Port, Stream};
 use crate::settings::ServeArgs;
 use crate::tls::Tls;
+use crate::turns::Turns;
 use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
 use std::convert::Infallible;
 use std::io;
@@ -34,7 +35,8 @@ pub(crate) enum Offer {
 pub(crate) struct Front {
     handle: Handle,
     service: client::Service,
-    http: auto::Builder<TokioExecutor>,
+    turns: Turns,
+    http: auto::Builder<Turns>,
     tls: Option<Tls>,
     allow_plain_text: bool,
     administrators: Vec<String>,
@@ -50,7 +52,8 @@ impl Front {
             election_timeout: args.tuning.election_timeout,
             ..Default::default()
         };
-        let mut http = auto::Builder::new(TokioExecutor::new());
+        let turns = Turns::default();
+        let mut http = auto::Builder::new(turns.clone());
         http.http2()
             .max_concurrent_streams(args.tuning.max_concurrent_streams)
             // A client whose deadlines all pass at once cancels that many streams, and means no harm.
@@ -60,6 +63,7 @@ impl Front {
         Front {
             service: client::service(handle.clone(), settings),
             handle,
+            turns,
             http,
             tls,
             allow_plain_text: args.security.allow_plain_text,
@@ -77,7 +81,7 @@ impl Front {
                 return self.refuse("limit", from, "there are --max-client-connections already");
             };
             let front = self.clone();
-            tokio::spawn(async move {
+            self.turns.spawn(async move {
                 match front.admit(stream, from, tls).await {
                     Ok((stream, standing)) => front.converse(stream, standing, offer).await,
                     // Load balancers connect and leave all the time.

@@ -25,6 +25,7 @@ mod restore;
 mod serve;
 mod settings;
 mod tls;
+mod turns;
 mod understudy;
 
 pub use handle::{Glance, Handle, MemberInfo, WatchReceiver, WatchSender};

@@ -8,11 +8,14 @@ use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use prost::Message;
 use std::sync::Arc;
 use std::time::Instant;
+use tokio::sync::Semaphore;
 use tonic::{Code, Status};
 
 /// gRPC puts a flag and a length before each message. Responses are encoded behind one, to save a copy.
 pub const PREFIX_BYTES: usize = 5;
 const ASIDE_BYTES: usize = 1 << 20;
+/// They come from the same pool as the jobs' threads, and a repair must not queue behind clients.
+static ASIDE_THREADS: Semaphore = Semaphore::const_new(4);
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
 pub type UnaryFn = Box<dyn Fn(Arc<Port>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
@@ -119,7 +122,12 @@ pub(super) async fn aside<T: Send + 'static>(bytes: usize, work: impl FnOnce() -
     if bytes < ASIDE_BYTES {
         return work();
     }
-    tokio::task::spawn_blocking(work).await.expect("a panic ends the process")
+    let permit = ASIDE_THREADS.acquire().await;
+    let done = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        work()
+    });
+    done.await.expect("a panic ends the process")
 }
 
 async fn encode_aside(response: impl Message + 'static) -> Answer<Bytes> {

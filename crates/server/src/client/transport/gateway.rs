@@ -24,6 +24,8 @@ use tonic::{Code, Status};
 const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
 /// An unfinished object is parsed again whenever more of it arrives, so it must stay short.
 const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
+/// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`aside`].
+const JSON_COST: usize = 16;
 
 /// Loaded on first use: most nodes never see JSON.
 static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
@@ -60,7 +62,9 @@ where
         Function::Unary(function) => {
             let request = only_object(reader, method.input(), limit).await;
             let response = transports.unary(function, call.start(), needs_leader, request).await?;
-            let json = aside(response.len(), move || to_json(method.output(), response, ["", ""])).await?;
+            let json =
+                aside(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
+                    .await?;
             return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {
@@ -101,8 +105,10 @@ where
         check_length(&reader.buffer, limit)?;
     }
     let (json, claim) = reader.finish();
-    let message = if json.trim_ascii().is_empty() { Bytes::new() } else { from_json(kind, &json)? };
-    Ok((message, claim))
+    if json.trim_ascii().is_empty() {
+        return Ok((Bytes::new(), claim));
+    }
+    aside(JSON_COST * json.len(), move || Ok((from_json(kind, &json)?, claim))).await
 }
 
 fn objects<B>(reader: Reader<B>, kind: MessageDescriptor) -> Messages
