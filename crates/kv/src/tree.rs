@@ -361,7 +361,9 @@ fn count<T: Item>(children: &[Child<T>]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::LeaseId;
     use std::collections::BTreeSet;
+    use std::fmt::Debug;
 
     type Key = Arc<[u8]>;
 
@@ -374,7 +376,7 @@ mod tests {
     }
 
     /// Returns the height.
-    fn check_shape(node: &Node<Key>, is_root: bool) -> usize {
+    fn check_shape<T: Item>(node: &Node<T>, is_root: bool) -> usize {
         assert!(node.width() <= WIDTH && (is_root || node.width() >= WIDTH / 4));
         let Node::Branch(Branch { children, .. }) = node else { return 0 };
         let heights: BTreeSet<usize> = children.iter().map(|child| check_shape(&child.node, false)).collect();
@@ -384,21 +386,32 @@ mod tests {
 
     #[test]
     fn it_agrees_with_a_plain_set_and_its_snapshots_never_change() {
+        compare_with_a_set(key, |tree, item| assert_eq!(tree.warm([&**item].into_iter()), [item]));
+    }
+
+    #[test]
+    fn so_it_does_with_keys_that_have_no_spelling() {
+        compare_with_a_set(|number| (u64::from(number), LeaseId(0)), |_, _| ());
+    }
+
+    fn compare_with_a_set<T: Item + Ord + Debug>(key: fn(u16) -> T, check_present: fn(&Tree<T>, &T)) {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut tree, mut set, mut snapshots) = (Tree::<Key>::default(), BTreeSet::new(), Vec::new());
+        let (mut tree, mut set, mut snapshots) = (Tree::<T>::default(), BTreeSet::new(), Vec::new());
         for step in 0..120_000 {
             // It grows to three levels, shrinks to nearly nothing, and does so again.
             let growing = step / 30_000 % 2 == 0;
             let item = key(rng.u16(..4000));
-            assert!(!set.contains(&item) || tree.warm([&*item].into_iter()) == [&item]);
+            if set.contains(&item) {
+                check_present(&tree, &item);
+            }
             if rng.u8(..200) < if growing { 170 } else { 1 } {
                 assert_eq!(tree.insert(item.clone()).is_none(), set.insert(item.clone()));
             } else {
-                assert_eq!(tree.remove(&item), set.take(&item));
+                assert_eq!(tree.remove(item.key()), set.take(&item));
             }
-            assert_eq!((tree.get(&item), tree.len()), (set.get(&item), set.len()));
+            assert_eq!((tree.get(item.key()), tree.len()), (set.get(&item), set.len()));
             if step % 500 == 0 {
-                let rank = tree.rank(&item);
+                let rank = tree.rank(item.key());
                 assert_eq!(rank, set.range(..item.clone()).count());
                 assert!(tree.slice(rank..tree.len().min(rank + 70)).eq(set.range(item..).take(70)));
                 check_shape(&tree.root, true);

@@ -12,7 +12,7 @@ use caulk_server::proto::etcdserverpb::{
     watch_client::WatchClient, watch_request::RequestUnion,
 };
 use futures_util::{StreamExt, stream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tonic::Code;
 
 /// Whether it succeeded, and all that it printed.
@@ -290,7 +290,9 @@ fn interrupted(fenced: usize, ruled: usize) -> Result<()> {
     let statements = take_step(&story, &all[..fenced], &plan.fence())?;
     if ruled > 0 {
         plan = plan.revise(&statements, false)?;
+        let began = Instant::now();
         while let Some(step) = plan.next_step() {
+            ensure!(began.elapsed() < PROMISED_RECOVERY, "the search does not end");
             plan = plan.revise(&take_step(&story, &all, &step)?, false)?;
         }
         // Paused, or they would hear of the ruling from the others.
