@@ -123,11 +123,11 @@ struct RealFile {
     direct: bool,
 }
 
-/// Calls `act` with `length` bytes that are aligned in memory, as direct I/O requires.
-fn with_aligned<T>(length: usize, act: impl FnOnce(&mut [u8]) -> T) -> T {
-    let mut buffer = vec![0; length + BLOCK_BYTES];
-    let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
-    act(&mut buffer[start..start + length])
+/// A buffer with room for `length` more bytes, which will be aligned in memory as direct I/O requires.
+fn aligned_room(length: usize) -> Vec<u8> {
+    let mut buffer = Vec::<u8>::with_capacity(length + BLOCK_BYTES);
+    buffer.resize(buffer.as_ptr().align_offset(BLOCK_BYTES), 0);
+    buffer
 }
 
 impl File for RealFile {
@@ -137,27 +137,27 @@ impl File for RealFile {
         if !self.direct {
             rustix::fs::fadvise(&self.file, start, std::num::NonZero::new(length as u64), Advice::DontNeed)?;
         }
-        with_aligned(length, |blocks| {
-            let mut read = 0;
-            while read < length && read % BLOCK_BYTES == 0 {
-                match self.file.read_at(&mut blocks[read..], start + read as u64) {
-                    Ok(0) => break,
-                    Ok(more) => read += more,
-                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                    Err(error) => return Err(error),
-                }
+        let mut buffer = aligned_room(length);
+        let (base, mut read) = (buffer.len(), 0);
+        buffer.resize(base + length, 0);
+        while read < length && read % BLOCK_BYTES == 0 {
+            match self.file.read_at(&mut buffer[base + read..], start + read as u64) {
+                Ok(0) => break,
+                Ok(more) => read += more,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
             }
-            let wanted = read.saturating_sub(skip).min(into.len());
-            into[..wanted].copy_from_slice(&blocks[skip..skip + wanted]);
-            Ok(wanted)
-        })
+        }
+        let wanted = read.saturating_sub(skip).min(into.len());
+        into[..wanted].copy_from_slice(&buffer[base + skip..][..wanted]);
+        Ok(wanted)
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        with_aligned(blocks.len(), |aligned| {
-            aligned.copy_from_slice(blocks);
-            self.file.write_all_at(aligned, offset)
-        })
+        let mut buffer = aligned_room(blocks.len());
+        let base = buffer.len();
+        buffer.extend_from_slice(blocks);
+        self.file.write_all_at(&buffer[base..], offset)
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {

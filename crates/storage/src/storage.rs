@@ -329,7 +329,7 @@ impl Storage {
     pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
         let disk = self.log.segments.disk.clone();
         match write {
-            Write::Put(batch) => self.log.put(batch.run.after.end, &batch.bytes)?,
+            Write::Put(batch) => self.log.put(batch.run.after.end, batch.bytes)?,
             Write::SetAside(strays) if strays.is_empty() => {}
             Write::SetAside(strays) => {
                 self.log.sync()?;

@@ -40,7 +40,7 @@ pub struct Writer {
     /// fill would look like entries that it had acknowledged, if it lost power before it had fetched them.
     pub unacknowledged_from: Offset,
     /// Adjoining puts, gathered so that they are one write.
-    pending: (Offset, Vec<u8>),
+    pending: (Range<Offset>, Vec<Bytes>),
     /// The files in use, by their segment's start, and whether each awaits a sync.
     open: Vec<(Offset, Box<dyn File>, bool)>,
     rng: Rng,
@@ -74,18 +74,19 @@ impl Writer {
         format!("{TEMPORARY}{:016x}", self.rng.draw())
     }
 
-    pub fn put(&mut self, start: Offset, bytes: &[u8]) -> Result<(), Failure> {
+    pub fn put(&mut self, start: Offset, bytes: Bytes) -> Result<(), Failure> {
         let end = start + bytes.len() as u64;
         self.provide(start..if end < self.unacknowledged_from { end } else { end + HEADER_BYTES as u64 })?;
         if end > self.end {
             self.make_room(end)?;
             self.end = end;
         }
-        if self.pending.0 + self.pending.1.len() as u64 != start {
+        if self.pending.0.end != start {
             self.flush()?;
-            self.pending.0 = start;
+            self.pending.0.start = start;
         }
-        self.pending.1.extend_from_slice(bytes);
+        self.pending.0.end = end;
+        self.pending.1.push(bytes);
         Ok(())
     }
 
@@ -279,8 +280,12 @@ impl Writer {
     }
 
     fn flush(&mut self) -> Result<(), Failure> {
-        let (start, bytes) = std::mem::take(&mut self.pending);
-        if bytes.is_empty() { Ok(()) } else { self.write(start, &bytes, Content::Entries) }
+        let (span, parts) = std::mem::take(&mut self.pending);
+        match &parts[..] {
+            _ if span.is_empty() => Ok(()),
+            [only] => self.write(span.start, only, Content::Entries),
+            _ => self.write(span.start, &parts.concat(), Content::Entries),
+        }
     }
 
     fn write(&mut self, start: Offset, bytes: &[u8], content: Content) -> Result<(), Failure> {
