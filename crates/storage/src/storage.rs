@@ -304,8 +304,8 @@ impl Storage {
         self.log.spare_wanted()
     }
 
-    pub fn is_short_of_room(&self) -> bool {
-        self.log.room() < self.settings.segment_bytes / 2
+    pub fn room(&self) -> u64 {
+        self.log.room()
     }
 
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {

@@ -32,7 +32,7 @@ pub use packet::{describe_message, message_checksum};
 use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use work::{Checkpointer, Room};
 
@@ -95,8 +95,8 @@ struct Open {
     /// Tells this opening's jobs from those of an earlier one, whose results mean nothing now.
     opening: u64,
     room: Room,
-    /// Tells the job that prepares a segment to hurry.
-    needs_spare: Arc<AtomicBool>,
+    /// Tells the job that prepares a segment whether to hurry.
+    room_bytes: Arc<AtomicU64>,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
@@ -340,7 +340,7 @@ impl Open {
             storage: boot.storage,
             opening: context.rng.draw(),
             room: Room::Enough,
-            needs_spare: Arc::default(),
+            room_bytes: Arc::default(),
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now),
             damaged_after,

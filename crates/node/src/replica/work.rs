@@ -220,7 +220,7 @@ impl Open {
     }
 
     fn prepare_segment(&mut self, context: &mut Context) {
-        self.needs_spare.store(self.storage.is_short_of_room(), Relaxed);
+        self.room_bytes.store(self.storage.room(), Relaxed);
         let due = match self.room {
             Room::Enough => true,
             Room::Preparing { .. } => false,
@@ -232,9 +232,13 @@ impl Open {
         let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted());
         let Some(spare) = wanted.flatten() else { return self.room = Room::Enough };
         self.room = Room::Preparing { full: !self.room.is_left() };
-        let is_urgent = self.needs_spare.clone();
+        let (room, mut unfilled) = (self.room_bytes.clone(), context.config.segment_bytes);
         self.start(context, "prepare", Priority::Client, move |pace| {
-            Outcome::Prepared(spare.prepare(&mut |bytes| pay(pace, bytes, is_urgent.load(Relaxed))))
+            Outcome::Prepared(spare.prepare(&mut |bytes| {
+                // At full speed, the fill is written at least twice as fast as the log.
+                pay(pace, bytes, 2 * room.load(Relaxed) < unfilled);
+                unfilled = unfilled.saturating_sub(bytes);
+            }))
         });
     }
 
