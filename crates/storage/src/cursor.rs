@@ -16,6 +16,8 @@ pub struct Cursor<'a> {
     window: Vec<u8>,
     base: Offset,
     read_ahead: u64,
+    /// All up to here is going to be wanted, and little beyond.
+    wanted_to: Offset,
 }
 
 /// An entry that passed its checks.
@@ -42,7 +44,13 @@ impl<'a> Cursor<'a> {
             window: Vec::new(),
             base: 0,
             read_ahead: FIRST_READ_BLOCKS * segments.block_bytes(),
+            wanted_to: 0,
         }
+    }
+
+    /// For reading on to about `end`: in long reads from the first, which do not overshoot it.
+    pub fn towards(segments: &'a Segments, end: Offset) -> Cursor<'a> {
+        Cursor { wanted_to: end, ..Cursor::new(segments) }
     }
 
     pub fn bytes(&mut self, span: Range<Offset>) -> &[u8] {
@@ -56,9 +64,14 @@ impl<'a> Cursor<'a> {
     fn load(&mut self, span: Range<Offset>, loaded: Range<Offset>) {
         let block = self.segments.block_bytes();
         let (start, end) = (span.start / block * block, span.end.next_multiple_of(block));
+        let longest = LONGEST_READ_BLOCKS * block;
+        let wanted = self.wanted_to.saturating_sub(loaded.end).min(longest).next_multiple_of(block);
         let missing = if (loaded.start..=loaded.end).contains(&start) {
             self.window.drain(..(start - loaded.start) as usize);
             self.base = start;
+            if wanted > 0 {
+                return self.segments.read(loaded.end..end.max(loaded.end + wanted), &mut self.window);
+            }
             loaded.end..end.max(loaded.end + self.read_ahead)
         } else {
             let backwards = start < loaded.start;
@@ -67,7 +80,7 @@ impl<'a> Cursor<'a> {
             self.base..end
         };
         self.segments.read(missing, &mut self.window);
-        self.read_ahead = (self.read_ahead * 2).min(LONGEST_READ_BLOCKS * block);
+        self.read_ahead = (self.read_ahead * 2).min(longest);
     }
 
     pub fn header(&mut self, start: Offset) -> Option<Header> {

@@ -38,7 +38,8 @@ impl Reader {
         let run = self.holdings.after(after).ok_or(ReadError::Absent)?;
         // Ending on a block lets a follower append the next batch without the mend journal.
         let (block, enough) = (self.segments.block_bytes(), after.end.saturating_add(bytes));
-        read(&mut Cursor::new(&self.segments), run, until, |end| end >= enough && end % block == 0)
+        let mut cursor = Cursor::towards(&self.segments, enough.min(until).min(run.last.end));
+        read(&mut cursor, run, until, |end| end >= enough && end % block == 0)
     }
 
     /// The entries that touch `span`, as far as one run has them.

@@ -43,11 +43,11 @@ impl Findings {
 
 /// Checks the entries of `run` that touch `span`. A hole is followed to its ends, in or out of the span.
 pub fn check(segments: &Segments, run: &Run, span: Range<Offset>, findings: &mut Findings) {
-    let mut cursor = Cursor::new(segments);
     let span = span.start.max(run.after.end)..span.end.min(run.last.end);
     if span.is_empty() {
         return;
     }
+    let mut cursor = Cursor::towards(segments, span.end);
     let mut after = cursor.previous_in(run, span.start).map_or(run.after, |entry| entry.parent);
     while after.end < span.end {
         let next =
