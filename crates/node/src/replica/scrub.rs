@@ -16,6 +16,8 @@ const TIME_ON_START: Duration = Duration::from_millis(500);
 /// Between two slices, and between two passes, once the first pass is done.
 const TRICKLE: Duration = Duration::from_millis(500);
 const REST: Duration = Duration::from_secs(5);
+/// A pass leaves the disk to the loading of the state, but not for longer than this.
+const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
 const SLICES_PER_ROLL_CALL: u64 = 32;
@@ -26,6 +28,7 @@ pub struct Scrubber {
     place: Place,
     /// `Time::MAX` while a slice is being read.
     due_at: Time,
+    began_at: Time,
     passes: u64,
     /// Read so far in this pass.
     slices: u64,
@@ -58,7 +61,7 @@ pub type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
     pub fn new(now: Time) -> Scrubber {
-        Scrubber { place: Place::Log(Offset::MAX), due_at: now, passes: 0, slices: 0 }
+        Scrubber { place: Place::Log(Offset::MAX), due_at: now, began_at: now, passes: 0, slices: 0 }
     }
 
     pub fn deadline(&self) -> Time {
@@ -98,8 +101,12 @@ impl Open {
 
     /// The next slices to read, if it is time for them.
     pub(super) fn slice_to_scrub(&mut self, context: &mut Context) -> Option<Slice> {
+        let (scrubber, now) = (&mut self.scrubber, context.now());
+        if scrubber.due_at <= now && !context.loaded && now < scrubber.began_at + WAIT_FOR_STATE {
+            scrubber.due_at = now + context.config.heartbeat_interval;
+        }
         let slices = if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB };
-        let slice = (self.scrubber.due_at <= context.now()).then(|| self.next_slice(context, slices))??;
+        let slice = (self.scrubber.due_at <= now).then(|| self.next_slice(context, slices))??;
         self.scrubber.due_at = Time::MAX;
         Some(slice)
     }
