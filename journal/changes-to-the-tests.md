@@ -45,3 +45,4 @@ someone who did not write the change checks it. These are the changes that could
 | Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/compatibility.md` |
 | The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | Not yet checked |
 | The old machine goes for good only once a majority of the others is proven, for which the two get up to four more turns | A node that had crashed in mid-recovery needed the old machine's word, and no seat moves without a leader. One member of three was healthy (seed 5165482) | Not yet checked |
+| An excused refusal whose report names a committed entry is watched for the full 30 s | It was judged 1.3 s after its disk's reads had stopped failing, by a shortcut meant for reports that are right (seed 6003862) | Not yet checked |

@@ -258,6 +258,13 @@ impl World {
         }
     }
 
+    /// Reads that failed for a while may have widened it. It has the usual time to be put right.
+    fn is_report_too_wide(&self, group: Members) -> bool {
+        let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
+        let verdict = self.oracle.why_refuse().map(|reason| self.oracle.judge_refusal(reason, loss, ""));
+        matches!(verdict, Some(Stop::NeedlessRefusal(_)))
+    }
+
     fn reports_refusal(&self) -> bool {
         !self.those(|status| status.state == State::Lost).is_empty()
             || self.those(|status| status.state == State::Blank) == self.setup.everyone()
@@ -282,11 +289,15 @@ impl World {
             refusing_since = refusing_since.or(Some(self.now)).filter(|_| refuses);
             if let Some(since) = refusing_since.filter(|&since| self.now > since + self.patience() * 2)
                 && self.clients.newest_acknowledged_write() < Some(since + self.patience())
+                && !self.is_report_too_wide(group)
             {
                 return Ok(false);
             }
         }
-        let wrote_despite_loss = refusing_since.is_some_and(|since| self.now > since + self.patience() * 2);
+        let wrote_despite_loss = refusing_since.is_some_and(|since| {
+            self.now > since + self.patience() * 2
+                && self.clients.newest_acknowledged_write() >= Some(since + self.patience())
+        });
         require!(!wrote_despite_loss, "writes go on although a loss is reported: {}", self.describe(group));
         Ok(false)
     }
