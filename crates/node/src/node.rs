@@ -89,11 +89,6 @@ impl Node {
         self.replica.deadline().min(self.service.deadline(&self.replica))
     }
 
-    /// A hint: the node only gathers requests until then, so its driver need not wake for what arrives sooner.
-    pub fn nap_until(&self) -> Option<Time> {
-        Some(self.service.gathers_until()?.min(self.deadline())).filter(|&until| until > self.replica.now())
-    }
-
     /// The end of the log, its commit and its trim point, for a checker.
     pub fn end(&self) -> Identity {
         self.replica.end()

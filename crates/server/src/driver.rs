@@ -9,7 +9,7 @@ use crate::net::Port;
 use crate::peer::{Event, Greeter, Links};
 use crate::understudy::Understudy;
 use anyhow::Result;
-use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId, Time};
+use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId};
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -40,8 +40,9 @@ impl Launch {
     pub fn run(self, runtime: &Runtime, understudy: &Understudy) -> Result<()> {
         let Launch { config, machine, budget, greeter, ports, handle } = self;
         let node = Node::open(config, machine, &mut budget.brief_claim(VERIFY_PATIENCE))?;
-        let mut tasks = Tasks { runtime, links: LocalSet::new() };
-        let _context = (runtime.enter(), tasks.links.enter());
+        // These stay on this thread, whichever drives the runtime.
+        let mut link_tasks = LocalSet::new();
+        let _context = (runtime.enter(), link_tasks.enter());
         let mut driver = Driver {
             node,
             links: Links::start(greeter, ports),
@@ -57,43 +58,16 @@ impl Launch {
             deliveries: Vec::new(),
         };
         while understudy.cover(|| driver.step()).is_continue() {
-            match driver.node.nap_until() {
-                Some(until) => tasks.nap(until),
-                None => tasks.run_until(driver.rest()),
-            }
+            // Unlike `LocalSet::run_until`, this lets the links read what has come before the node is asked.
+            let mut rest = pin!(driver.rest());
+            runtime.block_on(poll_fn(|context| {
+                let _ = Pin::new(&mut link_tasks).poll(context);
+                rest.as_mut().poll(context)
+            }));
         }
         // Closing the node's files may block too.
         understudy.take_over();
         Ok(())
-    }
-}
-
-/// What runs between two steps.
-struct Tasks<'a> {
-    runtime: &'a Runtime,
-    /// These stay on the node's thread, whichever drives the runtime.
-    links: LocalSet,
-}
-
-impl Tasks<'_> {
-    /// Unlike `LocalSet::run_until`, this lets the links read what has come before it asks `done`.
-    fn run_until(&mut self, done: impl Future<Output = ()>) {
-        let mut done = pin!(done);
-        self.runtime.block_on(poll_fn(|context| {
-            let _ = Pin::new(&mut self.links).poll(context);
-            done.as_mut().poll(context)
-        }))
-    }
-
-    /// Sleeps deaf, since to wake for a call costs more than to carry it out.
-    fn nap(&mut self, until: Time) {
-        self.run_until(yield_now());
-        std::thread::sleep(until.saturating_sub(Monotonic.now()));
-        // Once to learn which sockets are ready, and once for the clients' tasks to read them.
-        self.run_until(async {
-            yield_now().await;
-            yield_now().await;
-        });
     }
 }
 

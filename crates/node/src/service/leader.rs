@@ -74,10 +74,6 @@ impl Leader {
         self.office.as_ref().map_or(Time::MAX, Office::deadline)
     }
 
-    pub fn gathers_until(&self) -> Option<Time> {
-        self.office.as_ref()?.gathers_until()
-    }
-
     /// The history has been replaced, so the fate of what was proposed can no longer be read from it.
     pub fn start_over(&mut self, cx: &mut Context) {
         self.step_down(cx);

@@ -171,10 +171,6 @@ impl Service {
         parts.into_iter().fold(self.pasts.deadline(), Time::min)
     }
 
-    pub fn gathers_until(&self) -> Option<Time> {
-        self.leader.gathers_until()
-    }
-
     /// The last entry applied to the state in memory.
     pub fn applied(&mut self, replica: &mut Replica) -> Option<Identity> {
         self.follow_era(replica);

@@ -34,10 +34,6 @@ impl Cadence {
         if self.has_spilled { self.earliest } else { self.latest }
     }
 
-    pub fn earliest(&self) -> Time {
-        self.earliest
-    }
-
     pub fn longest_wait(&self) -> Duration {
         self.interval * 3 / 2
     }

@@ -38,8 +38,6 @@ pub(super) struct Office {
     /// The last batch was for one request, and none came while it was under way. That is a client that waits
     /// for each answer, and holding its next request back would gain nothing.
     lone_client: bool,
-    /// The next batch is about to go out, and nothing that was asked can be answered before it.
-    gathering: bool,
     wake: Time,
 }
 
@@ -92,7 +90,6 @@ impl Office {
             commit_questions: VecDeque::new(),
             cadence: Cadence::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
             lone_client: true,
-            gathering: false,
             wake: Time::ZERO,
         }
     }
@@ -139,10 +136,6 @@ impl Office {
         self.wake
     }
 
-    pub fn gathers_until(&self) -> Option<Time> {
-        self.gathering.then(|| self.cadence.earliest())
-    }
-
     pub fn step(&mut self, cx: &mut Context) {
         self.release(cx);
         self.follow_state(cx);
@@ -163,11 +156,8 @@ impl Office {
         if !self.queue.parked.is_empty() {
             self.wake = self.wake.min(self.queue.retry_at);
         }
-        let imminent = held_back && self.wake <= cx.now + self.cadence.longest_wait();
-        let confirming = self.commit_questions.front().is_some_and(|(_, asked)| asked.is_some());
-        self.gathering = imminent && self.owed.is_empty() && !confirming;
         // A batch that is about to go out carries the confirmation for nothing.
-        if !imminent {
+        if !(held_back && self.wake <= cx.now + self.cadence.longest_wait()) {
             let unasked = self.commit_questions.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
