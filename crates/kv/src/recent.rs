@@ -6,6 +6,8 @@ use crate::record::Change;
 use crate::store::Store;
 use std::collections::VecDeque;
 
+const NEWEST: usize = 64;
+
 pub struct Recent {
     /// Every change above `floor`, in order.
     changes: VecDeque<Change>,
@@ -43,7 +45,12 @@ impl Recent {
 
     /// The changes of revision `first` and later, if they are all here.
     pub(crate) fn from(&self, first: Revision) -> Option<impl Iterator<Item = &Change> + Clone> {
-        let start = self.changes.partition_point(|change| change.record.revision() < first);
+        let is_older = |change: &Change| change.record.revision() < first;
+        // Live watchers want the last few, and each step of a search through all would miss the cache.
+        let start = match self.changes.iter().rev().take(NEWEST).position(is_older) {
+            Some(newer) => self.changes.len() - newer,
+            None => self.changes.partition_point(is_older),
+        };
         self.holds_from(first).then(|| self.changes.range(start..))
     }
 
