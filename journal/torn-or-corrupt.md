@@ -11,8 +11,8 @@ acknowledged one that rotted, which must. etcd takes any zeroed sector for a tea
 | Old contents of a recycled segment | No writes in advance | A tear inside a sector cannot be recognised, so plain tears could be reported as a loss |
 | A fill that depends on cluster and offset | Zeroed, flipped and misplaced blocks are never mistaken for it; a tear shows to within 8 bytes | Every byte of log is written twice |
 
-**Chosen:** the fill, because it is the only one under which "unfinished" is a proof. It is part of why a node writes about
-22 bytes to its disk for each byte of value, at 8,000 writes a second.
+**Chosen:** the fill, because it is the only one under which "unfinished" is a proof. It is nearly half of all that a node writes;
+[disk-bytes.md](disk-bytes.md) has the figures, and a second look at recycling.
 
 **Details that were wrong at first.**
 - Padding was going to be left as fill, to save writing it. Then fill after a garbled block could be either padding or the log's
