@@ -49,7 +49,7 @@ pub struct Args {
     keys: Option<u32>,
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..))]
     connections: u16,
-    /// The most threads that the generator may use [default: a quarter of the cores]
+    /// The most threads that the generator may use [default: one more than a quarter of the cores]
     #[arg(long)]
     threads: Option<usize>,
 }

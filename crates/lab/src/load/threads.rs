@@ -29,9 +29,9 @@ impl Threads {
         Ok(Threads { threads: (0..count.max(1)).map(start).collect::<io::Result<_>>()?, turn: 0.into() })
     }
 
-    /// A quarter of the machine, which leaves the rest to the servers.
+    /// Just over a quarter of the machine, which leaves the rest to the servers.
     pub fn usual_count() -> usize {
-        std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4))
+        std::thread::available_parallelism().map_or(1, |cores| cores.get() / 4 + 1)
     }
 
     pub fn count(&self) -> usize {
