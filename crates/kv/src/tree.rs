@@ -201,15 +201,11 @@ impl<T: Item> Node<T> {
         }
     }
 
-    /// Reads a word here and there, which brings in the rest. The result means nothing.
+    /// Reads a word in each of its cache lines. The result means nothing.
     fn touch(&self) -> usize {
         match self {
-            Node::Leaf(items) => items.iter().step_by(4).fold(0, |all, slot| all ^ slot.0 as usize),
-            Node::Branch(branch) => branch
-                .children
-                .get(1)
-                .and_then(|child| child.spelling().first())
-                .map_or(0, |&byte| byte.into()),
+            Node::Leaf(items) => items.iter().step_by(2).fold(0, |all, slot| all ^ slot.0 as usize),
+            Node::Branch(branch) => branch.children.iter().fold(0, |all, child| all ^ child.len),
         }
     }
 

@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
     /// Calls under way at once at saturation
-    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
     clients: u32,
     /// What caulk retains. Its log is filled this far before the steady scenario
     #[arg(long, default_value = "2GB", value_parser = parse_size)]
@@ -52,7 +52,7 @@ pub struct Args {
     /// A further flag for this caulk's nodes, such as --node-arg=--fsync-window=0
     #[arg(long)]
     node_arg: Vec<String>,
-    /// The most threads that the generator may use [default: a quarter of the cores]
+    /// The most threads that the generator may use [default: one more than a quarter of the cores]
     #[arg(long)]
     threads: Option<usize>,
 }
@@ -73,8 +73,8 @@ pub async fn run(args: Args) -> Result<Report> {
     let scenarios = if args.scenarios.is_empty() { Scenario::value_variants() } else { &args.scenarios };
     let systems = if args.only.is_empty() { System::value_variants() } else { &args.only };
     let threads = Threads::new(args.threads.unwrap_or_else(Threads::usual_count))?;
-    // Our allocator turns them off, and etcd would inherit that.
-    rustix::thread::disable_transparent_huge_pages(false)?;
+    // Or etcd would inherit the refusal.
+    caulk_server::process::allow_huge_pages(true);
     let mut report = Report::default();
     for &scenario in scenarios {
         for run in 1..=args.runs {
