@@ -146,8 +146,7 @@ impl Office {
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.expires <= cx.now) {
             self.queue.bytes -= weigh(&work.request);
         }
-        let next_batch =
-            self.next_batch(cx).filter(|&at| cx.now < at && at <= cx.now + self.cadence.longest_wait());
+        let held_back = !self.queue.ready.is_empty() && cx.now < self.batch_due(cx);
         if cx.now >= self.batch_due(cx) && !self.make_batch(cx) {
             // The replica takes no draft just now. What ends that will also cause a step.
             self.wake = cx.now + cx.config.heartbeat_interval;
@@ -157,9 +156,8 @@ impl Office {
         if !self.queue.parked.is_empty() {
             self.wake = self.wake.min(self.queue.retry_at);
         }
-        self.wake = self.wake.min(next_batch.unwrap_or(Time::MAX));
         // A batch that is about to go out carries the confirmation for nothing.
-        if next_batch.is_none() {
+        if !(held_back && self.wake <= cx.now + self.cadence.longest_wait()) {
             let unasked = self.commit_questions.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
@@ -206,16 +204,6 @@ impl Office {
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
         clock.advance(&state.store, cx.now);
-    }
-
-    /// When a batch will go out, or probably will: where several clients wrote a moment ago, more will write.
-    /// That guess matters only to reads, and costs them at most the wait that a write would have had.
-    fn next_batch(&self, cx: &Context) -> Option<Time> {
-        if !self.queue.ready.is_empty() {
-            return Some(self.batch_due(cx));
-        }
-        let likely = !self.lone_client && !self.commit_questions.is_empty();
-        likely.then(|| self.batch_due(cx).min(self.cadence.due()))
     }
 
     fn batch_due(&self, cx: &Context) -> Time {
