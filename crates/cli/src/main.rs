@@ -63,7 +63,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    caulk_server::process::allow_huge_pages(false);
     run(Command::parse()).unwrap_or_else(|error| {
         let broken_pipe = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
         // A bare broken pipe is a reader, such as `head`, that has seen enough.

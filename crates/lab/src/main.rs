@@ -35,7 +35,6 @@ enum Command {
 }
 
 fn main() -> Result<ExitCode> {
-    caulk_server::process::allow_huge_pages(false);
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),

@@ -7,7 +7,6 @@ use crate::handle::{Asker, Delivery, Handle, Input, Watcher};
 use crate::machine::{Alarm, Budget, Jobs, Monotonic};
 use crate::net::Port;
 use crate::peer::{Event, Greeter, Links};
-use crate::process;
 use crate::understudy::Understudy;
 use anyhow::Result;
 use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId};
@@ -25,8 +24,6 @@ use tokio::task::{LocalSet, yield_now};
 const VERIFY_PATIENCE: Duration = Duration::from_millis(500);
 /// The node steps at least this often, so that a longer silence shows that it is stuck.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// The size of a state that is worth them.
-const HUGE_PAGES_FROM: u64 = 4 << 20;
 
 /// All that the node's thread starts from.
 pub(crate) struct Launch {
@@ -122,7 +119,6 @@ impl Driver {
 
     fn publish_status(&mut self) {
         let mut status = self.node.status();
-        process::allow_huge_pages(status.state_bytes >= HUGE_PAGES_FROM);
         self.links.explain_silence(&mut status);
         if status.misplaced != self.misplaced {
             self.misplaced.clone_from(&status.misplaced);

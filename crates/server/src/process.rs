@@ -5,7 +5,6 @@ use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Raises the limit on open files as far as is allowed, and returns it.
@@ -15,16 +14,6 @@ pub fn raise_file_limit() -> u64 {
     // If this is refused, the old limit stands.
     let _ = setrlimit(Resource::Nofile, limit);
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
-/// Huge pages speed up the look-ups in a large state, but would treble what a node with a small one takes. So a
-/// program refuses them before it allocates anything, and a node allows them once its state has grown.
-pub fn allow_huge_pages(allow: bool) {
-    static ALLOWED: AtomicBool = AtomicBool::new(true);
-    if ALLOWED.swap(allow, Relaxed) != allow {
-        // Only speed and size depend on it.
-        let _ = rustix::thread::disable_transparent_huge_pages(!allow);
-    }
 }
 
 /// A panic is a broken invariant. No other thread may go on making promises after one.

@@ -73,8 +73,8 @@ pub async fn run(args: Args) -> Result<Report> {
     let scenarios = if args.scenarios.is_empty() { Scenario::value_variants() } else { &args.scenarios };
     let systems = if args.only.is_empty() { System::value_variants() } else { &args.only };
     let threads = Threads::new(args.threads.unwrap_or_else(Threads::usual_count))?;
-    // Or etcd would inherit the refusal.
-    caulk_server::process::allow_huge_pages(true);
+    // Our allocator turns them off, and etcd would inherit that.
+    rustix::thread::disable_transparent_huge_pages(false)?;
     let mut report = Report::default();
     for &scenario in scenarios {
         for run in 1..=args.runs {
