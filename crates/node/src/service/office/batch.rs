@@ -3,7 +3,7 @@
 use super::super::Context;
 use super::super::calls::weigh;
 use super::super::pasts::{self, Found};
-use super::super::post::{Answer, Served};
+use super::super::post::{Answer, Served, Ticket};
 use super::cadence::log_bytes;
 use super::{Office, Owed, SLICES_PER_BATCH, Work};
 use crate::api::{Error, Receipt, Request};
@@ -27,7 +27,7 @@ struct Drafting {
     payload: Vec<u8>,
     effects: Vec<(Index, Effects)>,
     /// Each with the entry that it wrote.
-    results: Vec<(Work, Result<Served, Error>, Option<Index>)>,
+    results: Vec<(Ticket, Result<Served, Error>, Option<Index>)>,
 }
 
 impl Office {
@@ -49,7 +49,8 @@ impl Office {
         let full = (SLICES_PER_BATCH * cx.config.slice_bytes) as usize;
         let mut rest = self.queue.log_bytes();
         while let Some(work) = self.queue.ready.pop_front() {
-            let next = log_bytes(1, weigh(&work.request));
+            let weight = weigh(&work.request);
+            let next = log_bytes(1, weight);
             if self.cadence.ends_before(cx.now, drafting.draft.bytes(), next, rest) {
                 self.queue.ready.push_front(work);
                 break;
@@ -59,7 +60,10 @@ impl Office {
                 let coming = std::iter::once(&work).chain(&self.queue.ready).take(Store::LOOK_AHEAD);
                 drafting.tip.expect(coming.filter_map(|work| work.request.first_key()));
             }
-            self.queue.parked.extend(drafting.execute(work, cx));
+            match drafting.execute(work, cx) {
+                Some(work) => self.queue.parked.push(work),
+                None => self.queue.bytes -= weight,
+            }
             if drafting.draft.bytes() >= full || drafting.results.len() >= MAX_COMMANDS {
                 break;
             }
@@ -82,7 +86,6 @@ impl Office {
 
     fn propose(&mut self, drafting: Drafting, cx: &mut Context) {
         let Drafting { draft, tip, effects, results, .. } = drafting;
-        self.queue.bytes -= results.iter().map(|(work, ..)| weigh(&work.request)).sum::<usize>();
         self.lone_client = results.len() <= 1 && self.queue.ready.is_empty() && self.owed.is_empty();
 
         let (mut batch, mut confirmation) = (None, None);
@@ -98,9 +101,9 @@ impl Office {
             // The tip now holds what the log never will. A new one is made once all before is committed.
             self.cadence.rest_until(cx.now + cx.config.heartbeat_interval);
             let deposed = cx.replica.leader().is_none();
-            for (work, ..) in results {
+            for (ticket, ..) in results {
                 cx.post.answer(
-                    work.ticket,
+                    ticket,
                     if deposed { Answer::NotExecuted } else { Answer::Done(Err(Error::NoSpace)) },
                 );
             }
@@ -109,11 +112,11 @@ impl Office {
         self.tip = Some(tip);
 
         let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.identity);
-        for (work, mut result, wrote) in results {
+        for (ticket, mut result, wrote) in results {
             if let Ok(Served::Appended(receipt)) = &mut result {
                 receipt.hash = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").hash;
             }
-            let (ticket, index) = (work.ticket, wrote.unwrap_or(witness));
+            let index = wrote.unwrap_or(witness);
             self.owed.push_back(Owed { ticket, result, index, wrote: wrote.is_some(), confirmation });
         }
     }
@@ -176,7 +179,7 @@ impl Drafting {
                 },
             }
         };
-        self.results.push((work, result, wrote));
+        self.results.push((work.ticket, result, wrote));
         None
     }
 }
