@@ -68,7 +68,7 @@ impl World {
         self.must_resume(group, "a healthy majority")
     }
 
-    fn everyone_resumes(&mut self) -> Check {
+    pub fn everyone_resumes(&mut self) -> Check {
         note!(self, Story, "== everyone, on a fair network");
         let everyone = self.setup.everyone();
         self.network.heal();

@@ -7,17 +7,22 @@
 use super::dice::{Dice, union};
 use super::host::Host;
 use super::mishap::Blow;
-use super::outcome::Check;
+use super::outcome::{Check, Stop};
 use super::setup::address;
 use super::trace::note;
 use super::world::{Site, Twin, World};
-use caulk_consensus::Members;
+use caulk_consensus::{Member, Members};
+use caulk_node::State;
+
+/// How often an old machine that is needed comes back.
+const MAX_LOANS: u32 = 4;
 
 impl World {
     pub fn machine_is_replaced(&mut self) -> Check {
         let everyone = self.setup.everyone();
         let member = self.leader().filter(|_| self.rng.percent(30)).or(self.rng.one_of(everyone));
         let member = member.expect("there are members");
+        let old = self[member].address.clone();
         note!(self, Story, "== {member:?} is replaced at a new address");
         self.tally.add("machines replaced while the old one lived", 1);
         // From here on no client calls either machine.
@@ -38,24 +43,49 @@ impl World {
             }
         }
 
-        // A node that is unproven may need the word of whichever machine has the seat, and no seat moves without a leader.
-        for _ in 0..4 {
-            self.start_all(others)?;
-            if self.those(|status| status.proven).without(member).len() < self.setup.majority() {
-                self.switch_machines();
-                self.network.heal();
-                self.start_all(everyone)?;
-                self.run_for(self.patience())?;
-            }
-        }
-        self.strike(member, Blow::Crash)?;
-        if self[member].address == address(member) {
-            self.switch_machines();
+        self.retire_old_machine(&old)
+    }
+
+    /// The cluster must now do without it. If it is right to wait for it, the old machine is lent for a while.
+    fn retire_old_machine(&mut self, old: &str) -> Check {
+        let (everyone, mut loans) = (self.setup.everyone(), 0);
+        loop {
+            let member = self.twin.as_ref().expect("there are two").member;
             self.strike(member, Blow::Crash)?;
+            if self[member].address == old {
+                self.switch_machines();
+                self.strike(member, Blow::Crash)?;
+            }
+            note!(self, Story, "== the old machine is gone");
+            let twin = self.twin.take();
+            match self.everyone_resumes() {
+                Err(Stop::NeedlessRefusal(_)) if loans < MAX_LOANS && self.must_wait_for(member) => {
+                    loans += 1
+                }
+                result => return result,
+            }
+            self.tally.add("replacements that had to wait for the old machine", 1);
+            self.strike(member, Blow::Crash)?;
+            self.twin = twin;
+            self.switch_machines();
+            self.start_all(everyone)?;
+            self.run_for(self.patience())?;
         }
-        note!(self, Story, "== the old machine is gone for good");
-        self.twin = None;
-        Ok(())
+    }
+
+    /// No seat moves without a leader. So the others may wait for `member`'s old machine if too few of them serve,
+    /// and each of the rest lacks a target or some of its log, with no two witnesses that would do for it (R5).
+    fn must_wait_for(&self, member: Member) -> bool {
+        let (everyone, serving) = (self.setup.everyone(), self.serving());
+        let is_pair = self.setup.size() == 5 && serving.len() == 2 && !self.setup.config.strict_recovery;
+        let trio: Vec<_> = everyone.except(serving).iter().map(|other| format!("{other:?}")).collect();
+        let stuck = self.those(|status| {
+            status.state == State::Waiting
+                && status.waiting_for == [format!("{member:?}")]
+                && (status.last_index == 0 || !status.damage.is_empty())
+                && (!is_pair || status.permits.contains(&trio))
+        });
+        serving.len() < self.setup.majority() && union(serving, stuck).with(member) == everyone
     }
 
     fn episode_with(&mut self, group: Members) -> Check {

@@ -91,7 +91,7 @@ impl Oracle {
         platter::metadata(self.host(member)).saved_head.is_some_and(|head| head.term == Head::OPEN_ENDED.term)
     }
 
-    fn survey(&self, member: Member) -> Vec<Rc<Written>> {
+    pub(super) fn survey(&self, member: Member) -> Vec<Rc<Written>> {
         self.intact(member, 0..Offset::MAX)
     }
 

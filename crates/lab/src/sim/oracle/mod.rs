@@ -25,6 +25,7 @@ use crate::disk::Rng;
 use crate::disk::damage::Spot;
 use caulk_consensus::{Identity, Index, Member, Members, PerMember, Rank, Reign, Term};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
+use caulk_storage::Content;
 use duties::Duties;
 use ledger::Ledger;
 pub use ledger::Written;
@@ -183,9 +184,26 @@ impl Oracle {
         self.nodes[member] = Known { unproven: true, memo_lost: true, end_hidden: true, ..Known::default() };
     }
 
+    fn lacks_metadata(&self, member: Member) -> bool {
+        self.nodes[member].injured && platter::mark(self.host(member)).is_none()
+    }
+
     fn look_for_metadata(&mut self, member: Member) {
-        if self.nodes[member].injured && platter::mark(self.host(member)).is_none() {
+        if self.lacks_metadata(member) {
             self.trim_without_metadata = self.ledger.written_trim;
+        }
+    }
+
+    /// A failed disk will be opened again. What the others write meanwhile is not on it.
+    fn look_before_reopening(&mut self, member: Member) {
+        if self.lacks_metadata(member) {
+            for entry in self.survey(member) {
+                if let Content::Trim(to) = entry.content
+                    && to.index > self.trim_without_metadata.index
+                {
+                    self.trim_without_metadata = to;
+                }
+            }
         }
     }
 
@@ -226,7 +244,7 @@ impl Oracle {
             known.injured &= !status.verified || known.injured_while_running;
         }
         if has_failed {
-            self.look_for_metadata(member);
+            self.look_before_reopening(member);
         }
         check_standing(member, &seen.before, status)?;
         self.check_repairs(member, seen, status)?;
