@@ -5,7 +5,7 @@ use crate::permits::Drops;
 use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
 use crate::survey::{Answer, Loss};
-use crate::{Batch, Chain, Identity, Index, Members, Offset, Rank, Reign, Ruling, Term};
+use crate::{Batch, Chain, Identity, Index, Member, Members, Offset, Rank, Reign, Ruling, Term};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -145,6 +145,11 @@ pub enum Note {
     Refused {
         want: Want,
         offer: Option<Offer>,
+    },
+    /// R7: a newcomer keeps knocking at the sender, and may not know where the leader has moved to.
+    Knock {
+        member: Member,
+        address: String,
     },
 }
 

@@ -203,15 +203,21 @@ impl Consensus {
             self.peers[member].knock.take().filter(|(from, _, at)| from == address && now < *at + silence);
         let since = earlier.map_or(now, |(_, since, _)| since);
         self.peers[member].knock = Some((address.into(), since, now));
+        if !self.seats.is_elsewhere(member, address) || now < since + self.config.election_timeout {
+            return;
+        }
+        if let Some((leader, _)) = self.leader().filter(|&(leader, _)| leader != self.config.me) {
+            // The newcomer knows only the addresses that it was given, which may be those of the founding.
+            if self.seats.moved_to(leader).is_some() {
+                self.note(leader, Note::Knock { member, address: address.into() });
+            }
+            return;
+        }
         let vacant = |leadership: &Leadership| {
             leadership.since + silence <= now
                 && self.peers[member].seat_used_at.is_none_or(|at| at + silence <= now)
         };
-        if self.seats.is_elsewhere(member, address)
-            && since + self.config.election_timeout <= now
-            && self.seats.barred(self.config.peers()).is_empty()
-            && self.leadership().is_some_and(vacant)
-        {
+        if self.seats.barred(self.config.peers()).is_empty() && self.leadership().is_some_and(vacant) {
             self.raise_seats(vec![(member, self.seats.barred_for(member, address))]);
             // The newcomer is given its time to speak before anyone can take the seat from it.
             self.peers[member].seat_used_at = Some(now);

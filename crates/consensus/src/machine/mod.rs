@@ -335,6 +335,12 @@ impl Consensus {
             Note::Resigned if term >= self.term => self.on_leader_gone(from),
             Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::Ruling(_) => {}
             Note::Dropped(drops) => self.on_dropped(&drops),
+            Note::Knock { member, address }
+                if self.leadership().is_some() && self.config.peers().contains(member) =>
+            {
+                self.handle_knock(self.now, member, &address)
+            }
+            Note::Knock { .. } => {}
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { want, pin, urgent } => self.on_fetch(from, want, pin, urgent),
             Note::Fetched(goods) => self.on_fetched(from, goods),
