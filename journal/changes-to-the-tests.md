@@ -43,6 +43,6 @@ someone who did not write the change checks it. These are the changes that could
 | Rack drill: a permit held before the cut excuses no refusal, nor does silence with all five back; a write sent and acknowledged in the dark fails | It passed needless refusals as right ones, and did not look at the dark | Stricter |
 | Rack drill: four copies of the metadata, not three | The format changed | Stricter: more nodes must recover |
 | Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/compatibility.md` |
-| The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | Not yet checked |
-| The old machine goes for good only once a majority of the others is proven, for which the two get up to four more turns | A node that had crashed in mid-recovery needed the old machine's word, and no seat moves without a leader. One member of three was healthy (seed 5165482) | Not yet checked |
-| An excused refusal whose report names a committed entry is watched for the full 30 s | It was judged 1.3 s after its disk's reads had stopped failing, by a shortcut meant for reports that are right (seed 6003862) | Not yet checked |
+| The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | **Tightened.** The old check was wrong. But the new one allowed any trim that anyone wrote while that disk was failed. Now only one that is intact on it |
+| The old machine goes for good only once a majority of the others is proven, for which the two get up to four more turns | A node that had crashed in mid-recovery needed the old machine's word, and no seat moves without a leader. One member of three was healthy (seed 5165482) | **Tightened.** The old test was wrong. But the old machine came back whenever too few were proven, and that hid a real bug: on 67afea0, seeds 5143229 and 5166355 passed with this change alone. Now the cluster must first do without it for 30 s. It comes back only if too few serve, and each of the rest lacks a target or some of its log, and has no two witnesses. Those two seeds fail again there, and 5165482 passes |
+| An excused refusal whose report names a committed entry is watched for the full 30 s | It was judged 1.3 s after its disk's reads had stopped failing, by a shortcut meant for reports that are right (seed 6003862) | **Tightened.** The old check was wrong: the report was put right after 5 s. But any report that was too wide got that time. Now only after a read has failed |

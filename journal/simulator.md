@@ -24,16 +24,16 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 
 ## What it found
 
-| Bug | Script in `regressions/` |
+| Bug | Script, in `regressions/` or `rulings/` |
 |---|---|
 | A node that crashed between an entry's write and its memo cut that entry, though it was the last copy (promise 1) | `entry_written_just_before_a_crash` |
 | Boot's quick search gave up in a long gap, and missed the last copy beyond it: a needless `lost`, or a rewritten history | `last_copy_past_a_long_gap` |
-| A read error that had passed left a checkpoint or an entry damaged for ever | `read_errors_that_pass` |
+| A read error that had passed left a checkpoint or an entry damaged for ever | `read_errors_that_pass`, `last_copy_in_a_block_that_cannot_be_read` |
 | A transfer never ended: an offered checkpoint was not pinned, and each jump renewed the hope for dead ones | `transfer_overtaken_by_trimming` |
 | A node stood for election while it still repeated a peer's `lost` | `loss_that_is_ruled_out` |
 | Boot acted on a trim entry that was not committed | `a_trim_that_was_never_committed` |
-| The scrubber's pass over the fill chased the end of the log, and never ended | none |
-| A late job made anew a checkpoint that had been given up, and nobody removed it | none |
+| The scrubber's pass over the fill chased the end of the log, and never ended | `the_scrubber_does_not_chase_the_fill` |
+| A late job made anew a checkpoint that had been given up, and nobody removed it. Removing it afterwards was not enough | `a_late_job_brings_back_no_checkpoint` |
 | A late append made a node record a permit that it had dropped, and so wait after a rack outage | `late_append_for_an_abandoned_trio` |
 | A corrupt entry beyond a dropped one did not count, and history was rewritten | `a_corrupt_entry_beyond_a_dropped_one` |
 | An old copy of the metadata bounded a garbled entry's term, and history was rewritten | `old_metadata_bounds_no_term` |
@@ -42,14 +42,21 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A manifest that rotted during a repair stopped it for ever | `a_manifest_is_damaged_during_its_repair` |
 | One late message took a member's seat | `a_lone_knock_takes_no_seat` |
 | Transfers and the scrubber's pass did not end where jobs were late | `a_follower_catches_up_though_jobs_are_late`, `a_repair_crosses_many_short_reigns`, `the_scrubber_ends_its_pass_under_load` |
+| A `lost` came just before two witnesses would have settled it | `no_loss_while_two_witnesses_could_settle_it` |
+| A failed sync of entries that are set aside did not cost the memo | `a_failed_sync_of_what_is_set_aside` |
+| Rewriting a block cost its other entries, in several ways | `a_cut_spares_a_block_that_it_cannot_read`, `an_append_spares_a_block_that_it_cannot_read`, `an_old_journal_undoes_no_repair`, `what_an_append_replaced_shows_through_its_padding`, `a_strays_padding_hides_no_entry` |
+| An election never ended over slow links (found by the rack drill) | `an_election_ends_over_slow_links` |
+| A fetch overtook a ruling, and the silence counted as a refusal | `a_fetch_overtakes_the_ruling` |
+| A ruling kept a dead branch | `no_dead_branch_takes_the_place_of_a_loss` |
+| A candidate that had missed a move counted the old machine, and history was rewritten | `a_member_that_missed_a_move_counts_no_old_machine` |
+| Each heartbeat paused a follower again, for ever | `a_heartbeat_does_not_pause_a_follower` |
+| A node that completed its target in mid-survey went on waiting | `a_target_is_completed_in_mid_survey` |
+| A newcomer could not knock at a leader that had itself moved | `a_newcomer_reaches_a_leader_that_has_moved` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
 
-These have a unit test and no script: a `lost` just before two witnesses would have settled it, a failed sync of entries that are
-set aside, and three in rewriting blocks (`storage/src/tests/mend.rs`). Only the simulator itself guards the two above that have none,
-an election that never ends over slow links, a fetch that overtakes a ruling, and a dead branch in a ruling. A few scripts strike in
-a window of some 100 ms, so a change of timing can leave them passing and guarding nothing. Of the
-scripts above, fifteen were seen to fail with their fix taken out again. `read_errors_that_pass` passed without the second look, so it tells the
-story and does not guard that fix; `loss_that_is_ruled_out` was not tried.
+Each row has a script that was seen to fail with its fix taken out again. `read_errors_that_pass` is not that one: it tells the story, and
+passes without the second look. Some older scripts strike in a window of some 100 ms, so a change of timing can leave them passing and guarding
+nothing. The newer ones wait for a notice (`until`), or hold a job back.
 
 ## Slow jobs
 
@@ -78,6 +85,9 @@ failed none, late jobs 15, and the scrubber's own lateness 273. We had blamed th
 - *Random faults reach everything in time.* The planted `no-heads` took 67,000 crashes, until one seed in 16
   was made to attack every copy of the newest commit; then 3,400. A missing mend journal went unseen in 120,000,
   until repairs were torn on purpose; then 20,000.
+- *One replacement is like any other.* A member that misses a move and catches up by repair alone turned up once in some 500,000 seeds.
+  A second replacement, which arranges just that, now follows the first. With the bug planted, 7 of the first 1,500 seeds rewrote history.
+  Two more failed without it: no seed had ever moved two members.
 - *Every broken rule is a bug that can be seen.* A memo that outlives a failed sync went unseen in 120,000 crashes: our disk loses such
   writes at once, so the node finds them as holes. Permits that are dropped early went unseen in 445,000. We did not try sharper
   schedules: the oracle now checks those two rules themselves, and catches them in 185 and 2,619. It follows a node only while

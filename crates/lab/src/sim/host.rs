@@ -32,6 +32,8 @@ pub struct HostState {
     pub unreadable: Vec<(u64, u64)>,
     /// Segments that were removed under the running process, which may go on writing to them.
     pub ghosts: Vec<(String, Box<dyn File>)>,
+    /// The next sync of a file whose name begins so fails.
+    pub bad_file: Option<String>,
     pub fuse: Option<u32>,
     /// Lights the fuse at a write to a block that was just read: a repair that shares it with other entries.
     pub trap: bool,
@@ -68,6 +70,7 @@ impl Host {
             sync_time: setup.timing.sync,
             unreadable: Vec::new(),
             ghosts: Vec::new(),
+            bad_file: None,
             fuse: None,
             trap: false,
             last_read: None,
@@ -159,8 +162,19 @@ impl HostState {
             self.time += self.rng.up_to(self.sync_time) + self.faults.latency;
             self.activity.synced = true;
         }
+        if let Call::Sync { inode } = call
+            && self.bad_file.take_if(|prefix| is_named(disk, inode, prefix)).is_some()
+        {
+            return Fate::Refused(io::ErrorKind::Other);
+        }
         self.faults.fate(call, disk, &mut self.rng)
     }
+}
+
+fn is_named(disk: &MemoryDisk, file: u64, prefix: &str) -> bool {
+    let mut found = false;
+    disk.visit(|name, inode, _| found |= inode == file && name.starts_with(prefix));
+    found
 }
 
 fn overlaps((file, block): (u64, u64), inode: u64, span: Range<u64>) -> bool {

@@ -77,7 +77,7 @@ impl World {
     }
 
     /// Damage that a node has not found is found by its next pass over the disk, at the latest after a restart.
-    fn everything_is_mended(&mut self) -> Check {
+    pub fn everything_is_mended(&mut self) -> Check {
         let everyone = self.setup.everyone();
         for member in everyone.filter(|member| self.oracle.was_injured_while_running(member)).iter() {
             self.strike(member, Blow::Crash)?;
@@ -262,7 +262,7 @@ impl World {
     fn is_report_too_wide(&self, group: Members) -> bool {
         let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
         let verdict = self.oracle.why_refuse().map(|reason| self.oracle.judge_refusal(reason, loss, ""));
-        matches!(verdict, Some(Stop::NeedlessRefusal(_)))
+        self.oracle.has_misread() && matches!(verdict, Some(Stop::NeedlessRefusal(_)))
     }
 
     fn reports_refusal(&self) -> bool {

@@ -6,12 +6,13 @@
 
 use super::dice::{Dice, union};
 use super::host::Host;
-use super::mishap::Blow;
+use super::mishap::{Blow, Injury};
 use super::outcome::{Check, Stop};
-use super::setup::address;
+use super::process::Process;
 use super::trace::note;
 use super::world::{Site, Twin, World};
-use caulk_consensus::{Member, Members};
+use crate::disk::damage::Harm;
+use caulk_consensus::{Identity, Member, Members};
 use caulk_node::State;
 
 /// How often an old machine that is needed comes back.
@@ -23,13 +24,7 @@ impl World {
         let member = self.leader().filter(|_| self.rng.percent(30)).or(self.rng.one_of(everyone));
         let member = member.expect("there are members");
         let old = self[member].address.clone();
-        note!(self, Story, "== {member:?} is replaced at a new address");
-        self.tally.add("machines replaced while the old one lived", 1);
-        // From here on no client calls either machine.
-        self.strike(member, Blow::Crash)?;
-        let mut site = Site::new(Host::new(&self.setup, self.rng.fork()), format!("{}0", address(member)));
-        site.life = 1 << 32;
-        self.twin = Some(Twin { member, hears_all: self.rng.bool(), site, events: Vec::new() });
+        self.add_machine(member)?;
 
         let (others, mut last) = (everyone.without(member), Members::default());
         for _ in 0..self.rng.pick(&[4, 12, 30]) {
@@ -43,7 +38,61 @@ impl World {
             }
         }
 
+        self.retire_old_machine(&old)?;
+        if self.setup.size() == 5 && self.oracle.trim().0 > 0 {
+            self.everything_is_mended()?;
+            self.move_is_missed()?;
+        }
+        Ok(())
+    }
+
+    /// Random episodes seldom leave a member with the newest log and no word of the move. This does: it sleeps
+    /// through the move with a hole in its log, mends that from one witness, and then meets the old machine.
+    fn move_is_missed(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        let mut cast = Vec::from_iter(everyone.iter());
+        self.rng.shuffle(&mut cast);
+        let (member, sleeper, witness) = (cast[0], cast[1], cast[2]);
+        note!(self, Story, "== {sleeper:?} is to miss a move, and to hear only from {witness:?}");
+        self.tally.add("moves that a member missed", 1);
+        self.strike(sleeper, Blow::Crash)?;
+        let spot = self.oracle.spot_in_log(sleeper, &mut self.rng);
+        spot.into_iter().for_each(|spot| self.injure(sleeper, Injury::At(Harm::Flip(0), spot)));
+        let (old, missed) = (self[member].address.clone(), self.oracle.newest_commit().index);
+        self.add_machine(member)?;
+        self.switch_machines();
+        self.start_all(everyone.without(sleeper))?;
+        for _ in 0..4 {
+            if !self.serving().contains(member) || self.oracle.trim() <= missed {
+                self.run_for(self.patience())?;
+            }
+        }
+        // The witness's log must end in a commit, since a peer is offered nothing else.
+        self.clients.winding_down = true;
+        self.run_for(self.setup.config.election_timeout)?;
+        let pair = Members::from_iter([sleeper, witness]);
+        self.network.isolate(pair, everyone);
+        self.clients.winding_down = false;
+        self.start_all(pair)?;
+        self.run_for(self.patience())?;
+        self.switch_machines();
+        for _ in 0..2 {
+            self.episode_with(pair.with(member))?;
+        }
         self.retire_old_machine(&old)
+    }
+
+    /// Gives `member` a blank machine at a new address, which stands still until the two are switched.
+    pub fn add_machine(&mut self, member: Member) -> Check {
+        note!(self, Story, "== {member:?} is replaced at a new address");
+        self.tally.add("machines replaced while the old one lived", 1);
+        // From here on no client calls either machine.
+        self.strike(member, Blow::Crash)?;
+        let mut site =
+            Site::new(Host::new(&self.setup, self.rng.fork()), format!("{}0", self[member].address));
+        site.life = self[member].life + (1 << 32);
+        self.twin = Some(Twin { member, hears_all: self.rng.bool(), site, events: Vec::new() });
+        Ok(())
     }
 
     /// The cluster must now do without it. If it is right to wait for it, the old machine is lent for a while.
@@ -79,12 +128,13 @@ impl World {
         let (everyone, serving) = (self.setup.everyone(), self.serving());
         let is_pair = self.setup.size() == 5 && serving.len() == 2 && !self.setup.config.strict_recovery;
         let trio: Vec<_> = everyone.except(serving).iter().map(|other| format!("{other:?}")).collect();
-        let stuck = self.those(|status| {
+        let is_stuck = |Process { status, node, .. }: &Process| {
             status.state == State::Waiting
                 && status.waiting_for == [format!("{member:?}")]
-                && (status.last_index == 0 || !status.damage.is_empty())
+                && (node.end() == Identity::GENESIS || !status.damage.is_empty())
                 && (!is_pair || status.permits.contains(&trio))
-        });
+        };
+        let stuck = everyone.filter(|other| self[other].process.as_ref().is_some_and(is_stuck));
         serving.len() < self.setup.majority() && union(serving, stuck).with(member) == everyone
     }
 
@@ -108,7 +158,7 @@ impl World {
         Ok(())
     }
 
-    fn switch_machines(&mut self) {
+    pub fn switch_machines(&mut self) {
         let mut twin = self.twin.take().expect("there are two");
         let (member, waiting) = (twin.member, self.take_events_of(twin.member));
         std::mem::swap(&mut self[member], &mut twin.site);

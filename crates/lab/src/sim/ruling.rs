@@ -85,11 +85,11 @@ impl World {
         Ok(self.tell(present, &plan.fence(), &mut present.len())?.is_some())
     }
 
-    /// A run that gives the scrubbers no time first.
+    /// A run that gives the scrubbers no time first, and whose ruling reaches only `told`.
     #[cfg(test)]
-    pub fn recover_at_once(&mut self, present: Members) -> Check {
+    pub fn recover_at_once(&mut self, present: Members, told: Members) -> Check {
         self.retire_the_judges();
-        self.recover(present, usize::MAX).map(drop)
+        self.recover(present, told, usize::MAX).map(drop)
     }
 
     fn retire_the_judges(&mut self) {
@@ -108,7 +108,7 @@ impl World {
             self.light_fuse(member, calls, blow);
         }
         let steps = self.rng.usize(1..=present.len() * 3);
-        self.recover(present, steps)?;
+        self.recover(present, present, steps)?;
         self.tally.add("recovers interrupted", 1);
         let time = self.patience() / self.rng.pick(&[1, 10, 1000]);
         self.run_and_ask(time, present)?;
@@ -126,15 +126,15 @@ impl World {
             if goal(self) && self.judge().newest_write >= Some(start) {
                 return Ok(true);
             }
-            if self.recover(present, usize::MAX)? == Some(RecoverError::AllBlank) {
+            if self.recover(present, present, usize::MAX)? == Some(RecoverError::AllBlank) {
                 return Ok(false);
             }
         }
         Err(Stop::NeedlessRefusal(format!("recover brought no service back: {}", self.describe(present))))
     }
 
-    /// One run, which stops short after `steps` requests that change something.
-    fn recover(&mut self, present: Members, mut steps: usize) -> Check<Option<RecoverError>> {
+    /// One run, which stops short after `steps` requests that change something. The ruling goes to `told`.
+    fn recover(&mut self, present: Members, told: Members, mut steps: usize) -> Check<Option<RecoverError>> {
         let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
         let mut plan = match Plan::new(&statements, self.now.as_micros() as u64) {
             Ok(plan) => plan,
@@ -163,7 +163,7 @@ impl World {
         if self.judge().kept.len() == 1 {
             self.oracle.judge_plan(&plan)?;
         }
-        self.tell(present, &plan.rule(), &mut steps).map(|_| None)
+        self.tell(told, &plan.rule(), &mut steps).map(|_| None)
     }
 
     /// `None` unless every one of them answers.

@@ -60,13 +60,16 @@ pub struct Site {
     /// Counts the processes that have run here.
     pub life: u64,
     pub address: String,
+    /// Jobs of this name do not start until a script says so.
+    pub held: Option<(String, Vec<Job>)>,
     /// The peers that its process has been told to find elsewhere.
     dials: BTreeMap<Member, String>,
 }
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        Site { host, process: None, backup: None, doom: None, life: 0, address, dials: BTreeMap::new() }
+        let (process, backup, doom, held, dials) = Default::default();
+        Site { host, process, backup, doom, life: 0, address, held, dials }
     }
 }
 
@@ -271,7 +274,10 @@ impl World {
             }
             Event::Packet(packet) => self.network.hold(packet, &mut self.rng),
             Event::Input { member, life, input } if life == self[member].life => self.deliver(member, input),
-            Event::Job { member, life, job } if life == self[member].life => self.run_job(member, job)?,
+            Event::Job { member, life, job } if life == self[member].life => match &mut self[member].held {
+                Some((name, jobs)) if name == job.name => jobs.push(job),
+                _ => self.run_job(member, job)?,
+            },
             Event::Input { .. } | Event::Job { .. } => {}
             Event::Clients if self.aftermath.is_some() => {}
             Event::Clients => {
@@ -310,6 +316,13 @@ impl World {
             (None, Input::Message(packet)) => self.network.hold(packet, &mut self.rng),
             (None, _) => {}
         }
+    }
+
+    /// Runs the jobs that were held. Their node has yet to hear what came of them.
+    #[cfg(test)]
+    pub fn release_jobs(&mut self, member: Member) -> Check {
+        let (_, jobs) = self[member].held.take().unwrap_or_default();
+        jobs.into_iter().try_for_each(|job| self.run_job(member, job))
     }
 
     fn run_job(&mut self, member: Member, job: Job) -> Check {

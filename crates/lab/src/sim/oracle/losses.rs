@@ -63,7 +63,7 @@ impl Oracle {
             == entry.bytes
     }
 
-    pub(super) fn copies(&self, entry: &Written) -> Members {
+    pub fn copies(&self, entry: &Written) -> Members {
         self.setup.everyone().filter(|member| self.holds(member, entry))
     }
 

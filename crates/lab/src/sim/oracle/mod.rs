@@ -404,7 +404,7 @@ impl Oracle {
         let owed = self.ledger.committed_after(self.nodes[member].trim);
         let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.identity);
         require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
-        let damage = platter::inspect(self.host(member)).damage;
+        let damage = self.damage(member);
         require!(damage.is_empty(), "in the end {member:?} serves, and inspection finds {damage:?}");
         let mut odd = None;
         platter::visit(self.host(member), |name, bytes| {
@@ -414,6 +414,10 @@ impl Oracle {
         });
         require!(odd.is_none(), "{member:?}'s {odd:?} is not the same as the first one of that name");
         Ok(())
+    }
+
+    pub fn damage(&self, member: Member) -> Vec<String> {
+        platter::inspect(self.host(member)).damage
     }
 
     /// A node reports this loss, and by the oracle there is none.
@@ -439,9 +443,14 @@ impl Oracle {
         }
     }
 
+    /// Whether a read has failed, and need not fail again, on some node that has not served since.
+    pub fn has_misread(&self) -> bool {
+        self.nodes.0.iter().any(|known| known.misread)
+    }
+
     /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
     pub fn check_report(&self, loss: &Loss, context: &str) -> Check {
-        let is_founded = self.nodes.0.iter().any(|known| known.misread) || self.why_refuse().is_some();
+        let is_founded = self.has_misread() || self.why_refuse().is_some();
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
 
@@ -479,13 +488,23 @@ impl Oracle {
     /// Puts the fill back, as if the disk had dropped that one write.
     #[cfg(test)]
     pub fn unwrite(&self, member: Member, entry: &Written) {
-        use caulk_storage::Disk;
         for at in (entry.start()..entry.identity.end).step_by(8) {
-            let spot = self.spot(member, at).expect("it is on the disk");
-            let file = self.host(member).disk.open(&spot.file);
-            file.and_then(|file| file.write(spot.offset, &format::fill(self.cluster(), at)))
-                .expect("memory does not fail");
+            self.overwrite(member, at, &format::fill(self.cluster(), at));
         }
+    }
+
+    /// Puts an entry back, as if the disk had dropped that part of what was written over it.
+    #[cfg(test)]
+    pub fn resurface(&self, member: Member, entry: &Written) {
+        self.overwrite(member, entry.start(), &entry.bytes);
+    }
+
+    #[cfg(test)]
+    fn overwrite(&self, member: Member, offset: u64, bytes: &[u8]) {
+        use caulk_storage::Disk;
+        let spot = self.spot(member, offset).expect("it is on the disk");
+        let file = self.host(member).disk.open(&spot.file);
+        file.and_then(|file| file.write(spot.offset, bytes)).expect("memory does not fail");
     }
 
     /// The entry that holds `value`, and where in it that is.

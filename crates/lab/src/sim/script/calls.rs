@@ -1,0 +1,137 @@
+//! The commands that are a client's calls.
+
+use super::args::{Args, Result};
+use super::story::Story;
+use crate::sim::clients::{linearizable, signed};
+use crate::sim::dice::millis;
+use crate::sim::process::Input;
+use bytes::Bytes;
+use caulk_consensus::{Member, Members};
+use caulk_node::kv::{Keys, Op, Outcome, Put, Range};
+use caulk_node::{Reply, Request, RequestId};
+use std::fmt::Write;
+
+impl Story {
+    fn send(&mut self, member: Member, request: Request) -> RequestId {
+        let (id, world) = (self.world.clients.next_id(), &mut self.world);
+        let input = world.clients.send(member, request, world.now);
+        world.submit(member, input);
+        id
+    }
+
+    /// Returns as soon as there is an answer, or the node is dead.
+    fn await_answer(&mut self, member: Member, id: RequestId) -> Result<RequestId> {
+        while self.world.clients.answer(id).is_none() && self.world.running().contains(member) {
+            self.world.run_for(millis(5))?;
+        }
+        Ok(id)
+    }
+
+    fn call(&mut self, member: Member, request: Request) -> Result<RequestId> {
+        let id = self.send(member, request);
+        self.await_answer(member, id)
+    }
+
+    /// The node that is named, or else the first that runs.
+    fn server(&self, named: Members) -> Result<Member> {
+        Ok(named.iter().chain(self.world.running().iter()).next().ok_or("no node runs")?)
+    }
+
+    /// With `together`, no put waits for the one before, so that they share a batch. With `unawaited`, each has its
+    /// own, and nobody waits for the answer.
+    pub fn put(&mut self, args: &Args, nodes: Members) -> Result {
+        let (mut output, mut sent) = (String::new(), Vec::new());
+        let padding = ".".repeat(if args.has("large") { 1200 } else { 0 });
+        for (key, value) in args.pairs() {
+            let value = signed(self.world.clients.next_id(), format!("{value}{padding}").as_bytes());
+            self.values.insert(key.into(), value.clone());
+            let put = Put { key: key.to_owned().into(), value, ..Put::default() };
+            let member = self.server(nodes)?;
+            let id = self.send(member, linearizable(Op::Put(put)));
+            if args.has("unawaited") {
+                self.world.run_for(millis(100))?;
+                continue;
+            } else if !args.has("together") {
+                self.await_answer(member, id)?;
+            }
+            sent.push((key, member, id));
+        }
+        for (key, member, id) in sent {
+            self.await_answer(member, id)?;
+            match self.world.clients.answer(id) {
+                Some(Ok(_)) => writeln!(output, "put {key}: acknowledged")?,
+                Some(Err(error)) => writeln!(output, "put {key}: {}", refusal(error))?,
+                None => writeln!(output, "put {key}: no answer")?,
+            }
+        }
+        Ok(output)
+    }
+
+    /// Large puts that share a batch. Nobody waits for their answers.
+    pub fn put_together(&mut self, args: &Args, nodes: Members) -> Result<()> {
+        let member = self.server(nodes)?;
+        for (key, value) in args.pairs() {
+            let value = signed(self.world.clients.next_id(), format!("{value:.<1200}").as_bytes());
+            let put = Op::Put(Put { key: key.to_owned().into(), value, ..Put::default() });
+            let input = self.world.clients.send(member, linearizable(put), self.world.now);
+            self.world.submit(member, input);
+        }
+        Ok(self.world.run_for(millis(100))?)
+    }
+
+    pub fn lead(&mut self, member: Member) -> Result<()> {
+        let leader = self.world.leader().ok_or("no leader")?;
+        self.call(leader, Request::MoveLeader(member)).map(drop)
+    }
+
+    /// Makes many short reigns.
+    pub fn hand_over(&mut self, times: u64) -> Result<()> {
+        for _ in 0..times {
+            let leader = self.world.leader().ok_or("no leader")?;
+            self.world.deliver(leader, Input::HandOver);
+            self.world.run_for(millis(200))?;
+        }
+        Ok(())
+    }
+
+    /// Writes enough to fill segments, or to bring on checkpoints and trimming.
+    pub fn fill(&mut self, puts: u64) -> Result<()> {
+        for number in 0..puts {
+            let value = signed(self.world.clients.next_id(), &[b'.'; 300]);
+            let put = Put { key: format!("fill{}", number % 8).into(), value, ..Put::default() };
+            self.call(self.server(Members::default())?, linearizable(Op::Put(put)))?;
+            self.world.run_for(millis(100))?;
+        }
+        Ok(())
+    }
+
+    pub fn get(&mut self, args: &Args, nodes: Members) -> Result {
+        let (mut output, member) = (String::new(), self.server(nodes)?);
+        for key in args.words().filter(|&word| word != format!("{member:?}")) {
+            let keys = Keys { key: key.to_owned().into(), end: Bytes::new() };
+            let id = self.call(member, linearizable(Op::Range(Range { keys, ..Range::default() })))?;
+            let text = match self.world.clients.answer(id).ok_or("no answer")? {
+                Ok(Reply::Kv(caulk_node::kv::Response { outcome: Outcome::Range { kvs, .. }, .. })) => {
+                    let value = kvs.first().map(|kv| String::from_utf8_lossy(&kv.value));
+                    value.map_or("no such key".into(), |value| {
+                        value.rsplit('>').take(1).collect::<String>().replace('.', "")
+                    })
+                }
+                Ok(reply) => format!("{reply:?}"),
+                Err(error) => refusal(error),
+            };
+            writeln!(output, "get {key}: {text}")?;
+        }
+        Ok(output)
+    }
+}
+
+/// Which of the errors that mean "try later" a client gets is a matter of timing.
+fn refusal(error: &caulk_node::Error) -> String {
+    use caulk_node::Error::*;
+    if matches!(error, NoLeader | TimedOut | LeaderChanged) {
+        "unavailable".into()
+    } else {
+        error.to_string()
+    }
+}

@@ -1,0 +1,98 @@
+//! The commands that say how things stand, in words that do not depend on timing.
+
+use super::args::{Args, Result};
+use super::story::{Story, notices};
+use crate::sim::outcome::Stop;
+use caulk_consensus::{Identity, Member, Members};
+use caulk_node::{Role, Status};
+
+impl Story {
+    /// Nodes in the same state share a line. Terms and indexes are left out: they are not what a story is about.
+    pub fn status(&self) -> String {
+        let mut lines: Vec<(String, String)> = Vec::new();
+        for member in self.world.setup.everyone().iter() {
+            let state = self.world.status(member).map_or("down".into(), |status| self.state(status));
+            match lines.iter_mut().find(|(_, known)| *known == state) {
+                Some((names, _)) => *names += &format!(" {member:?}"),
+                None => lines.push((format!("{member:?}"), state)),
+            }
+        }
+        let has_leader =
+            !self.world.those(|status| status.role == Role::Leader && status.takes_writes).is_empty();
+        let lines = lines.iter().map(|(names, state)| format!("{names}: {state}\n"));
+        lines.chain([if has_leader { "writes are taken" } else { "no writes are taken" }.into()]).collect()
+    }
+
+    fn state(&self, status: &Status) -> String {
+        let mut text = format!("{:?}", status.state).to_lowercase();
+        if text == "waiting" {
+            text += &format!(" for {}", status.waiting_for.join(" "));
+        }
+        if let Some(loss) = &status.loss {
+            let is_first = |value| {
+                self.world.oracle.find(value).is_some_and(|(entry, _)| entry.identity.index.0 == loss.first)
+            };
+            let key = self
+                .values
+                .iter()
+                .find(|&(_, value)| is_first(value))
+                .map(|(key, _)| format!(" the put of {key}"));
+            text += &format!(
+                "{}, {}",
+                key.unwrap_or_default(),
+                if loss.certain { "for certain" } else { "perhaps" }
+            );
+        }
+        text + if status.damage.is_empty() { "" } else { ", damaged" }
+    }
+
+    /// The reason in each node's last notice about something, to show which rule it followed.
+    pub fn said(&self, nodes: Members, about: &str) -> String {
+        let last = |member: Member| {
+            let notice = notices(&self.world.trace.text, member).rfind(|notice| notice.contains(about));
+            let reason = notice
+                .map_or("nothing", |notice| notice.split_once(": ").map_or(notice, |(_, reason)| reason));
+            format!("{member:?} {about}: {reason}\n")
+        };
+        nodes.iter().map(last).collect()
+    }
+
+    /// The disks on which an entry is intact and can be read.
+    pub fn copies(&self, args: &Args) -> Result {
+        let holders = self.world.oracle.copies(self.entry(args)?.0);
+        Ok(format!("{} is on {holders:?}", args.get("at").unwrap_or_default()))
+    }
+
+    /// What `caulk inspect` would find.
+    pub fn inspect(&self, member: Member) -> String {
+        match self.world.oracle.damage(member).as_slice() {
+            [] => format!("{member:?}'s disk is whole"),
+            damage => damage.join("\n"),
+        }
+    }
+
+    /// `caulk recover --accept-loss`, on these nodes. It ends a story, for the usual judges retire.
+    pub fn recover(&mut self, present: Members) -> Result {
+        let top = self.world.oracle.newest_commit();
+        self.world.recover_at_once(present, present)?;
+        let rulings = self.world.overrule(present, 0)?;
+        let describe = |kept: Identity| match kept {
+            Identity::GENESIS => "a ruling keeps nothing\n",
+            _ if self.world.oracle.leads_to(top, kept) => "a ruling keeps every commit\n",
+            _ => "a ruling gives up some commits\n",
+        };
+        Ok(rulings.into_iter().map(describe).collect())
+    }
+
+    /// Brings everyone back, and has the oracle judge the end as it does a seed's.
+    pub fn verdict(&mut self) -> String {
+        self.world.calm();
+        match self.world.everyone_ends_whole() {
+            Err(stop @ Stop::Excused(excuse)) if excuse.is_refusal() => {
+                self.world.overrule_false_loss().err().unwrap_or(stop).to_string()
+            }
+            Ok(()) => "all serve, and every disk holds every committed entry".into(),
+            Err(stop) => stop.to_string(),
+        }
+    }
+}

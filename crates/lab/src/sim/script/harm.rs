@@ -1,0 +1,149 @@
+//! The commands that befall one machine, or its disk.
+
+use super::args::{Args, Result};
+use super::story::Story;
+use crate::disk::damage::{Backup, Files, Harm, Spot};
+use crate::disk::{Change, Faults, Medium, MemoryDisk, Remains};
+use crate::sim::host::Host;
+use crate::sim::mishap::{Blow, Injury};
+use crate::sim::network::Packet;
+use crate::sim::process::Input;
+use crate::sim::setup::BLOCK_BYTES;
+use crate::sim::world::Unpaced;
+use caulk_consensus::Member;
+use caulk_node::{Config, Node, Output};
+use caulk_storage::Disk;
+
+impl Story {
+    pub fn harm(&mut self, member: Member, args: &Args) -> Result<()> {
+        let at_each = |harm: Harm| -> Result<Vec<Injury>> {
+            Ok(self.aim(member, args)?.into_iter().map(|spot| Injury::At(harm.clone(), spot)).collect())
+        };
+        let injuries = match args.0.name.as_str() {
+            "flip" => at_each(Harm::Flip(0))?,
+            "zero" => at_each(Harm::Zero)?,
+            "truncate" => at_each(Harm::Truncate)?,
+            "unreadable" => self.aim(member, args)?.into_iter().map(Injury::Unreadable).collect(),
+            "ruin-metadata" => vec![Injury::AllMetadata],
+            "wipe" => vec![Injury::Wipe],
+            "restore" if args.get("file").is_some() => return self.restore_file(member, args),
+            "restore" => vec![Injury::OlderCopy],
+            _ => return self.interrupt(member, args),
+        };
+        injuries.into_iter().for_each(|injury| self.world.injure(member, injury));
+        Ok(())
+    }
+
+    fn interrupt(&mut self, member: Member, args: &Args) -> Result<()> {
+        let (world, forget) = (&mut self.world, args.time("forget")?.unwrap_or_default());
+        match args.0.name.as_str() {
+            "crash" => world.strike(member, Blow::Crash)?,
+            "crash-after-next-write" => world.light_fuse(member, 1, Blow::Crash),
+            "power-loss-after" => {
+                let calls = args.number("calls")?.ok_or("how many calls to the disk?")? as u32;
+                world.light_fuse(member, calls, Blow::PowerLoss { forget, remains: Remains::All });
+            }
+            "power-loss" if args.has("landed") => {
+                world.strike(member, Blow::PowerLoss { forget, remains: Remains::All })?
+            }
+            "power-loss" => world.strike(member, Blow::PowerLoss { forget, remains: Remains::Nothing })?,
+            "tear" => self.tear(member, args)?,
+            "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
+            "move-disk" => world.move_disk(member),
+            "knock-once" => self.knock_once(member)?,
+            "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
+            "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
+            "readable" => world[member].host.state().unreadable.clear(),
+            "unwrite" => {
+                let (entry, _) = self.entry(args)?;
+                self.world.oracle.unwrite(member, entry);
+            }
+            "resurface" => {
+                let (entry, _) = self.entry(args)?;
+                self.world.oracle.resurface(member, entry);
+            }
+            "tear-next-repair" => world.set_trap(member),
+            "replace" => {
+                world.add_machine(member)?;
+                world.twin.iter_mut().for_each(|twin| twin.hears_all = false);
+            }
+            "hold-jobs" => world[member].held = Some((args.get("named").ok_or("which?")?.into(), Vec::new())),
+            "release-jobs" => world.release_jobs(member)?,
+            "sync-fails" => {
+                world[member].host.state().bad_file = Some(args.get("file").ok_or("of which file?")?.into())
+            }
+            "syncs-fail" => world.steer(member, |faults| Faults { sync_errors: 1.0, ..faults }),
+            name => return Err(format!("no such command: {name}").into()),
+        }
+        Ok(())
+    }
+
+    /// A byte of a key's value, or of that entry's `header`, or the one `after` it, or of every checkpoint, or only of the `newest`; or of the
+    /// copies of the `metadata` with these digits.
+    fn aim(&self, member: Member, args: &Args) -> Result<Vec<Spot>> {
+        if let Some(copies) = args.get("metadata") {
+            return Ok(copies
+                .chars()
+                .map(|copy| Spot { file: format!("meta-{copy}"), offset: 40 })
+                .collect());
+        }
+        if let Some(offset) = args.number("checkpoint")? {
+            let mut files = Files::Checkpoints.on(&*self.world[member].host.disk)?;
+            files.sort();
+            if args.has("newest") {
+                files.drain(..files.len().saturating_sub(1));
+            }
+            return Ok(files.into_iter().map(|(file, _)| Spot { file, offset }).collect());
+        }
+        let offset = match self.entry(args)? {
+            (entry, _) if args.has("header") => entry.start(),
+            (entry, _) if args.has("after") => entry.identity.end,
+            (entry, within) => entry.start() + within,
+        };
+        Ok(vec![self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?])
+    }
+
+    /// Leaves only the first bytes of the last write, and those `from` a later place on.
+    fn tear(&self, member: Member, args: &Args) -> Result<()> {
+        let disk = &self.world[member].host.disk;
+        let record = disk.records()?.pop().ok_or("nothing was written")?;
+        let Change::Wrote { offset, old, .. } = record.change else { return Err("that was no write".into()) };
+        let keep = args.number("keep")?.ok_or("keep how many bytes?")? as usize;
+        let from = args.number("from")?.map_or(old.len(), |from| from as usize);
+        for (name, _) in disk.list()? {
+            let file = disk.open(&name)?;
+            if Some(file.origin()?.inode) == record.file {
+                file.write(offset + keep as u64, &old[keep..from])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Delivers the first words of a blank machine at another address, which then says no more.
+    fn knock_once(&mut self, from: Member) -> Result<()> {
+        let world = &mut self.world;
+        let config = Config { address: "http://elsewhere:2380".into(), ..world.setup.config_of(from) };
+        let machine = Host::new(&world.setup, world.rng.fork()).machine(0);
+        let mut node = Node::open(config, machine, &mut Unpaced)?;
+        node.step();
+        while let Some(output) = node.poll_output() {
+            if let Output::Send { to, message, .. } = output {
+                world.deliver(to, Input::Message(Packet { from, to, message }));
+            }
+        }
+        Ok(())
+    }
+
+    /// One file goes back to what the backup has, as if the disk had dropped every later write to it.
+    fn restore_file(&self, member: Member, args: &Args) -> Result<()> {
+        let (site, copy) = (&self.world[member], MemoryDisk::new(BLOCK_BYTES));
+        site.backup.as_ref().ok_or("a backup comes first")?.put_back(&copy)?;
+        let mut result = Err("the backup has nothing in that file".into());
+        copy.visit(|name, _, bytes| {
+            if Some(name) == args.get("file") && !bytes.is_empty() {
+                result = site.host.disk.open(name).and_then(|file| file.write(0, bytes)).map_err(Into::into);
+            }
+        });
+        result
+    }
+}

@@ -1,0 +1,98 @@
+//! Golden scripts: short stories of faults, told by hand, in the same world and under the same oracle.
+//!
+//! They are in `crates/lab/scripts`. `UPDATE_GOLDENFILES=1 cargo test script` rewrites what follows each `---`.
+//! A command takes nodes (`n1 n2`, or `all`), and `at=KEY` aims at the entry of the last put of that key.
+//! To strike at a certain moment, wait for it with `until`: a story that counts milliseconds soon guards nothing.
+//! A script that fails prints its trace.
+
+mod args;
+mod calls;
+mod findings;
+mod harm;
+mod story;
+
+use super::dice::union;
+use super::outcome::Stop;
+use super::process::Input;
+use args::{Args, Result};
+use goldenscript::{Command, Context};
+use story::Story;
+
+impl std::error::Error for Stop {}
+
+test_each_file::test_each_path! { in "crates/lab/scripts" as scripts => run }
+
+fn run(path: &std::path::Path) {
+    goldenscript::run(&mut Runner(None), path).expect("the script runs");
+}
+
+struct Runner(Option<Story>);
+
+impl Drop for Runner {
+    fn drop(&mut self) {
+        if let Some(story) = self.0.as_ref().filter(|_| std::thread::panicking()) {
+            println!("{}", story.world.trace.text);
+        }
+    }
+}
+
+impl goldenscript::Runner for Runner {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Result {
+        match (&mut self.0, command.name.as_str()) {
+            (story, "cluster") => *story = Some(Story::begin(&Args(command))?),
+            (Some(story), _) => return story.tell(&Args(command)),
+            (None, _) => return Err("a script begins with `cluster`".into()),
+        }
+        Ok(String::new())
+    }
+}
+
+impl Story {
+    fn tell(&mut self, args: &Args) -> Result {
+        let (everyone, world) = (self.world.setup.everyone(), &mut self.world);
+        let nodes = args.nodes(everyone);
+        match args.0.name.as_str() {
+            "put" => return self.put(args, nodes),
+            "put-together" => self.put_together(args, nodes)?,
+            "get" => return self.get(args, nodes),
+            "status" => return Ok(self.status()),
+            "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
+            "copies" => return self.copies(args),
+            "inspect" => return Ok(self.inspect(args.node(everyone)?)),
+            "verdict" => return Ok(self.verdict()),
+            "fence" => world.fence(nodes)?.then_some(()).ok_or("they were not fenced")?,
+            "recover" => return self.recover(nodes),
+            "rule" => {
+                world.recover_at_once(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
+            }
+            "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
+            "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
+            "until" => self.until(args)?,
+            "switch-machines" => world.switch_machines(),
+            "restart" => world.start_all(nodes)?,
+            "partition" => world.network.isolate(nodes, everyone),
+            "cut" => {
+                let far = args.nodes_in("from", everyone).ok_or("from whom?")?;
+                world.network.isolate(nodes, union(nodes, far));
+            }
+            "slow-link" => world.network.distant = (nodes, args.time("by")?.ok_or("by how much?")?),
+            "load" => {
+                world.setup.load.pause = args.time("pause")?.ok_or("with what pause?")?;
+                world.clients.winding_down = false;
+            }
+            "deliver-late" => {
+                for packet in world.network.release(nodes, 100, &mut world.rng) {
+                    world.deliver(packet.to, Input::Message(packet));
+                }
+            }
+            "heal" => world.calm(),
+            "late-jobs" => world.setup.timing.job = args.time("by")?.ok_or("by how much?")?,
+            "lead" => self.lead(args.node(everyone)?)?,
+            "hand-over" => self.hand_over(args.number("times")?.ok_or("how many times?")?)?,
+            _ => nodes.iter().try_for_each(|member| self.harm(member, args))?,
+        }
+        Ok(String::new())
+    }
+}

@@ -1,0 +1,83 @@
+//! The cluster that a script is about, and the keys by which the script names its entries.
+
+use super::args::{Args, Result};
+use crate::disk::Rng;
+use crate::sim::dice::millis;
+use crate::sim::oracle::Written;
+use crate::sim::setup::Setup;
+use crate::sim::trace::Detail;
+use crate::sim::world::World;
+use bytes::Bytes;
+use caulk_consensus::Member;
+use caulk_node::VerifyOnStart;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Promise 5: nothing that a story waits for may take longer.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// No message is quicker, so what a node has just sent is still on its way.
+const GLANCE: Duration = Duration::from_micros(100);
+
+pub struct Story {
+    pub world: World,
+    /// The last value of each key.
+    pub values: BTreeMap<String, Bytes>,
+}
+
+impl Story {
+    /// Founds a cluster that n1 leads, and waits until no disk can forget that.
+    pub fn begin(args: &Args) -> Result<Story> {
+        let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
+        let config = &mut setup.config;
+        config.strict_recovery = args.has("strict");
+        if args.has("verify-tail") {
+            config.verify_on_start = VerifyOnStart::Tail;
+        }
+        config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
+        config.slice_bytes = args.number("slice")?.unwrap_or(config.slice_bytes);
+        config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
+        config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
+        let mut story =
+            Story { world: World::new(setup, Rng::with_seed(0), Detail::Story), values: BTreeMap::new() };
+        story.world.clients.wind_down(false);
+        story.world.found()?;
+        story.world.run_for(millis(1000))?;
+        story.lead(Member::new(0))?;
+        story.world.run_for(millis(6000))?;
+        Ok(story)
+    }
+
+    /// The entry that `at` names, and where its value lies in it.
+    pub fn entry(&self, args: &Args) -> Result<(&Written, u64)> {
+        let value = self.values.get(args.get("at").ok_or("at which key?")?).ok_or("no such key")?;
+        Ok(self.world.oracle.find(value).ok_or("that was never written")?)
+    }
+
+    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`.
+    pub fn until(&mut self, args: &Args) -> Result<()> {
+        let world = &mut self.world;
+        let (nodes, end) = (args.nodes(world.setup.everyone()), world.now + PATIENCE);
+        while world.now < end {
+            let told = world.trace.text.len();
+            world.run_for(GLANCE)?;
+            let has_happened = |member: Member| match args.get("says") {
+                Some(words) => {
+                    notices(&world.trace.text[told..], member).any(|notice| notice.contains(words))
+                }
+                None if args.has("held") => {
+                    world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty())
+                }
+                None => args.has("down") && world.status(member).is_none(),
+            };
+            if nodes.iter().any(has_happened) {
+                return Ok(());
+            }
+        }
+        Err(format!("that did not happen in {PATIENCE:?}: {}", world.describe(world.setup.everyone())).into())
+    }
+}
+
+/// What `member` has told its operator, in this part of the trace.
+pub fn notices(trace: &str, member: Member) -> impl DoubleEndedIterator<Item = &str> {
+    trace.lines().filter_map(move |line| Some(line.split_once(&format!(" {member:?} says: "))?.1))
+}
