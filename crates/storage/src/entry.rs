@@ -62,7 +62,7 @@ impl Header {
     fn parse(start: Offset, bytes: &[u8]) -> Option<Header> {
         let bytes: &[u8; HEADER_BYTES] = bytes.first_chunk()?;
         fn field<const N: usize>(bytes: &[u8; HEADER_BYTES], at: usize) -> [u8; N] {
-            std::array::from_fn(|i| bytes[at + i])
+            *bytes[at..].first_chunk().expect("every field is within the header")
         }
         let kind_and_length = u32::from_le_bytes(field(bytes, 20));
         let payload_bytes = kind_and_length as usize & MAX_PAYLOAD_BYTES;
