@@ -4,7 +4,8 @@ All on one virtual machine of 8 cores, with ext4 mounted `discard`: five nodes, 
 
 **The problem.** An hour's soak had one gap of 54 ms, and p99 was several times p50. We traced every call on a data file, and set the
 slow writes beside them. A gap came with each trim: unlinking a segment took up to 23 ms, the disk discarding its blocks, and a sync of
-the log waited up to 17 ms behind that. The other slow writes came with the fill of each segment, and with checkpoints.
+the log waited up to 17 ms behind that. Short runs showed gaps of 30 and 32 ms, never the 54 itself.
+The other slow writes came with the fill of each segment, and with checkpoints.
 
 **Wrong guess:** that a fill could not matter, since it slowed a sync only to 1 to 3 ms. But a node's thread blocks on its log, so a request
 waits for its own batch and for the one before it, at several nodes in turn. Those syncs made requests of 20 ms.
@@ -17,11 +18,11 @@ waits for its own batch and for the one before it, at several nodes in turn. Tho
 
 The pauses are bounded. A job loses 4 s at most, since a checkpoint's snapshot holds memory: a node grew from 118 to about 140 MB. A fill
 hurries if the log is catching up with it; at first it hurried after a fixed stretch of log, which was just when the disk was slow.
-Reusing a trimmed segment's file would save the discard altogether. It was not built: it does nothing for checkpoints, it would overwrite
-a backup made of hard links, and a removal now lies near no more slow writes than chance gives.
+Reusing a trimmed segment's file would save the discard altogether. It was not built: it does nothing for checkpoints, and it would overwrite
+a backup made of hard links.
 
 Of the slowest 1% of writes, 34% still come within 3 ms of a fill's write, against 10% by chance; for the scrubber it is 13% against 4%, and
-for the mark 14% against 6%. The mark takes 0.3 ms, ten times a second, and stays on the node's thread.
+for the mark 14% against 6%. Removals showed only in a run on a busy host (13% against 3%). The mark takes 0.3 ms, ten times a second, and stays on the node's thread.
 
 ## Buffered against direct, and the fourth acknowledgement
 
