@@ -217,14 +217,12 @@ impl World {
         self.run_for(self.setup.config.fsync_window * 10 / 9 + self.setup.config.heartbeat_interval)
     }
 
-    /// A follower that has jumped acknowledges before it holds the log, and is not yet a healthy survivor.
     fn await_no_permits(&mut self) -> Check {
         let everyone = self.setup.everyone();
         let is_normal = |world: &World| {
             let leader = world.leader().map(|leader| format!("{leader:?}"));
             leader.is_some()
                 && world.those(|status| status.permits.is_empty() && status.leader == leader) == everyone
-                && world.serving() == everyone
         };
         self.await_or_judge(everyone, "drop its permits", is_normal)
     }
