@@ -28,3 +28,14 @@ One run each, on a machine that others were loading too, so the times mean littl
 | Requests for permits, after it | 3,365 | 64 |
 | Candidacies after the cut, in 300 clusters | 5,077 | 437 |
 | Needless refusals | 4 | 0 |
+
+**Five timeouts was too much for a long timeout.** Five processes were paused together three times, and then the leader and one more for good,
+while the other three went on being paused now and then. Seconds until the next write, in single runs:
+
+| `--election-timeout` | Pauses | Before strain | At most five timeouts | And at most 5 s |
+|---|---|---|---|---|
+| 1 s | 1.5 s | not taken | 8.0, 8.0 | the same rule |
+| 2.5 s | 1.5 s | 4.4 | 32.1 | 11.2, 11.7 |
+| 5 s | 3.5 s | 8.5 | 57.1 | 12.3, 12.4 |
+
+The simulator's timeouts are a second at most, so it could not see promise 5 break.

@@ -12,6 +12,8 @@ const ALLOWANCE: u32 = 16;
 /// In election timeouts: the most that they are allowed, and how long a delay is remembered at least.
 const MOST_PATIENCE: u32 = 5;
 const MEMORY: u32 = 5;
+/// A change of leader can take several such waits in a row, and promise 5 allows it 30 s whatever the timeout is.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct Strain {
@@ -36,7 +38,8 @@ impl Strain {
         if self.periods[1].1 <= now + period {
             self.periods = [self.periods[1], (Duration::ZERO, now + period * 2)];
         }
-        let allowed = delay.saturating_mul(ALLOWANCE).min(config.election_timeout * MOST_PATIENCE);
+        let most = LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE);
+        let allowed = delay.saturating_mul(ALLOWANCE).min(most);
         self.periods[1].0 = self.periods[1].0.max(allowed);
     }
 

@@ -3,7 +3,8 @@
 use super::{config, e, members};
 use crate::Rng;
 use crate::permits::{Permits, Serial, Trios, is_quorum};
-use crate::{Member, Time};
+use crate::strain::Strain;
+use crate::{Config, Member, Time};
 
 #[test]
 fn any_four_are_a_quorum_and_no_two_are() {
@@ -65,4 +66,15 @@ fn permits_that_a_disk_shows_are_not_used_under_a_serial_that_may_have_been_drop
     permits.renew(rng);
     permits.synced(Time::ZERO);
     assert!(permits.is_aged(trio, Time::MAX) && permits.serial() != serial);
+}
+
+#[test]
+fn strain_stretches_a_timeout_fivefold_but_never_past_five_seconds() {
+    let patience = |millis| {
+        let config = Config { election_timeout: Time::from_millis(millis), ..config(5) };
+        let mut strain = Strain::default();
+        strain.note(Time::from_secs(60), Time::ZERO, &config);
+        strain.patience(Time::ZERO).as_millis()
+    };
+    assert_eq!([300, 1000, 2500].map(patience), [1500, 5000, 5000]);
 }
