@@ -46,3 +46,13 @@ someone who did not write the change checks it. These are the changes that could
 | The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | **Tightened.** The old check was wrong. But the new one allowed any trim that anyone wrote while that disk was failed. Now only one that is intact on it |
 | The old machine goes for good only once a majority of the others is proven, for which the two get up to four more turns | A node that had crashed in mid-recovery needed the old machine's word, and no seat moves without a leader. One member of three was healthy (seed 5165482) | **Tightened.** The old test was wrong. But the old machine came back whenever too few were proven, and that hid a real bug: on 67afea0, seeds 5143229 and 5166355 passed with this change alone. Now the cluster must first do without it for 30 s. It comes back only if too few serve, and each of the rest lacks a target or some of its log, and has no two witnesses. Those two seeds fail again there, and 5165482 passes |
 | An excused refusal whose report names a committed entry is watched for the full 30 s | It was judged 1.3 s after its disk's reads had stopped failing, by a shortcut meant for reports that are right (seed 6003862) | **Tightened.** The old check was wrong: the report was put right after 5 s. But any report that was too wide got that time. Now only after a read has failed |
+| The old machine is lent again only after 30 s without it (the tightening above) | As above | Sound, by another reader. It takes a waiting node's word that it has damage, and does not ask whether a peer could have mended that |
+| The rack is struck only once all five serve | It was not: one case is beyond help, and that has its own row above | **Undone.** It also put off the strike in the older stage. Without it, 4,000 seeds pass and two meet that case |
+| The stories of an interrupted `recover`, and the simulator's, finish the search before they rule | A ruling is no longer given sooner | Sound: the same members are fenced and told, the same history is expected, and the search counts towards the simulator's 30 s. **Tightened:** in the stories, a search that never ended hung instead of failing |
+| After an excused refusal, a seed and a script's `verdict` also run a `recover`, which must keep every commit | It was not wrong, only silent about what follows | Stricter. No script's expected output changed |
+| The story of a second machine that waits for the seat | It is new, and replaces none | Sound: the newcomer stays blank and the first machine is still led. But it no longer guards the fix that it came with: with `heard_at` for `seat_used_at` it passes, now that a knock must also be kept up |
+| Rack drill: the doomed write is timed from the cut | A late start of the measurement before it made it late too | Sound: the moment meant is the same, and a write that fails still fails the drill |
+| The simulator's wait of W before a rack outage was removed, and put back for disks that were wiped or copied | | No net change. The new stage comes after that wait |
+| Storage's unit tests: a mend over an unreadable block fails, and an entry with another in its padding is a leftover | They demanded the loss of the neighbours, and of the other entry | Stricter: both must now survive |
+| The tree's unit test has byte strings for keys | Pairs do not reach the new comparison of prefixes | **Tightened.** It lost the keys that have no spelling, as leases' have none. Now it runs with both |
+| The peer fuzzer seals its edits with the node's own checksum | Its copy had the old version's seed, so every edited message was dropped unread | Stricter |
