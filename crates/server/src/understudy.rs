@@ -17,8 +17,8 @@ const IDLE_SHARE: f64 = 0.01;
 /// The shares of one thread's time, taken by steps and clients together, at which it joins in and leaves.
 const JOIN_SHARE: f64 = 0.85;
 const LEAVE_SHARE: f64 = 0.7;
-/// With less than this for clients, the rest is a slow disk, and a second thread would gain nothing.
-const LEAST_CLIENT_SHARE: f64 = 0.1;
+/// With less than this for clients, the rest is mostly a slow disk, and a second thread costs more than it gains.
+const LEAST_CLIENT_SHARE: f64 = 0.2;
 
 pub(crate) struct Understudy {
     thread: Thread,
