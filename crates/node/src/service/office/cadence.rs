@@ -10,6 +10,9 @@ use std::time::Duration;
 
 /// About what an entry takes beyond its keys and values. A wrong guess costs only padding.
 const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
+/// A queue of less than this waits for the commit of the last batch, for at most so many intervals.
+const SMALL_BYTES: usize = 64 << 10;
+const PATIENCE: u32 = 8;
 
 pub(super) struct Cadence {
     interval: Duration,
@@ -34,8 +37,14 @@ impl Cadence {
         if self.has_spilled { self.earliest } else { self.latest }
     }
 
+    /// While the last batch is uncommitted, a small one waits for that: it could not be committed sooner, and where
+    /// disks are slow or shared its syncs would hold up all others.
+    pub fn due_behind_another(&self, queued_bytes: usize) -> Time {
+        if queued_bytes < SMALL_BYTES { self.due() + self.interval * PATIENCE } else { self.due() }
+    }
+
     pub fn longest_wait(&self) -> Duration {
-        self.interval * 3 / 2
+        self.interval * 3 / 2 + self.interval * PATIENCE
     }
 
     pub fn queue_grew(&mut self, now: Time, from_bytes: usize, to_bytes: usize) {
@@ -52,7 +61,7 @@ impl Cadence {
 
     pub fn proposed(&mut self, now: Time) {
         self.earliest = (self.earliest + self.interval).clamp(now + self.interval / 2, now + self.interval);
-        (self.latest, self.has_spilled) = (now + self.longest_wait(), false);
+        (self.latest, self.has_spilled) = (now + self.interval * 3 / 2, false);
     }
 
     pub fn rest_until(&mut self, until: Time) {
@@ -92,6 +101,13 @@ mod tests {
         assert!(!cadence.ends_before(at(10_700), 4000, 500, 5000));
         assert!(!cadence.ends_before(at(10_700), 0, 500, 500));
         assert!(!cadence.ends_before(at(11_500), 4000, 500, 500));
+    }
+
+    #[test]
+    fn only_a_small_batch_waits_for_the_one_before_and_not_for_ever() {
+        let cadence = after_a_batch();
+        assert_eq!(cadence.due_behind_another(5000), at(19_500));
+        assert_eq!(cadence.due_behind_another(SMALL_BYTES), at(11_500));
     }
 
     #[test]

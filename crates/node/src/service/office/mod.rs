@@ -216,6 +216,11 @@ impl Office {
         }
         let has_chores = cx.replica.era().is_news_to(tip) || batch::trim_point(tip, cx).is_some();
         let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
-        wanted.max(self.cadence.due())
+        let under_way = self.proposed > cx.replica.commit().index;
+        wanted.max(if under_way {
+            self.cadence.due_behind_another(self.queue.log_bytes())
+        } else {
+            self.cadence.due()
+        })
     }
 }
