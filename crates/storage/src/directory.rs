@@ -10,13 +10,14 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// At least the physical sector of any disk in use, and the page that buffered I/O writes.
 const BLOCK_BYTES: usize = 4096;
 /// A removed file's space is given back this much at a time, with a pause after each step.
 const RELEASE_BYTES: u64 = 1 << 20;
 const RELEASE_PAUSE: Duration = Duration::from_millis(8);
+const LONGEST_RELEASE_PAUSE: Duration = Duration::from_millis(32);
 
 /// A real directory, locked against other processes.
 pub struct Directory {
@@ -50,9 +51,11 @@ impl Directory {
             return Ok(());
         }
         for steps_left in (1..metadata.len().div_ceil(RELEASE_BYTES)).rev() {
+            let began = Instant::now();
             file.set_len(steps_left * RELEASE_BYTES)?;
-            // Removals that overlap are falling behind.
-            std::thread::sleep(RELEASE_PAUSE / self.removals.load(Relaxed).pow(2));
+            // Removals that overlap are falling behind, but even so a slow disk gets most of its time for the log.
+            let pause = RELEASE_PAUSE / self.removals.load(Relaxed).pow(2);
+            std::thread::sleep((4 * began.elapsed()).clamp(pause, LONGEST_RELEASE_PAUSE));
         }
         Ok(())
     }
