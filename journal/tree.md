@@ -19,7 +19,7 @@ case varied by a factor of two:
 **Wrong guess.** We expected a plain B+tree to beat imbl at writing, and its first version lost: 3.3 µs against 1.8.
 Every comparison in a leaf follows a pointer to a record. Leaves now keep a 32-bit hash beside each pointer, so a key
 that is present takes one comparison. Decoding and applying an entry, in three alternated runs: 3.8, 3.2 and 2.4 µs
-before; 1.6, 1.6 and 2.2 µs after. The aim was 1 µs, and it is not met.
+before; 1.6, 1.6 and 2.2 µs after. The aim was 1 µs, and it was not met. [saturation.md](saturation.md) has what was done next.
 
 **The leader's two states.** The leader needs the committed state and one that runs ahead. The plan was a snapshot for
 each batch, adopted on commit, to spare applying twice. But a snapshot makes the next write copy a whole path, which
