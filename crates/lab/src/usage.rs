@@ -97,6 +97,13 @@ impl fmt::Display for Busiest {
     }
 }
 
+/// For how long this virtual machine's processors have wanted to run, and its host has not let them.
+pub fn stolen_seconds() -> Result<f64> {
+    let stat = fs::read_to_string("/proc/stat")?;
+    let ticks: u64 = stat.split_whitespace().nth(8).context("/proc/stat is too short")?.parse()?;
+    Ok(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
 fn cpu_seconds(stat: &str) -> Result<f64> {
     // After the program's name, which may hold anything, user and system time are the 12th and 13th fields.
     let times = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(2);

@@ -10,6 +10,8 @@ pub struct Run {
     pub usage: Usage,
     /// The leader's, the followers' and the generator's. One that nears a whole core is a limit.
     pub threads: [Busiest; 3],
+    /// A run from which the machine's host took much is a measure of the host.
+    pub stolen_cores: f64,
     pub checks: Checks,
 }
 
@@ -21,6 +23,7 @@ impl std::fmt::Display for Run {
         writeln!(f, "{}", self.window)?;
         writeln!(f, "nodes    {cpu:.0} us a write, {disk:.1} disk bytes a byte, at most {memory:.0} MB")?;
         writeln!(f, "threads  leader: {leader}; followers: {followers}; generator: {generator}")?;
+        writeln!(f, "stolen   {:.2} cores", self.stolen_cores)?;
         write!(f, "checks   {}", self.checks)
     }
 }

@@ -5,7 +5,7 @@ use super::system::{Setting, System};
 use super::{Args, tls};
 use crate::cluster::Cluster;
 use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads};
-use crate::usage::{ThreadTimes, Usage};
+use crate::usage::{ThreadTimes, Usage, stolen_seconds};
 use anyhow::Result;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -151,9 +151,17 @@ impl Scenario {
         let (length, before) = (Duration::from_secs(args.seconds), Usage::of_all(pids.clone())?);
         let (leading, following) = pids.iter().partition(|&&pid| Some(pid) == cluster[leader].pid());
         let threads = [leading, following, vec![std::process::id()]].map(ThreadTimes::of);
+        let stolen = stolen_seconds()?;
         let (window, ()) = tokio::join!(load.measure(length), self.strike(cluster, &victims, length));
         let (usage, threads) = (Usage::of_all(pids)?.since(&before), threads.map(ThreadTimes::busiest_since));
-        Ok(Run { window, usage, threads, checks: Checks::conclude(load, &spared, &keys).await? })
+        let stolen_cores = (stolen_seconds()? - stolen) / window.seconds;
+        Ok(Run {
+            window,
+            usage,
+            threads,
+            stolen_cores,
+            checks: Checks::conclude(load, &spared, &keys).await?,
+        })
     }
 
     async fn strike(self, cluster: &mut Cluster, victims: &[usize], length: Duration) {
