@@ -74,3 +74,11 @@ a garbled entry that opens a term. So a copy that is left alone now gives no bou
 - A repair gave up a shared block after three failed reads. More reads, or a longer wait, are the same guess. Reporting the
   neighbours after the write, as before, lets a vote out first. Now the node looks before it writes, keeps what it has fetched in memory,
   and gives the block up only when every entry wanted of it has arrived. A write that meets such a block anyway fails.
+
+**A memo can be stale.** R6 lets a wiped node give its memo's log end as its head. In seed 6054873 the member had since run on another
+machine, and came back to the first with no metadata, so its head was ten terms too low and a loss went unreported. No disk can see that.
+- Never believing a memo for a wiped disk is exact. But then three disks wiped under running machines refuse, though two survivors have everything.
+- Doubting a memo whose term is below the best chain's would have caught this seed. But a follower can move and return within one term, and
+  an honest memo is old too if its node was the first to die.
+- **Chosen:** peers save the machine from which they last heard each member, and a lent head that any of them belies is infinite.
+  What is left is a member that moved, came back wiped, and was heard meanwhile only by nodes that have lost their metadata too.

@@ -1,6 +1,7 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
 use crate::permits::{Serial, Trios};
+use crate::whereabouts::Whereabouts;
 use crate::{
     Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Leftovers, Loss, LossCause, Member, Offset,
     Ruling, Run, Seats, Term,
@@ -25,6 +26,7 @@ pub struct Promises {
     pub permits: Trios,
     pub serial: Serial,
     pub seats: Seats,
+    pub whereabouts: Whereabouts,
     pub halted: Option<Halt>,
     pub ruling: Option<Ruling>,
 }

@@ -26,6 +26,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 mod unreadable;
+mod whereabouts;
 
 pub use config::Config;
 pub use durable::{Found, Memo, Promises, Record, Remembered, Write};
@@ -40,6 +41,7 @@ pub use rng::Rng;
 pub use ruling::{Salvage, Testimony, next_era, salvage};
 pub use seats::Seats;
 pub use survey::{Grounds, Loss, LossCause};
+pub use whereabouts::MachineId;
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

@@ -5,7 +5,7 @@ use crate::permits::Drops;
 use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
 use crate::survey::{Answer, Loss};
-use crate::{Batch, Chain, Identity, Index, Member, Members, Offset, Rank, Reign, Ruling, Term};
+use crate::{Batch, Chain, Identity, Index, MachineId, Member, Members, Offset, Rank, Reign, Ruling, Term};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -15,6 +15,8 @@ pub struct Message {
     pub(crate) claim: Claim,
     /// R7: whoever counts this node's word must first stop counting a machine that this node knows is replaced.
     pub(crate) moves: Moves,
+    /// R6: left out while the sender relies on a memo that may be stale.
+    pub(crate) machine: Option<MachineId>,
     pub(crate) era: Reign,
     pub(crate) term: Term,
     pub(crate) body: Body,

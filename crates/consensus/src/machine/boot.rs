@@ -25,7 +25,8 @@ impl Consensus {
         // With no record, the log that was trimmed would look lost. An entry that names a trim point may
         // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
         let trim = if found.record.is_some() { record.trim } else { found.trim };
-        let head = head(&config, &found, &record, &remembered);
+        let lent_head = lent_head(&found, &remembered);
+        let head = lent_head.unwrap_or_else(|| head(&config, &found, &record, &remembered));
 
         let saved_head = if own_record { record.head.unwrap_or_default() } else { head };
         // A wiped node that remembers a term is not one that `caulk init` may found afresh.
@@ -50,11 +51,14 @@ impl Consensus {
             },
         };
         let mut rng = Rng::new(seed);
-        let promises = match &memo {
+        let mut promises = match &memo {
             Some(memo) => memo.promises.clone(),
             None if own_record => record.promises,
             None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
         };
+        if lent_head.is_some() {
+            promises.whereabouts.head_lent_by = Some(config.machine);
+        }
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 
         // Until the new run id is beyond a lying disk's reach, the old machine's memo could pass for current.
@@ -66,6 +70,7 @@ impl Consensus {
             permits: permits(promises.permits, promises.serial),
             drops: Default::default(),
             seats: promises.seats,
+            whereabouts: promises.whereabouts,
             halted: promises.halted,
             fenced_for: None,
             inventory: Default::default(),
@@ -164,16 +169,16 @@ fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
     }
 }
 
+/// A disk that cannot tell where its log ended may take the memo's word for it.
+fn lent_head(found: &Found, remembered: &Remembered) -> Option<Head> {
+    let Remembered::AnotherDisk(Some(memo)) = remembered else { return None };
+    (found.record.is_none() && found.head.term == Head::OPEN_ENDED.term).then(|| Head::of(memo.chain.end()))
+}
+
 /// The highest entry that this node may have acknowledged.
 fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> Head {
     let on_disk = found.head.max(Head::of(record.to_mark.end())).max(record.head.unwrap_or_default());
     match remembered {
-        // A disk that cannot tell where its log ended may take the memo's word for it.
-        Remembered::AnotherDisk(Some(memo))
-            if found.record.is_none() && on_disk.term == Head::OPEN_ENDED.term =>
-        {
-            Head::of(memo.chain.end())
-        }
         Remembered::AnotherDisk(Some(memo)) => on_disk.max(Head::of(memo.chain.end())),
         _ if config.fsync_window.is_zero() && config.size > 1 && found.record.is_none() => Head::OPEN_ENDED,
         _ => on_disk,

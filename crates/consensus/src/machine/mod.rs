@@ -22,6 +22,7 @@ use crate::rounds::{Round, Rounds};
 use crate::ruling::Inventory;
 use crate::seats::{Admission, Moves};
 use crate::strain::Strain;
+use crate::whereabouts::Whereabouts;
 use crate::{
     Config, Event, Head, Identity, Log, Loss, Member, Members, Message, PerMember, Reign, Rng, Ruling, Seats,
     Term, Time,
@@ -44,6 +45,7 @@ pub struct Consensus {
     permits: Permits,
     drops: Drops,
     seats: Seats,
+    whereabouts: Whereabouts,
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
     fenced_for: Option<Reign>,
@@ -143,6 +145,9 @@ impl Consensus {
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
+        if message.machine.is_some_and(|machine| self.whereabouts.hear(from, machine)) {
+            self.out.save();
+        }
         match message.body {
             Body::Request { round, stamp, request } => {
                 if let Request::Survey { recovery, .. } = request
@@ -467,6 +472,7 @@ impl Consensus {
         Message {
             claim: self.seats.claim(self.config.me, &self.config.address),
             moves: self.seats.moves(self.config.everyone()),
+            machine: self.whereabouts.head_lent_by.is_none().then_some(self.config.machine),
             era: self.era(),
             term: self.term,
             body,

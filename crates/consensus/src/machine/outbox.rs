@@ -151,6 +151,7 @@ impl Consensus {
             permits: self.permits.held(),
             serial: self.permits.serial(),
             seats: self.seats.clone(),
+            whereabouts: self.whereabouts.clone(),
             halted: self.halted,
             ruling: self.ruling.clone(),
         }

@@ -124,6 +124,7 @@ impl Consensus {
             trim: self.log.trim(),
             commit: self.log.commit(),
             seats: self.seats.all(self.config.everyone()),
+            whereabouts: self.whereabouts.clone(),
         }
     }
 
@@ -283,6 +284,7 @@ impl Consensus {
     /// Step 4.
     fn finish_recovery(&mut self) {
         (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, Head::default());
+        self.whereabouts.head_lent_by = None;
         if !self.seats.is_known(self.config.me) {
             // Every copy of the seats is gone, so each member is taken to be where it is.
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);

@@ -57,8 +57,14 @@ fn tell_of_moves(node: &mut Consensus, addresses: &[&str]) {
         assert!(seats.raise(n1, seats.barred_for(n1, address)) && seats.raise(n1, seats.opened(n1)));
     }
     let body = Body::Note(Note::Seats(seats.all(members(&[1]))));
-    let message =
-        Message { claim: seats.claim(n2, "n2"), moves: Vec::new(), era: node.era(), term: Term(1), body };
+    let message = Message {
+        claim: seats.claim(n2, "n2"),
+        moves: Vec::new(),
+        machine: None,
+        era: node.era(),
+        term: Term(1),
+        body,
+    };
     node.handle_message(Time::ZERO, n2, message);
 }
 

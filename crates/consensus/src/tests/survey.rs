@@ -16,6 +16,7 @@ fn holding(intact: &[u64]) -> Answer {
         permits: Trios::default(),
         holdings: holdings(intact),
         leftovers: Default::default(),
+        whereabouts: Default::default(),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
         loaded: false,
