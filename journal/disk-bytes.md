@@ -12,7 +12,8 @@ We were to halve etcd's, and aim at a quarter. Every write was traced and put do
 | Metadata | 0.06 | 0.06 |
 | All | 20.9 | 15.5 |
 
-So the half is just met, and **the quarter cannot be** while there is a fill: two writes of five copies are 10 already.
+So the half is just met against that figure. In a run of 110 s on a busy host etcd fell behind and wrote 28.5 to our 15.4, which misses it.
+And **the quarter cannot be** while there is a fill: two writes of five copies are 10 already.
 A run of 30 s holds no checkpoint and shows 13.7. Do not quote it.
 
 **Doing without the fill.** No design was found that still proves a write unfinished ([torn-or-corrupt.md](torn-or-corrupt.md)). Each

@@ -24,6 +24,16 @@ a backup made of hard links.
 Of the slowest 1% of writes, 34% still come within 3 ms of a fill's write, against 10% by chance; for the scrubber it is 13% against 4%, and
 for the mark 14% against 6%. Removals showed only in a run on a busy host (13% against 3%). The mark takes 0.3 ms, ten times a second, and stays on the node's thread.
 
+**That was not the only cause.** The next long soak had a gap of 86 ms, again soon after the log was filled. Five short soaks with nothing
+else on the machine had none over 9 ms. Longer ones came from outside:
+
+- Another program wrote and synced 200 MB on the same disk: 87 ms. The kernel wrote back 82 MB of other files: 48 ms. All five nodes sat in
+  one write or sync of the log, with no work of their own in the way. The long soak was not traced, so this is only a likely cause of its gap.
+- On a busy host, which also stopped whole processors for up to 18 ms, one soak of 90 s had a gap of 51 ms. Each of its three worst
+  moments had writes of a fill in it, taking 12 to 23 ms. Whether they were cause or victim is not known. If cause, reusing files is the cure to try.
+
+So sync the machine before a soak, and leave it alone.
+
 ## Buffered against direct, and the fourth acknowledgement
 
 Three runs of 30 s each, in turn. The second direct run met a busy host.
