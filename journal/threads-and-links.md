@@ -2,13 +2,12 @@
 
 **Problem.** 45 nodes share a machine and 3,000 must fit on one for the drills, so a node's cost is mostly its wake-ups.
 
-**The shape.** One thread owns the node *and* the peer sockets, and blocks in the log's sync. Another serves clients, so
-that `/status` answers while the disk hangs. Job threads exist only while there is work. Answers cross between the threads
-as one batch. `strace` of an idle follower shows three system calls for a heartbeat: `epoll_wait`, `recvfrom`, `writev`.
-A multi-threaded runtime with a separate disk thread was not built, so there is no comparison.
+**The shape.** One thread owns the node, the peer sockets and the clients, and blocks in the log's sync;
+[cpu-per-write.md](cpu-per-write.md) compares that with more threads. Job threads exist only while there is work. `strace` of
+an idle follower shows three system calls for a heartbeat: `epoll_wait`, `recvfrom`, `writev`.
 
-All figures are from a 32-core virtual machine with a load average of 13 to 70 from other work. Latencies and total CPU
-under load varied twofold between identical runs there, so none are given.
+The figures below are from when clients had a thread of their own, on a 32-core virtual machine with a load average of 13
+to 70 from other work. Latencies and total CPU under load varied twofold between identical runs there, so none are given.
 
 **Timers.** Tokio's round up to whole milliseconds, and the batch interval is one. Median of 1,000 sleeps:
 
@@ -27,8 +26,7 @@ So the driver sleeps on a timerfd, and arms it again only when a deadline comes 
 | mimalloc | not taken | 21 MB | 10.9 MB |
 | mimalloc without huge pages (chosen) | 9%, 11% | 12 to 13 MB | 2.7 to 3.1 MB |
 
-As it comes, mimalloc alone breaks the 20 MB limit for an idle node. Thin LTO was tried too, and could not be told from
-the noise.
+As it comes, mimalloc alone breaks the 20 MB limit for an idle node.
 
 **Idle CPU misses its 0.2% target:** 0.22% for a follower and 0.46% for the leader, over 15 s. The guess was that building
 a status after every step would matter; it is 1% of the samples, and no function of ours has more than 1.4%. The cost is

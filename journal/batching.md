@@ -1,0 +1,35 @@
+# How long a batch waits
+
+**Problem.** Each batch costs five syncs, a dozen messages and its padding, and each write waits for one.
+
+**The interval.** `--batch-interval` at 8,000 writes a second, at 25e1621, two runs of 10 s each on an 8-core virtual machine
+that was slow at the time (etcd's p50 had just been 17 ms). Bytes are those of all five disks, for a write of 420; no checkpoint falls in them.
+
+| Interval | p50, ms | p99, ms | CPU a write, µs | Disk bytes a write |
+|---|---|---|---|---|
+| 0 | 3.7, 3.8 | 10.1, 13.3 | 398, 388 | 10,700, 11,100 |
+| 0.5 ms | 2.6, 2.8 | 8.1, 8.5 | 328, 343 | 7,300 |
+| **1 ms** | 2.5, 2.8 | 4.9, 6.5 | 270, 286 | 5,400 |
+| 1.5 ms | 2.9, 2.9 | 5.8, 5.8 | 264, 265 | 4,500 |
+| 2 ms | 3.2, 3.2 | 6.0, 14.5 | 239, 233 | 4,500 |
+| 4 ms | 5.1, 5.4 | 8.5, 9.0 | 196, 224 | 4,400 |
+
+Not waiting at all is *slower*: a write then queues behind the syncs of small batches. We had planned on 1.5 ms, expecting a fifth
+less CPU. It saves 5%, and even 4 ms does not reach a quarter of etcd's CPU, at twice the latency. So it stays at 1 ms, where latency is least.
+Whoever buys disks by the byte may prefer 1.5.
+
+**Waiting for the batch before.** No interval suits both an empty machine and a crowded one, where a commit takes many
+milliseconds and the leader went on starting batches behind it. Now a batch of under 64 kB waits for the last to be committed, for at most
+eight intervals. It could not have been committed before that one anyway.
+
+| | Without (the commit before) | With (5fc86e8) |
+|---|---|---|
+| 45 nodes, 1,000 writes a second a cluster: p50, p99 in ms, two runs | 17 to 23, 56 to 59 | 13, 40 to 43 |
+| Two clusters side by side: CPU a write in µs, three pairs | 264, 286, 242 | 235, 245, 235 |
+| and their p50 | 4.4, 6.4, 3.0 | 4.8, 7.0, 3.1 |
+| One cluster alone: p50, and disk bytes a write, two runs | 2.3 to 2.5, 5,450 to 5,470 | 2.4 to 2.6, 5,050 to 5,220 |
+| Writes a second from 16, 100 and 1,000 clients that wait for each answer, one run | 6,000, 19,300, 48,600 | 6,000, 19,200, 51,000 |
+
+It is kept because crowded machines are the usual case; alone it costs about 0.1 ms. The first trial among 45 nodes, at 500 writes a second,
+halved the p99, and its repeat showed only 28 against 22 ms. Followers far from the leader were not measured: there it should add up to a round trip,
+and never more than the eight intervals.
