@@ -38,12 +38,16 @@ fn main() -> Result<()> {
     }
 }
 
-/// Everything is built once, in release mode: the tests run the programs that users run, and whole clusters.
-/// Assertions and overflow checks stay on there.
+/// Everything is built once, in release mode, for the tests run whole clusters. Assertions and overflow checks
+/// stay on there. Only the optimising of whole programs is left out, which would take minutes for each test's.
 fn test(args: &[String]) -> Result<()> {
     let python = tools::python_packages()?;
-    run(cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]))?;
+    let quickly = [("CARGO_PROFILE_RELEASE_LTO", "false"), ("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16")];
+    let mut build = cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]);
+    build.envs(quickly);
+    run(build)?;
     let mut test = cargo(["test", "--release", "--locked", "--workspace", "--no-fail-fast"]);
+    test.envs(quickly);
     test.args(args).env("CAULK_TEST_BIN", target_dir().join("release")).env("CAULK_TEST_PYTHON", python);
     if std::env::var_os("RUST_TEST_THREADS").is_none() {
         // Tests on real processes mostly wait, so a small machine runs several. They also share one disk.
