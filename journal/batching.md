@@ -14,8 +14,9 @@ that was slow at the time (etcd's p50 had just been 17 ms). Bytes are those of a
 | 2 ms | 3.2, 3.2 | 6.0, 14.5 | 239, 233 | 4,500 |
 | 4 ms | 5.1, 5.4 | 8.5, 9.0 | 196, 224 | 4,400 |
 
-Not waiting at all is *slower*: a write then queues behind the syncs of small batches. We had planned on 1.5 ms, expecting a fifth
-less CPU. It saves 5%, and even 4 ms does not reach a quarter of etcd's CPU, at twice the latency. So it stays at 1 ms, where latency is least.
+Not waiting at all is *slower*: a write then queues behind the syncs of small batches. We had planned on 1.5 ms, which saved a fifth
+of the CPU while batches were cut by the clock alone. Since they end with a block ([disk-bytes.md](disk-bytes.md)) it saves 5%, and
+even 4 ms does not reach a quarter of etcd's CPU, at twice the latency. So it stays at 1 ms, where latency is least.
 Whoever buys disks by the byte may prefer 1.5.
 
 **Waiting for the batch before.** No interval suits both an empty machine and a crowded one, where a commit takes many
@@ -28,6 +29,7 @@ eight intervals. It could not have been committed before that one anyway.
 | Two clusters side by side: CPU a write in µs, three pairs | 264, 286, 242 | 235, 245, 235 |
 | and their p50 | 4.4, 6.4, 3.0 | 4.8, 7.0, 3.1 |
 | One cluster alone: p50, and disk bytes a write, two runs | 2.3 to 2.5, 5,450 to 5,470 | 2.4 to 2.6, 5,050 to 5,220 |
+| Every sync 2 ms slower, under `strace`: p50, p99, one run | 26, 39 | 17, 29 |
 | Writes a second from 16, 100 and 1,000 clients that wait for each answer, one run | 6,000, 19,300, 48,600 | 6,000, 19,200, 51,000 |
 
 It is kept because crowded machines are the usual case; alone it costs about 0.1 ms. The first trial among 45 nodes, at 500 writes a second,

@@ -20,7 +20,7 @@ over the same 5 s. A build beside itself gave 231 and 232 µs. Only the two figu
 
 The 45 nodes are nine clusters at 500 writes a second each, on those 8 cores and one disk; two runs, means over the clusters.
 There the model hardly matters, for nearly every write has a batch of its own: see [batching.md](batching.md). One thread won by
-10% where it does matter, and a lone client's write went from 0.95 to 0.86 ms (one run each). Its p99 among 45 nodes was worse.
+10% where it does matter (by 18 to 20% in runs one after the other), and a lone client's write went from 0.95 to 0.86 ms (one run each). Its p99 among 45 nodes was worse.
 
 A second thread is still needed, so that `/status` answers while the disk hangs, and for heavy load. The understudy drives
 the same tokio runtime when a step has lasted 50 ms, or when one thread is over 85% busy and clients take a fifth of it.
@@ -45,9 +45,9 @@ limits the clients' turn by time. In a pair, that and the commits around it cost
 | The leader naps, deaf, until its next batch (6151e21; removed in cda677b) | 247, 247 | Alone at 1.5 ms it saved 0.13 wake-ups a write, and no CPU |
 | A follower reads its clients before it acknowledges, so that both go in one write | 237, 238 | |
 
-**Wrong guesses.** That wake-ups were most of the cost: 40% fewer bought 10%. That the allocator's 8% of the samples could be
+**Wrong guesses.** That wake-ups were most of the cost: 40% fewer bought 10 to 20%. That the allocator's 8% of the samples could be
 had by changing it: under jemalloc its share fell and the total did not. That a response took several writes: the count
-shows that it takes one. The same code costs 60 µs a write at saturation, in large batches, and no function has more than 4% of the samples.
+shows that it takes one. The same code costs 60 µs a write at saturation, in large batches, and no function outside the kernel has more than 4% of the samples.
 Our reading is that each node runs through cold code and data once a batch, so that only fewer batches or less code help.
 
 **Not built.** HTTP/2 of our own: h2, hyper and http have 8% of the samples, and that is a protocol that strangers can reach.
