@@ -131,8 +131,16 @@ pub enum Note {
     /// The sender no longer leads, so nobody need wait for it.
     Resigned,
     Seats(Moves),
-    /// R3: permits with these serials have been dropped.
-    Dropped(Drops),
+    /// The sender has begun to serve and knows of no leader, so a candidate should ask it again.
+    Serving,
+    /// R3: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
+    Trio(Members),
+    /// R3: `member` has dropped the permits with these serials. With `confirm`, the receiver says the same in return.
+    Dropped {
+        member: Member,
+        drops: Drops,
+        confirm: bool,
+    },
     Halt(Halt),
     /// The sender's ruling, in reply to a message from another era.
     Ruling(Option<Box<Ruling>>),

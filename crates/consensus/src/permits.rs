@@ -11,8 +11,10 @@ use crate::{Config, Member, Members, Rank, Rng, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// Enough for every member's last few drops. One that is forgotten can only make a recovery wait.
-const DROPS_KEPT: usize = 32;
+/// A member tells of its last few drops: all that fit into W. One that is forgotten can only make a recovery wait.
+const DROPS_TOLD: usize = 8;
+/// More than are told, so that hearing of old ones again never pushes out a new one.
+const DROPS_KEPT: usize = 2 * DROPS_TOLD;
 
 /// The trios that a node holds a permit for, one bit for each set of members.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,10 @@ impl Trios {
 
     pub fn covers(self, other: Trios) -> bool {
         other.0 & !self.0 == 0
+    }
+
+    pub fn union(self, other: Trios) -> Trios {
+        Trios(self.0 | other.0)
     }
 
     fn insert(&mut self, trio: Members) {
@@ -50,7 +56,7 @@ impl Serial {
     }
 }
 
-/// The serials that are known to have been dropped, by any member. The newest is last.
+/// The serials that one member is known to have dropped. The newest is last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Drops(VecDeque<Serial>);
 
@@ -61,6 +67,10 @@ impl Drops {
 
     pub fn iter(&self) -> impl Iterator<Item = Serial> {
         self.0.iter().copied().take(DROPS_KEPT)
+    }
+
+    pub fn newest(&self) -> Drops {
+        Drops(self.0.iter().copied().skip(self.0.len().saturating_sub(DROPS_TOLD)).collect())
     }
 
     /// Returns whether this is news.

@@ -43,6 +43,11 @@ impl Strain {
         self.periods[1].0 = self.periods[1].0.max(allowed);
     }
 
+    /// The worst delay, within the same bound.
+    pub fn delay(&self, now: Time) -> Duration {
+        self.patience(now) / ALLOWANCE
+    }
+
     pub fn patience(&self, now: Time) -> Duration {
         self.periods.iter().filter(|(_, until)| now < *until).map(|period| period.0).max().unwrap_or_default()
     }

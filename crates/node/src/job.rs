@@ -25,6 +25,11 @@ pub trait Pace {
     /// Pauses in proportion to the work done since the last `spend`, so that the log's writes seldom find the
     /// disk busy with it. A job loses a few seconds at most that way.
     fn make_way(&mut self);
+
+    /// For work that is optional: whether `bytes` could be moved before the claim runs out.
+    fn allows(&mut self, _bytes: u64) -> bool {
+        true
+    }
 }
 
 /// Run it on any thread, in any order with other jobs, and hand the result to `Node::handle_done`.

@@ -52,8 +52,9 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
 
     let handle = Handle::new(&roster);
     let meters = handle.0.meters.clone();
+    let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, meters.clone());
     let machine = Machine {
-        disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), meters: meters.clone() }),
+        disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), meters, budget: budget.clone() }),
         memory: Box::new(run_dir.memory(&data_dir)?),
         clock: Arc::new(Monotonic),
         seed: rand::random(),
@@ -66,7 +67,6 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         data_dir.display()
     );
     let greeter = Greeter::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
-    let budget = Budget::new(run_dir, args.storage.recovery_budget, meters);
     let launch = Launch { config, machine, budget, greeter, ports, handle: handle.clone() };
 
     let front = Arc::new(Front::new(&args, client_tls, handle));

@@ -44,6 +44,7 @@ pub struct Copy {
     pub copied: bool,
     /// Something follows it in its file, which does not make it less true.
     pub overlong: bool,
+    length: u64,
 }
 
 impl Copy {
@@ -62,7 +63,7 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let metadata: Metadata = envelope::open(Purpose::Metadata { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(metadata.origin);
     let overlong = envelope::read_exactly(&*file, bytes.len() as u64, 1).is_some();
-    Some(Copy { number: copy, metadata, copied, overlong })
+    Some(Copy { number: copy, metadata, copied, overlong, length: bytes.len() as u64 })
 }
 
 pub struct Writer {
@@ -80,12 +81,12 @@ struct Summary {
     permits: Trios,
     serial: Serial,
     log_start: Offset,
-    /// The file's length, once this process has set it and synced its name.
-    length: Option<u64>,
+    /// The file's. Its name has been synced, at boot or when it was made.
+    length: u64,
 }
 
 impl Summary {
-    fn of(metadata: &Metadata, length: Option<u64>) -> Summary {
+    fn of(metadata: &Metadata, length: u64) -> Summary {
         let Metadata { sequence, record, .. } = metadata;
         let (permits, log_start) = (record.promises.permits, record.to_mark.start().end);
         Summary { sequence: *sequence, permits, serial: record.promises.serial, log_start, length }
@@ -107,7 +108,7 @@ impl Writer {
             metadata.machine = IN_TRANSIT;
         } else {
             for copy in found.iter().filter(|copy| copy.is_sound()) {
-                copies[copy.number] = Some(Summary::of(&copy.metadata, None));
+                copies[copy.number] = Some(Summary::of(&copy.metadata, copy.length));
             }
         }
         Writer { metadata, copies, rests_one, machine }
@@ -170,7 +171,7 @@ impl Writer {
     }
 
     fn write(&mut self, disk: &dyn Disk, copy: usize) -> Result<(), Failure> {
-        let mut before = self.copies[copy].take().and_then(|known| known.length);
+        let mut before = self.copies[copy].take().map(|known| known.length);
         let file = match disk.open(&name(copy)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 before = None;
@@ -189,7 +190,7 @@ impl Writer {
         if before.is_none() {
             sync_names(disk)?;
         }
-        self.copies[copy] = Some(Summary::of(&self.metadata, Some(length)));
+        self.copies[copy] = Some(Summary::of(&self.metadata, length));
         Ok(())
     }
 }

@@ -87,6 +87,8 @@ pub struct Scan {
     pub written_to: Offset,
     /// Where the search first gave up on a segment, if it did.
     pub searched_to: Offset,
+    /// Every entry that is held from here on was read.
+    pub checked_from: Offset,
     /// Entries that the metadata does not list. They may never have been synced.
     pub unlisted: Vec<Run>,
 }
@@ -112,6 +114,7 @@ pub fn scan(
         trim: Identity::GENESIS,
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
+        checked_from: 0,
         unlisted: Vec::new(),
     };
     let owed_from = record.map_or(0, |record| record.trim.end);
@@ -120,6 +123,7 @@ pub fn scan(
     // What was written since the metadata counts towards the newest bytes.
     let newest =
         scan.unlisted.last().map_or(listed_to, |run| run.last.end).saturating_sub(depth.newest_bytes);
+    scan.checked_from = newest;
     let missing = gaps(segments.all(), 0..listed_to);
     for span in short.iter().cloned().chain(missing).chain(std::iter::once(newest..listed_to)) {
         let known = scan.findings.holes.len();

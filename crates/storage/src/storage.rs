@@ -58,6 +58,8 @@ pub struct Boot {
     /// Copies of the metadata and stretches of padding that were bad, and need no peer to mend.
     pub blemishes: usize,
     pub bytes_read: u64,
+    /// Every entry that is held from here on was read.
+    pub checked_from: Offset,
 }
 
 pub struct Storage {
@@ -190,7 +192,15 @@ impl Storage {
             record: record.cloned(),
         };
         let (damage, blemishes) = (scan.findings.holes, bad_copies + scan.findings.smudges.len());
-        Ok(Boot { storage, found, remembered, damage, blemishes, bytes_read: segments.bytes_read() })
+        Ok(Boot {
+            storage,
+            found,
+            remembered,
+            damage,
+            blemishes,
+            bytes_read: segments.bytes_read(),
+            checked_from: scan.checked_from,
+        })
     }
 
     /// A second look lengthens short ones too, now that their damage is known: what was cut off may have been zeros.

@@ -69,6 +69,7 @@ impl Consensus {
             vote: promises.vote,
             permits: permits(promises.permits, promises.serial),
             drops: Default::default(),
+            fresh_drop: None,
             seats: promises.seats,
             whereabouts: promises.whereabouts,
             halted: promises.halted,
@@ -119,7 +120,7 @@ impl Consensus {
     fn start(&mut self, memo: Option<Memo>) {
         self.new_stamp();
         if self.permits.held() == Trios::default() && self.permits.serial() != Serial::default() {
-            self.drops.learn(self.permits.serial());
+            self.drops[self.config.me].learn(self.permits.serial());
         }
         let on_disk = self.log.intact().map(|run| run.last);
         let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();

@@ -2,13 +2,15 @@
 
 use super::{Consensus, Following, Role};
 use crate::durable::Vote;
-use crate::message::{Canvass, Note, Reply, Request};
+use crate::message::{Canvass, Fitness, Note, Reply, Request};
 use crate::permits::is_quorum;
-use crate::{Event, Index, Member, Members, PerMember, Term, Time};
+use crate::{Event, Index, Member, Members, PerMember, Rank, Term, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
 const MAX_SETBACKS: u32 = 4;
+
+type Merit = (Rank, Fitness, Reverse<Member>);
 
 pub struct Campaign {
     /// A poll asks who would vote. It spares a working leader, and gives permits their time to age.
@@ -18,9 +20,9 @@ pub struct Campaign {
     /// The aged permit that came with each grant.
     permits: PerMember<Option<Members>>,
     denied: Members,
-    /// A better rival is polling too. Both would carry and then split the vote, so this one waits; but not for
+    /// The best rival that is polling too. Both would carry and then split the vote, so the lesser waits; but not for
     /// ever, since the rival may be unable to reach a quorum. The wait begins when this one could have stood.
-    yields: bool,
+    rival: Option<Merit>,
     carried_at: Option<Time>,
     /// How many real votes in a row have come to nothing. Each makes the next try slower.
     setbacks: u32,
@@ -90,6 +92,19 @@ impl Consensus {
         self.stand_within(delay);
     }
 
+    pub(super) fn begin_to_serve(&mut self) {
+        self.stand_soon();
+        if self.leader().is_none() {
+            self.config.peers().iter().for_each(|peer| self.note(peer, Note::Serving));
+        }
+    }
+
+    pub(super) fn ask_for_votes(&mut self) {
+        if let Role::Candidate(campaign) = &mut self.role {
+            (campaign.ask_at, campaign.ask_every) = (self.now, self.config.heartbeat_interval / 4);
+        }
+    }
+
     fn stand_within(&mut self, delay: Duration) {
         // Voting does not wait for the state to load, but those who have it get a head start.
         let fit = self.fitness.loaded && self.fitness.has_room || self.config.size == 1;
@@ -136,7 +151,7 @@ impl Consensus {
             granted: Members::default(),
             permits: PerMember::default(),
             denied: Members::default(),
-            yields: false,
+            rival: None,
             carried_at: None,
             setbacks,
             began_at: self.now,
@@ -150,6 +165,7 @@ impl Consensus {
 
     pub(super) fn advance_campaign(&mut self) {
         let (now, config, patience) = (self.now, &self.config, self.patience());
+        let beat = self.beat();
         let Role::Candidate(campaign) = &mut self.role else { return };
         if campaign.ends_at <= now {
             // Grants go stale, so a poll that has not carried starts again from nothing.
@@ -158,8 +174,11 @@ impl Consensus {
         if now < campaign.ask_at {
             return;
         }
-        campaign.ask_at = now + campaign.ask_every;
-        campaign.ask_every = (campaign.ask_every * 2).min(config.heartbeat_interval / 2);
+        // Two survivors may poll for hours. Those whom they wait for will say when they serve.
+        let is_short = campaign.granted.len() + campaign.denied.len() + 1 < config.majority();
+        let longest = if campaign.poll && is_short { config.election_timeout / 2 } else { beat / 2 };
+        campaign.ask_at = now + campaign.ask_every.min(longest).max(self.strain.delay(now) / 2);
+        campaign.ask_every = (campaign.ask_every * 2).min(longest);
 
         // A permit can cost its holder a later recovery, so first give a fourth node time to reply, and one
         // that has a better log time to win.
@@ -192,9 +211,8 @@ impl Consensus {
             return Reply::Denied { poll };
         }
         if poll {
-            let own = (self.log.end().rank(), self.own_fitness(), Reverse(self.config.me));
             if let Role::Candidate(campaign) = &mut self.role {
-                campaign.yields |= (last, fitness, Reverse(from)) > own;
+                campaign.rival = campaign.rival.max(Some((last, fitness, Reverse(from))));
             }
             return Reply::Granted { poll, permit: self.aged_permit(trio) };
         }
@@ -224,10 +242,14 @@ impl Consensus {
     }
 
     pub(super) fn on_granted(&mut self, from: Member, poll: bool, permit: Option<Members>) {
+        let beat = self.beat();
         if let Role::Candidate(campaign) = &mut self.role
             && campaign.poll == poll
         {
             campaign.granted = campaign.granted.with(from);
+            if campaign.granted.len() + 1 >= self.config.majority() {
+                campaign.ask_at = campaign.ask_at.min(self.now + beat / 2);
+            }
             campaign.denied = campaign.denied.without(from);
             campaign.permits[from] = permit;
             self.count_votes();
@@ -251,13 +273,15 @@ impl Consensus {
         }
     }
 
-    /// Whether a poll that has carried should wait for a rival.
+    /// Whether a poll that has carried should wait for a rival. This node's merit may have risen since it heard of
+    /// that one, who then waits for it in turn.
     fn yields(&mut self) -> bool {
         let (now, patience) = (self.now, self.patience());
+        let own = (self.log.end().rank(), self.own_fitness(), Reverse(self.config.me));
         let Role::Candidate(campaign) = &mut self.role else { return false };
         let until = *campaign.carried_at.get_or_insert(now) + patience;
         campaign.ends_at = campaign.ends_at.max(until + self.config.election_timeout);
-        campaign.yields && now < until
+        campaign.rival > Some(own) && now < until
     }
 
     fn count_votes(&mut self) {

@@ -5,7 +5,6 @@ use super::{Consensus, Role};
 use crate::message::{Ack, Append, Body, Cargo, Note, Request};
 use crate::permits::is_quorum;
 use crate::{Batch, Chain, Event, Identity, Index, Member, Members, Message, PerMember, Reign, Task, Time};
-use std::time::Duration;
 
 /// How much may be on its way to one follower, in slices.
 const WINDOW_SLICES: u64 = 4;
@@ -288,7 +287,7 @@ impl Consensus {
 
     fn heartbeat(&mut self) {
         let (now, config, patience) = (self.now, &self.config, self.patience());
-        let interval = if self.is_idle() { config.election_timeout * 3 / 10 } else { Duration::ZERO };
+        let interval = if self.is_idle() { config.election_timeout * 3 / 10 } else { self.strain.delay(now) };
         let Role::Leader(leadership) = &mut self.role else { return };
         leadership.heartbeat_at = now + interval.max(config.heartbeat_interval);
         leadership.handover.take_if(|handover| handover.until <= now);

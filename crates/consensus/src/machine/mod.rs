@@ -34,6 +34,7 @@ use recovery::Recovery;
 use repair::Repair;
 use retention::Retention;
 use std::time::Duration;
+use trios::FreshDrop;
 
 pub struct Consensus {
     config: Config,
@@ -43,7 +44,8 @@ pub struct Consensus {
     term: Term,
     vote: Vote,
     permits: Permits,
-    drops: Drops,
+    drops: PerMember<Drops>,
+    fresh_drop: Option<FreshDrop>,
     seats: Seats,
     whereabouts: Whereabouts,
     halted: Option<Halt>,
@@ -175,7 +177,7 @@ impl Consensus {
         self.now = now;
         self.peers[peer].link = Some(up);
         if up {
-            self.tell_of_drops(Members::default().with(peer));
+            self.tell_of_own_drops(Members::default().with(peer), false);
             self.ask_again(Members::default().with(peer));
             self.repair.fetcher.forget_refusals(Members::default().with(peer));
         } else {
@@ -209,8 +211,7 @@ impl Consensus {
             Role::Candidate(campaign) => campaign.deadline(),
             Role::Leader(leadership) => leadership.deadline(),
         };
-        let mending =
-            if self.is_serving() { Time::MAX } else { self.now + self.config.heartbeat_interval / 2 };
+        let mending = if self.is_serving() { Time::MAX } else { self.now + self.beat() / 2 };
         role.min(mending).min(self.retention.deadline())
     }
 
@@ -229,11 +230,6 @@ impl Consensus {
 
     pub fn seats(&self) -> &Seats {
         &self.seats
-    }
-
-    pub fn permits(&self) -> impl Iterator<Item = Members> {
-        let (me, has_trios) = (self.config.me, self.config.has_trios());
-        self.permits.held().iter().filter(move |trio| has_trios && trio.contains(me))
     }
 
     pub fn is_proven(&self) -> bool {
@@ -292,6 +288,11 @@ impl Consensus {
         self.strain.patience(self.now).max(self.config.election_timeout)
     }
 
+    /// How often to repeat a request. There is no use in asking faster than the machine can answer.
+    fn beat(&self) -> Duration {
+        self.strain.delay(self.now).max(self.config.heartbeat_interval)
+    }
+
     fn heard_lately(&self, peer: Member) -> bool {
         self.peers[peer].heard_at.is_some_and(|at| self.now < at + self.config.election_timeout)
     }
@@ -300,7 +301,7 @@ impl Consensus {
         match request {
             Request::Survey { loss, .. } => {
                 self.peers[from].loss = loss.map(|loss| (loss, self.now + self.config.election_timeout * 3));
-                self.tell_of_drops(Members::default().with(from));
+                self.remind_of_drops(from);
                 Some(Reply::Answer(Box::new(self.answer())))
             }
             _ if self.halted.is_some() => None,
@@ -339,7 +340,9 @@ impl Consensus {
             Note::Commit(commit) if term <= self.term && self.is_acknowledging() => self.learn_commit(commit),
             Note::Resigned if term >= self.term => self.on_leader_gone(from),
             Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::Ruling(_) => {}
-            Note::Dropped(drops) => self.on_dropped(&drops),
+            Note::Serving => self.ask_for_votes(),
+            Note::Trio(trio) => self.on_trio_foreseen(trio),
+            Note::Dropped { member, drops, confirm } => self.on_dropped(from, member, drops, confirm),
             Note::Knock { member, address }
                 if self.leadership().is_some() && self.config.peers().contains(member) =>
             {

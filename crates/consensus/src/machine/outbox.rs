@@ -67,7 +67,9 @@ impl Consensus {
 
     /// Every write that was polled is durable, as far as the disk says, and `poll_write` has no more.
     pub fn handle_synced(&mut self, now: Time) {
-        self.strain.note(now.saturating_sub(self.now), now, &self.config);
+        let took = now.saturating_sub(self.now);
+        self.strain.note(took, now, &self.config);
+        self.retention.synced(took);
         self.now = now;
         self.out.unsynced = false;
         assert!(self.out.is_settled());

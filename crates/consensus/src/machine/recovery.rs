@@ -163,7 +163,7 @@ impl Consensus {
         if self.is_serving() {
             // R2: it was proven all along, and its holes are filled.
             self.recovery = None;
-            self.stand_soon();
+            self.begin_to_serve();
         } else if recovery.has_target && self.log.is_whole() && self.quiet_until <= self.now {
             self.finish_recovery();
         } else if recovery.survey.is_some() {
@@ -172,8 +172,7 @@ impl Consensus {
     }
 
     fn advance_survey(&mut self) {
-        let (now, heartbeat, timeout) =
-            (self.now, self.config.heartbeat_interval, self.config.election_timeout);
+        let (now, heartbeat, timeout) = (self.now, self.beat(), self.patience());
         if self
             .survey()
             .and_then(|survey| survey.began_at)
@@ -263,6 +262,9 @@ impl Consensus {
         self.out.tell(Event::Decided { target: target.end(), grounds });
         if self.adopt(target, survey::highest_trim(&survey.answers)) {
             survey.answers.0.iter().flatten().for_each(|answer| self.learn_commit(answer.commit));
+            if let Grounds::Witnesses(witnesses) = grounds {
+                self.foresee_trio(witnesses);
+            }
             self.repair.restart(self.now);
             self.advance_repair();
             self.advance_recovery();
@@ -293,6 +295,6 @@ impl Consensus {
         self.repair.fetcher.rest();
         self.out.save();
         self.out.tell(Event::Recovered(self.log.end()));
-        self.stand_soon();
+        self.begin_to_serve();
     }
 }

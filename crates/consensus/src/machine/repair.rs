@@ -202,7 +202,7 @@ impl Consensus {
                 self.mark_now(false);
                 self.out.tell(Event::Repaired);
                 self.repair.fetcher.rest();
-                self.stand_soon();
+                self.begin_to_serve();
             }
             return;
         }

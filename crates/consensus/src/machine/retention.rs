@@ -8,12 +8,20 @@ use std::time::Duration;
 
 /// How far the mark may lag, so that a batch costs one sync.
 const MARK_LAG: Duration = Duration::from_millis(100);
+/// A sync that takes longer than this has waited in a queue.
+const PROMPT_SYNC: Duration = Duration::from_millis(20);
+/// Under a light load each batch has a mark of its own all the same. On a congested disk the mark waits longer, by
+/// this many times that wait, and up to a limit.
+const LAG_PER_WAIT: u32 = 8;
+const LONGEST_MARK_LAG: Duration = Duration::from_secs(1);
 const RESTING_COPIES: u8 = 3;
 
 pub struct Retention {
     /// When to look for chores.
     due_at: Time,
     mark_is_stale: bool,
+    /// How long the last two syncs took. One slow one does not make a slow disk.
+    syncs: [Duration; 2],
     /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
     copies_behind: u8,
     refresh_at: Time,
@@ -31,6 +39,7 @@ impl Retention {
         Retention {
             due_at: now,
             mark_is_stale: false,
+            syncs: Default::default(),
             copies_behind: 0,
             refresh_at: now,
             pins,
@@ -49,7 +58,15 @@ impl Retention {
 
     pub fn mark_is_stale(&mut self, now: Time) {
         (self.mark_is_stale, self.copies_behind) = (true, RESTING_COPIES);
-        self.look_at(now + MARK_LAG);
+        self.look_at(now + (MARK_LAG + self.congestion() * LAG_PER_WAIT).min(LONGEST_MARK_LAG));
+    }
+
+    fn congestion(&self) -> Duration {
+        self.syncs[0].min(self.syncs[1]).saturating_sub(PROMPT_SYNC)
+    }
+
+    pub fn synced(&mut self, took: Duration) {
+        self.syncs = [self.syncs[1], took];
     }
 
     pub fn saved(&mut self, now: Time, config: &Config) {
@@ -85,6 +102,11 @@ impl Retention {
 }
 
 impl Consensus {
+    /// About how long this node's syncs wait for their turn at the disk. It is zero on a disk that keeps up.
+    pub fn congestion(&self) -> Duration {
+        self.retention.congestion()
+    }
+
     /// An entry that trims the log up to `trim` was committed.
     pub fn handle_trim(&mut self, now: Time, trim: Identity) {
         self.now = now;

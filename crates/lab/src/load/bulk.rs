@@ -120,10 +120,12 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
     filled.await.and(insist(|| put(0)).await).context("could not fill the log")
 }
 
-/// Puts a value that the log must hold exactly once, so it is not tried again.
-pub async fn put_once(endpoints: &[Endpoint], value: String) -> Result<()> {
+/// Connects now, and at `moment` puts a value that the log must hold exactly once, so it is not tried again.
+pub async fn put_once(endpoints: &[Endpoint], value: String, moment: std::time::Instant) -> Result<()> {
     let request = pb::PutRequest { key: "/bench/once".into(), value: value.into(), ..Default::default() };
-    connect(endpoints).await.call::<pb::PutResponse>(PUT, &request).await.map(drop).context("a put failed")
+    let pool = connect(endpoints).await;
+    tokio::time::sleep_until(moment.into()).await;
+    pool.call::<pb::PutResponse>(PUT, &request).await.map(drop).context("a put failed")
 }
 
 /// Reads every key through one endpoint. Returns how many of them lack an acknowledged write.

@@ -93,12 +93,13 @@ impl<'a> Clients<'a> {
 
             sleep_until((cut - DOOMED_AGE - USUAL_WINDOW).into()).await;
             load.take_window();
-            sleep_until((cut - DOOMED_AGE).into()).await;
-            client.record.lock().usual_p99_ms = load.take_window().p99_ms;
             if self.plan.is_doomed(outage, client.cluster) {
-                let put = load::put_once(&client.endpoints, self.plan.doomed_value(client.cluster)).await;
+                let value = self.plan.doomed_value(client.cluster);
+                let put = load::put_once(&client.endpoints, value, cut - DOOMED_AGE).await;
                 client.record.lock().doom_failed = put.is_err();
             }
+            sleep_until((cut - DOOMED_AGE).into()).await;
+            client.record.lock().usual_p99_ms = load.take_window().p99_ms;
             let last_sent = last_sent.await.saturating_duration_since(cut + self.skew);
             client.record.lock().last_sent = last_sent.as_secs_f64();
             sleep_until((cut + self.plan.dark).into()).await;

@@ -11,8 +11,8 @@ pub const MEMBERS: usize = 5;
 /// The reference machine: this many nodes share this disk and link.
 pub const NODES_PER_MACHINE: usize = 45;
 const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000 };
-/// What caulk's default gives to recovery on the reference machine.
-const MACHINE_BUDGET: u64 = 600_000_000;
+/// What caulk's default is, which is meant for the reference machine.
+const MACHINE_BUDGET: u64 = 900_000_000;
 const LIGHTEST_RATE: u32 = 10;
 /// Keeps a doomed entry within the part of the log that every node verifies as it starts.
 const DOOMED_RATE: u32 = 500;

@@ -97,6 +97,11 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
+    /// About how long syncs wait for their turn at the disk.
+    pub fn congestion(&self) -> std::time::Duration {
+        self.consensus().map(Consensus::congestion).unwrap_or_default()
+    }
+
     /// Too few disks have room: clients' writes should be refused, so that housekeeping can go on.
     pub fn is_full(&self) -> bool {
         self.consensus().is_some_and(Consensus::is_full)

@@ -343,7 +343,7 @@ impl Open {
             room: Room::Enough,
             room_bytes: Arc::default(),
             checkpointer: Checkpointer::default(),
-            scrubber: Scrubber::new(now),
+            scrubber: Scrubber::new(now, boot.checked_from),
             damaged_after,
         }
     }

@@ -2,7 +2,8 @@
 //! other copies are still good.
 //!
 //! The first pass covers what a boot had no time for, and goes as fast as the machine's budget lets it.
-//! Later passes are a trickle.
+//! Later passes are a trickle. Damage comes in bouts, so the trickle is fastest after a start or a find, and then
+//! slows until a pass over 2 GB takes four hours.
 
 use super::{Context, Open};
 use crate::config::VerifyOnStart;
@@ -14,8 +15,11 @@ use std::time::Duration;
 
 const TIME_ON_START: Duration = Duration::from_millis(500);
 /// Between two slices, and between two passes, once the first pass is done.
-const TRICKLE: Duration = Duration::from_millis(500);
-const REST: Duration = Duration::from_secs(5);
+const TRICKLE: Pause = Pause { least: Duration::from_millis(500), most: Duration::from_secs(7), part: 64 };
+const REST: Pause = Pause { least: Duration::from_secs(5), most: Duration::from_secs(600), part: 2 };
+/// On a slow disk the pause between two slices grows towards this one, to be so many times as long as the read.
+const SLOW_TRICKLE: Pause = Pause { least: Duration::ZERO, most: Duration::from_secs(20), part: 16 };
+const PAUSE_PER_READ: u32 = 100;
 /// A pass leaves the disk to the loading of the state, but not for longer than this.
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
@@ -24,14 +28,24 @@ const SLICES_PER_ROLL_CALL: u64 = 32;
 /// In the first pass, so that it ends soon even where each job is slow to start.
 const SLICES_PER_JOB: u64 = 32;
 
+/// Within its bounds, a pause is this part of the time for which the disk has been calm.
+struct Pause {
+    least: Duration,
+    most: Duration,
+    part: u32,
+}
+
 pub struct Scrubber {
     place: Place,
     /// `Time::MAX` while a slice is being read.
     due_at: Time,
+    /// When the last slice was handed out.
     began_at: Time,
     passes: u64,
     /// Read so far in this pass.
     slices: u64,
+    /// When the disk was opened, or damage was last found.
+    calm_since: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -60,8 +74,32 @@ enum Doubt {
 pub type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
-    pub fn new(now: Time) -> Scrubber {
-        Scrubber { place: Place::Log(Offset::MAX), due_at: now, began_at: now, passes: 0, slices: 0 }
+    /// The boot has just checked the log from `checked_from` on.
+    pub fn new(now: Time, checked_from: Offset) -> Scrubber {
+        Scrubber {
+            place: Place::Log(checked_from),
+            due_at: now,
+            began_at: now,
+            passes: 0,
+            slices: 0,
+            calm_since: now,
+        }
+    }
+
+    fn after(&self, pause: Pause, now: Time) -> Time {
+        now + ((now - self.calm_since) / pause.part).clamp(pause.least, pause.most)
+    }
+
+    fn end_pass(&mut self, now: Time) {
+        (self.place, self.slices) = (Place::Log(Offset::MAX), 0);
+        (self.passes, self.due_at) = (self.passes + 1, self.after(REST, now));
+    }
+
+    fn on_damage(&mut self, now: Time) {
+        self.calm_since = now;
+        if self.due_at != Time::MAX {
+            self.due_at = self.due_at.min(now + REST.least);
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -82,6 +120,8 @@ impl Open {
     ) -> Result<(), Failure> {
         let until = match context.config.verify_on_start {
             VerifyOnStart::Tail => return Ok(()),
+            // Half a second spent on a small part of the log would only keep the cluster waiting.
+            VerifyOnStart::Budget if !pace.allows(self.consensus.log().holdings().bytes()) => return Ok(()),
             VerifyOnStart::Budget => context.now() + TIME_ON_START,
             VerifyOnStart::Full => {
                 // Storage has just read the whole log.
@@ -90,6 +130,7 @@ impl Open {
             }
         };
         while context.now() < until
+            && (until == Time::MAX || pace.allows(context.config.slice_bytes))
             && let Some(slice) = self.next_slice(context, 1)
         {
             let scrubbed = slice(pace);
@@ -102,12 +143,12 @@ impl Open {
     /// The next slices to read, if it is time for them.
     pub(super) fn slice_to_scrub(&mut self, context: &mut Context) -> Option<Slice> {
         let (scrubber, now) = (&mut self.scrubber, context.now());
-        if scrubber.due_at <= now && !context.loaded && now < scrubber.began_at + WAIT_FOR_STATE {
+        if scrubber.due_at <= now && !context.loaded && now < scrubber.calm_since + WAIT_FOR_STATE {
             scrubber.due_at = now + context.config.heartbeat_interval;
         }
         let slices = if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB };
         let slice = (self.scrubber.due_at <= now).then(|| self.next_slice(context, slices))??;
-        self.scrubber.due_at = Time::MAX;
+        (self.scrubber.due_at, self.scrubber.began_at) = (Time::MAX, now);
         Some(slice)
     }
 
@@ -138,7 +179,7 @@ impl Open {
                 }
                 // Until the node knows where its log ends, what lies beyond the mark is evidence.
                 Place::Fill(_) if !log.is_anchored() => {
-                    self.scrubber.due_at = context.now() + TRICKLE;
+                    self.scrubber.due_at = context.now() + TRICKLE.least;
                     return None;
                 }
                 Place::Fill(rest) => {
@@ -147,8 +188,7 @@ impl Open {
                     if start < end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
                         return Some(self.fill_slice(start..end, slices, size));
                     }
-                    self.scrubber =
-                        Scrubber { passes: self.scrubber.passes + 1, ..Scrubber::new(context.now() + REST) };
+                    self.scrubber.end_pass(context.now());
                     context.counters.scrub_passes += 1;
                     return None;
                 }
@@ -208,8 +248,13 @@ impl Open {
     }
 
     pub(super) fn on_scrubbed(&mut self, context: &mut Context, scrubbed: Scrubbed) -> Result<(), Failure> {
-        let pause = if self.scrubber.has_seen_everything() { TRICKLE } else { Duration::ZERO };
-        (self.scrubber.place, self.scrubber.due_at) = (scrubbed.next, context.now() + pause);
+        let (scrubber, now) = (&mut self.scrubber, context.now());
+        scrubber.due_at = now;
+        if scrubber.has_seen_everything() {
+            let earned = now + (now - scrubber.began_at) * PAUSE_PER_READ;
+            scrubber.due_at = scrubber.after(SLOW_TRICKLE, now).min(earned).max(scrubber.after(TRICKLE, now));
+        }
+        scrubber.place = scrubbed.next;
         context.counters.bytes_scrubbed += scrubbed.bytes;
         self.flush(context)?;
         if self.scrubber.slices.is_multiple_of(SLICES_PER_ROLL_CALL) {
@@ -237,6 +282,7 @@ impl Open {
             Suspect::Log(offset) => self.examine_log(context, offset..offset + 1),
             Suspect::Checkpoint { at, piece } => {
                 if self.storage.checkpoints().is_bad(at, piece) {
+                    self.scrubber.on_damage(context.now());
                     self.consensus.handle_bad_piece(context.now(), at, piece);
                 }
                 self.flush(context)
@@ -268,6 +314,9 @@ impl Open {
         let (mut holes, mended_padding) = self.storage.examine(log.holdings(), span.clone())?;
         holes.extend(self.storage.examine_leftovers(log.leftovers(), span));
         context.report_blemish(mended_padding, "padding in the log");
+        if mended_padding || !holes.is_empty() {
+            self.scrubber.on_damage(context.now());
+        }
         holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
         Ok(())
     }

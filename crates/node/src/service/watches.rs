@@ -28,6 +28,8 @@ pub(super) struct Watches {
     retry_at: Time,
     /// The state has stood at this entry since then, though it is known to be behind.
     stuck: Option<(Index, Time)>,
+    /// Since when this node has followed a leader without its state loaded.
+    loading_since: Option<Time>,
     progress_at: Option<Time>,
     wake: Time,
 }
@@ -48,6 +50,7 @@ impl Watches {
             failing: None,
             retry_at: Time::ZERO,
             stuck: None,
+            loading_since: None,
             progress_at: None,
             wake: Time::MAX,
         }
@@ -92,6 +95,9 @@ impl Watches {
             cx.out.discard(unused);
         }
         self.wake = self.versions.as_ref().map_or(Time::MAX, |&(_, until)| until);
+        let follows = cx.replica.leader().is_some_and(|(leader, _)| leader != cx.config.me);
+        self.loading_since =
+            self.loading_since.or(Some(cx.now)).filter(|_| follows && !cx.applier.is_loaded());
         if self.deferred.is_empty() && self.watchers.streams().next().is_none() {
             (self.stuck, self.progress_at) = (None, None);
             return;
@@ -125,8 +131,12 @@ impl Watches {
         self.wake = self.wake.min(*self.progress_at.get_or_insert(next));
     }
 
-    /// Streams do better on another node than on one that has stopped following the log.
+    /// Streams do better on another node than on one that has stopped following the log, or is still loading its
+    /// state: on a busy machine that takes minutes.
     fn close_if_stuck(&mut self, cx: &mut Context) {
+        if self.loading_since.is_some_and(|since| cx.now >= since + cx.config.election_timeout * 2) {
+            return self.close_all(Error::TimedOut, cx);
+        }
         let state = cx.visible_state();
         let at = state.map_or(Index(0), |state| state.at.index);
         let current = at >= cx.replica.commit().index

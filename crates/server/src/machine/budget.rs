@@ -1,7 +1,8 @@
 //! The budget for disk and network that the nodes of one machine share (DESIGN.md, section 5).
 //!
 //! There is no daemon. A [`Ledger`] lies in a file in the run directory, and each job that wants to move
-//! bytes locks it for a moment, takes a ticket, and sleeps until its turn.
+//! bytes locks it for a moment, takes a ticket, and sleeps until its turn. Whatever else a node moves on its
+//! disk is put down to its clients.
 
 use super::ledger::{Ledger, class_of};
 use super::{Monotonic, RunDir};
@@ -10,6 +11,7 @@ use caulk_node::{Clock, Pace, Priority};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,18 +24,40 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 const PAUSE_PER_WORK: u32 = 15;
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 const PAUSES_PER_JOB: Duration = Duration::from_secs(4);
+/// Clients' bytes are entered in portions of this size, so that a write seldom pays for opening the ledger.
+const PORTION_BYTES: i64 = 256 << 10;
+/// A job may pay for bytes that never reach this disk. Its credit must not hide the clients' for long.
+const MOST_CREDIT_BYTES: i64 = 8 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Budget {
     run_dir: RunDir,
     /// Zero for no limit.
     bytes_per_second: u64,
+    /// What the disk has moved and the ledger has not been told of. Negative while jobs have paid ahead.
+    unpaid: Arc<AtomicI64>,
     meters: Arc<Meters>,
 }
 
 impl Budget {
     pub fn new(run_dir: RunDir, bytes_per_second: u64, meters: Arc<Meters>) -> Budget {
-        Budget { run_dir, bytes_per_second, meters }
+        Budget { run_dir, bytes_per_second, unpaid: Arc::default(), meters }
+    }
+
+    /// The disk has moved these bytes, for anyone. This never waits, not even for the ledger's lock.
+    pub fn note_moved(&self, bytes: usize) {
+        let unpaid = self.unpaid.fetch_add(bytes as i64, Relaxed) + bytes as i64;
+        if unpaid >= PORTION_BYTES && self.bytes_per_second > 0 {
+            self.try_ledger(1, |ledger| {
+                let portion = self.unpaid.fetch_min(0, Relaxed).max(0);
+                ledger.charge_clients(self.cost(portion as u64));
+            });
+        }
+    }
+
+    /// One mistyped rate must not put a whole machine in debt for days.
+    fn cost(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64((bytes as f64 / self.bytes_per_second as f64).min(60.0))
     }
 
     pub fn claim(&self, priority: Priority) -> Claim<'_> {
@@ -72,9 +96,14 @@ impl Budget {
         }
     }
 
-    /// The file is opened each time: a lock belongs to an open file, and the folder may have been emptied.
+    /// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms.
     fn with_ledger<T>(&self, act: impl FnOnce(&mut Ledger) -> T) -> Option<T> {
-        let file = self.run_dir.file("budget").ok().filter(lock)?;
+        self.try_ledger(11, act)
+    }
+
+    /// The file is opened each time: a lock belongs to an open file, and the folder may have been emptied.
+    fn try_ledger<T>(&self, attempts: u32, act: impl FnOnce(&mut Ledger) -> T) -> Option<T> {
+        let file = self.run_dir.file("budget").ok().filter(|file| lock(file, attempts))?;
         let mut bytes = [0; FILE_BYTES];
         let read = file.read_exact_at(&mut bytes, 0);
         let (check, body) = bytes.split_at_mut(8);
@@ -90,14 +119,12 @@ impl Budget {
     }
 }
 
-/// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms.
-fn lock(file: &File) -> bool {
-    (0..10).any(|attempt| {
-        let locked = file.try_lock().is_ok();
-        if !locked {
-            sleep(Duration::from_micros(25 << attempt));
+fn lock(file: &File, attempts: u32) -> bool {
+    (0..attempts).any(|attempt| {
+        if attempt > 0 {
+            sleep(Duration::from_micros(12 << attempt));
         }
-        locked
+        file.try_lock().is_ok()
     })
 }
 
@@ -111,14 +138,14 @@ pub(crate) struct Claim<'a> {
 
 impl Pace for Claim<'_> {
     fn spend(&mut self, bytes: u64) {
-        let Budget { bytes_per_second, meters, .. } = self.budget;
+        let Budget { bytes_per_second, meters, unpaid, .. } = self.budget;
         let meter = priority_class(self.priority);
         meters.job_bytes[meter].add(bytes);
         if let Some(class) = class_of(self.priority).filter(|_| *bytes_per_second > 0 && bytes > 0) {
             let began = Instant::now();
-            // One mistyped rate must not put a whole machine in debt for days.
-            let cost = Duration::from_secs_f64((bytes as f64 / *bytes_per_second as f64).min(60.0));
-            self.budget.wait_for_turn(class, cost, self.give_up);
+            self.budget.wait_for_turn(class, self.budget.cost(bytes), self.give_up);
+            unpaid.fetch_sub(bytes as i64, Relaxed);
+            unpaid.fetch_max(-MOST_CREDIT_BYTES, Relaxed);
             meters.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
         }
         self.working_since = Instant::now();
@@ -128,6 +155,17 @@ impl Pace for Claim<'_> {
         let pause = (self.working_since.elapsed() * PAUSE_PER_WORK).min(LONGEST_PAUSE).min(self.pauses_left);
         self.pauses_left -= pause;
         sleep(pause);
+    }
+
+    fn allows(&mut self, bytes: u64) -> bool {
+        let (Some(give_up), Some(class)) = (self.give_up, class_of(self.priority)) else { return true };
+        let wait = |ledger: &mut Ledger| {
+            let mut then = ledger.clone();
+            then.enqueue(class, self.budget.cost(bytes));
+            then.wait(then.next_ticket(class))
+        };
+        self.budget.bytes_per_second == 0
+            || self.budget.with_ledger(wait).is_some_and(|wait| Instant::now() + wait < give_up)
     }
 }
 
@@ -163,6 +201,14 @@ mod tests {
         budget.brief_claim(Duration::from_millis(10)).spend(1);
         let scrub = class_of(Priority::Scrub).unwrap();
         assert!(!budget.with_ledger(|ledger| ledger.wait(ledger.next_ticket(scrub))).unwrap().is_zero());
+    }
+
+    #[test]
+    fn a_start_is_told_what_it_has_no_time_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        let mut claim = budget.brief_claim(Duration::from_secs(60));
+        assert!(claim.allows(1000) && !claim.allows(60_000));
     }
 
     #[test]

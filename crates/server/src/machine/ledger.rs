@@ -5,18 +5,30 @@
 //! most urgent class first. A job's ticket is the total asked for before it, and it may start once that much
 //! is served. So the ledger names no process, nobody holds anything, and a job that dies while it waits costs
 //! the others one turn.
+//!
+//! What clients cause waits for nothing, but is entered afterwards, and served before all the rest.
 
 use caulk_node::{Priority, Time};
 use std::time::Duration;
 
 /// Work for a quorum is ranked by what its node lacks: under 1 MiB, under 2 MiB, and so on to 1 GiB and over.
 const QUORUM_CLASSES: usize = 12;
+/// The last of those is also for loading the state, which no election waits for.
+const LOADING: usize = QUORUM_CLASSES - 1;
 const REPAIR: usize = QUORUM_CLASSES;
 const CHECKPOINT: usize = REPAIR + 1;
 const SCRUB: usize = CHECKPOINT + 1;
 pub(super) const CLASSES: usize = SCRUB + 1;
 
-/// `None` for work that a client waits for, which is outside the budget.
+/// The most that clients are served. They may use more, but a budget that is too small must not stop a repair.
+const CLIENTS_PERCENT: u64 = 75;
+/// What they use beyond that is soon forgiven.
+const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
+
+/// Between two slices, work for a quorum is busy with the last one. For so long, lesser work does not take its place.
+const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
+
+/// `None` for work that a client waits for, which takes no ticket.
 pub(super) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
         Priority::Client => None,
@@ -32,7 +44,7 @@ pub(super) fn class_of(priority: Priority) -> Option<usize> {
 /// The percentage that a class gets whatever waits above it. Without checkpoints, logs would grow for ever.
 fn floor_percent(class: usize) -> u64 {
     match class {
-        REPAIR => 5,
+        REPAIR | SCRUB => 5,
         CHECKPOINT => 12,
         _ => 1,
     }
@@ -48,6 +60,8 @@ pub(super) struct Ticket {
 #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Ledger {
     at: u64,
+    owed_by_clients: u64,
+    kept_until: u64,
     asked: [u64; CLASSES],
     served: [u64; CLASSES],
 }
@@ -56,11 +70,20 @@ impl Ledger {
     pub fn advance(&mut self, now: Time) {
         let now = now.as_nanos() as u64;
         let passed = now.saturating_sub(std::mem::replace(&mut self.at, now));
-        let mut left = passed;
+        let for_quorum: u64 = (0..LOADING).map(|class| self.backlog(class)).sum();
+        if for_quorum > 0 {
+            self.kept_until = now - passed + for_quorum.min(passed) + KEPT_FOR_QUORUM.as_nanos() as u64;
+        }
+        let for_clients = self.owed_by_clients.min(passed / 100 * CLIENTS_PERCENT);
+        self.owed_by_clients -= for_clients;
+        let mut left = passed - for_clients;
         for class in 0..CLASSES {
-            left -= self.serve(class, passed / 100 * floor_percent(class));
+            left -= self.serve(class, left.min(passed / 100 * floor_percent(class)));
         }
         for class in 0..CLASSES {
+            if class == LOADING {
+                left = left.min(now.saturating_sub(self.kept_until));
+            }
             left -= self.serve(class, left);
         }
     }
@@ -72,8 +95,15 @@ impl Ledger {
 
     /// A job pays while it works, not before. So a lone job never waits for its first slice, and an urgent
     /// one keeps its class busy between slices, where lesser work would otherwise slip in.
+    ///
+    /// Scrubbing pays double. It goes on for minutes, and a disk that is kept full makes every sync wait.
     pub fn enqueue(&mut self, class: usize, cost: Duration) {
-        self.asked[class] += cost.as_nanos() as u64;
+        self.asked[class] += cost.as_nanos() as u64 * if class == SCRUB { 2 } else { 1 };
+    }
+
+    pub fn charge_clients(&mut self, cost: Duration) {
+        let owed = Duration::from_nanos(self.owed_by_clients) + cost;
+        self.owed_by_clients = owed.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
     }
 
     /// About how long until the ticket's turn, if nothing more urgent arrives. Zero means now.
@@ -84,6 +114,7 @@ impl Ledger {
         }
         let own = ahead - self.served[class];
         let above: u64 = (0..class).map(|class| self.backlog(class)).sum();
+        let above = if class < LOADING { above } else { above.max(self.kept_until.saturating_sub(self.at)) };
         Duration::from_nanos((own + above).min(own.saturating_mul(100) / floor_percent(class)))
     }
 
@@ -106,10 +137,15 @@ mod tests {
 
     /// How many slices each of these jobs moves in the time of a thousand, if each always wants another.
     fn compete<const N: usize>(jobs: [Priority; N]) -> [u32; N] {
+        compete_with_clients(0, jobs)
+    }
+
+    fn compete_with_clients<const N: usize>(percent: u32, jobs: [Priority; N]) -> [u32; N] {
         let mut ledger = Ledger::default();
         let (mut tickets, mut moved) = ([None; N], [0; N]);
         for tick in 0..10_000 {
             ledger.advance(SLICE / 10 * tick);
+            ledger.charge_clients(SLICE / 10 * percent / 100);
             for (job, priority) in jobs.into_iter().enumerate() {
                 let class = class_of(priority).unwrap();
                 let ticket = *tickets[job].get_or_insert_with(|| {
@@ -131,8 +167,15 @@ mod tests {
     }
 
     #[test]
-    fn the_least_urgent_work_gets_all_of_an_idle_machine() {
-        assert_eq!(compete([Priority::Scrub]), [1000]);
+    fn scrubbing_gets_half_of_what_is_left() {
+        assert_eq!(compete([Priority::Scrub]), [500]);
+        assert_eq!(compete_with_clients(60, [Priority::Scrub]), [200]);
+    }
+
+    #[test]
+    fn clients_come_first_but_cannot_stop_a_repair() {
+        assert_eq!(compete_with_clients(60, [lacking(0)]), [400]);
+        assert_eq!(compete_with_clients(300, [lacking(0)]), [250]);
     }
 
     #[test]
@@ -148,7 +191,19 @@ mod tests {
     #[test]
     fn nothing_starves() {
         let jobs = [Priority::Scrub, Priority::Checkpoint, Priority::Repair, lacking(0)];
-        assert_eq!(compete(jobs), [10, 120, 50, 820]);
+        assert_eq!(compete(jobs), [25, 120, 50, 780]);
+    }
+
+    #[test]
+    fn a_quorums_turn_is_kept_between_its_slices_and_no_longer() {
+        let mut ledger = Ledger::default();
+        ledger.enqueue(0, SLICE);
+        ledger.enqueue(REPAIR, 20 * SLICE);
+        let ticket = ledger.next_ticket(REPAIR);
+        ledger.advance(KEPT_FOR_QUORUM / 2);
+        assert!(!ledger.wait(ticket).is_zero());
+        ledger.advance(KEPT_FOR_QUORUM * 2);
+        assert!(ledger.wait(ticket).is_zero());
     }
 
     #[test]

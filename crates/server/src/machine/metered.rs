@@ -1,5 +1,6 @@
-//! A disk that counts its bytes and times its syncs.
+//! A disk that counts its bytes, tells the budget of them, and times its syncs.
 
+use super::Budget;
 use crate::meters::Meters;
 use caulk_node::storage::{Disk, File, Origin};
 use std::io;
@@ -9,16 +10,18 @@ use std::time::Instant;
 pub(crate) struct MeteredDisk {
     pub disk: Arc<dyn Disk>,
     pub meters: Arc<Meters>,
+    pub budget: Budget,
 }
 
 struct MeteredFile {
     file: Box<dyn File>,
     meters: Arc<Meters>,
+    budget: Budget,
 }
 
 impl MeteredDisk {
     fn wrap(&self, file: Box<dyn File>) -> Box<dyn File> {
-        Box::new(MeteredFile { file, meters: self.meters.clone() })
+        Box::new(MeteredFile { file, meters: self.meters.clone(), budget: self.budget.clone() })
     }
 }
 
@@ -61,10 +64,12 @@ impl Disk for MeteredDisk {
 
 impl File for MeteredFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        self.budget.note_moved(into.len());
         self.file.read(offset, into).inspect(|&bytes| self.meters.disk_read_bytes.add(bytes as u64))
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.budget.note_moved(blocks.len());
         self.file.write(offset, blocks).inspect(|()| self.meters.disk_written_bytes.add(blocks.len() as u64))
     }
 

@@ -85,8 +85,9 @@ pub struct StorageArgs {
     /// How much of the log is read before this member may vote
     #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
     pub verify_on_start: VerifyOnStart,
-    /// Bytes a second for repair, checkpoints and scrubbing, for all nodes that share --run-dir; 0 is no limit
-    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "600MB")]
+    /// Bytes a second on the disk of all nodes that share --run-dir. Repair, checkpoints and scrubbing get what
+    /// clients leave of it; 0 is no limit
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "900MB")]
     pub recovery_budget: u64,
 }
 

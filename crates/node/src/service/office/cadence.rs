@@ -3,6 +3,9 @@
 //! A batch is padded to whole blocks, and one cut off by the clock alone wastes half a block on every disk. So it
 //! starts at the moment when a request arrives that no longer fits into its last block, and leaves that request for
 //! the next. Batches then come at uneven times, but on average no more often than the interval.
+//!
+//! A lightly loaded leader has the opposite trouble: a sync for every write. Thousands of those keep a shared disk's
+//! queue full, and everyone's syncs slow. So while its own syncs wait in a queue, it leaves gaps between small batches.
 
 use caulk_consensus::Time;
 use caulk_storage::HEADER_BYTES;
@@ -13,10 +16,14 @@ const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
 /// A queue of less than this waits for the commit of the last batch, for at most so many intervals.
 const SMALL_BYTES: usize = 64 << 10;
 const PATIENCE: u32 = 8;
+/// A batch of this many requests is worth its sync on any disk.
+const WORTH_A_SYNC: usize = 16;
+const GAP_PER_WAIT: u32 = 5;
 
 pub(super) struct Cadence {
     interval: Duration,
     block_bytes: usize,
+    last: Time,
     earliest: Time,
     latest: Time,
     /// The queue has grown into a new block since `earliest`.
@@ -30,7 +37,8 @@ pub(super) fn log_bytes(requests: usize, weight: usize) -> usize {
 
 impl Cadence {
     pub fn new(interval: Duration, block_bytes: usize) -> Cadence {
-        Cadence { interval, block_bytes, earliest: Time::ZERO, latest: Time::ZERO, has_spilled: false }
+        let (last, earliest, latest) = Default::default();
+        Cadence { interval, block_bytes, last, earliest, latest, has_spilled: false }
     }
 
     pub fn due(&self) -> Time {
@@ -41,6 +49,15 @@ impl Cadence {
     /// disks are slow or shared its syncs would hold up all others.
     pub fn due_behind_another(&self, queued_bytes: usize) -> Time {
         if queued_bytes < SMALL_BYTES { self.due() + self.interval * PATIENCE } else { self.due() }
+    }
+
+    /// Until when a batch of so many `requests` is held back, if syncs wait for `congestion`.
+    pub fn spares_disk_until(&self, requests: usize, congestion: Duration, longest: Duration) -> Time {
+        if requests < WORTH_A_SYNC {
+            self.last + (congestion * GAP_PER_WAIT).min(longest)
+        } else {
+            Time::ZERO
+        }
     }
 
     pub fn longest_wait(&self) -> Duration {
@@ -61,7 +78,7 @@ impl Cadence {
 
     pub fn proposed(&mut self, now: Time) {
         self.earliest = (self.earliest + self.interval).clamp(now + self.interval / 2, now + self.interval);
-        (self.latest, self.has_spilled) = (now + self.interval * 3 / 2, false);
+        (self.last, self.latest, self.has_spilled) = (now, now + self.interval * 3 / 2, false);
     }
 
     pub fn rest_until(&mut self, until: Time) {
@@ -108,6 +125,13 @@ mod tests {
         let cadence = after_a_batch();
         assert_eq!(cadence.due_behind_another(5000), at(19_500));
         assert_eq!(cadence.due_behind_another(SMALL_BYTES), at(11_500));
+    }
+
+    #[test]
+    fn only_small_batches_on_a_congested_disk_are_spaced_out() {
+        let until = |requests, micros| after_a_batch().spares_disk_until(requests, at(micros), at(500_000));
+        assert_eq!([until(1, 0), until(1, 10_000), until(1, 900_000)], [10_000, 60_000, 510_000].map(at));
+        assert_eq!(until(100, 10_000), Time::ZERO);
     }
 
     #[test]

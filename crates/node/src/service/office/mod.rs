@@ -209,10 +209,13 @@ impl Office {
     fn batch_due(&self, cx: &Context) -> Time {
         let (Some(tip), Some(clock)) = (&self.tip, &self.clock) else { return Time::MAX };
         let has_writes = !self.queue.ready.is_empty();
-        if has_writes
-            && (self.lone_client || self.queue.bytes as u64 >= SLICES_PER_BATCH * cx.config.slice_bytes)
-        {
+        if has_writes && self.queue.bytes as u64 >= SLICES_PER_BATCH * cx.config.slice_bytes {
             return Time::ZERO;
+        }
+        let (congestion, longest) = (cx.replica.congestion(), cx.config.election_timeout / 2);
+        let spared_until = self.cadence.spares_disk_until(self.queue.ready.len(), congestion, longest);
+        if has_writes && (self.lone_client || cx.now < spared_until) {
+            return spared_until;
         }
         let has_chores = cx.replica.era().is_news_to(tip) || batch::trim_point(tip, cx).is_some();
         let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
