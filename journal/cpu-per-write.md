@@ -1,7 +1,8 @@
 # CPU per write: threads, and what else was tried
 
 **Problem.** At 8,000 writes a second `baseline` took 234 to 288 µs of CPU a write over five nodes, and etcd 640. A quarter
-of etcd's is required. **That is not reached** on this machine; [performance.md](../docs/performance.md) has the final ratio.
+of etcd's is required. **That is not reached** on this machine. With all that is kept below, and the other work up to 5fc86e8,
+`compare` gave 253 and 272 µs, against 322 and 374 for `baseline` and 670 for etcd (two runs of 30 s, while the machine was slow).
 
 **Method.** An 8-core virtual machine whose neighbours moved the same binary's cost by 30% within minutes. So two builds
 were run *at the same time*, each as its own cluster under its own `caulk-lab bench --rate 8000`, and their CPU clocks read
