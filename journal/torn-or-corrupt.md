@@ -81,9 +81,10 @@ machine, and came back to the first with no metadata, so its head was ten terms 
 - Doubting a memo whose term is below the best chain's would have caught this seed. But a follower can move and return within one term, and
   an honest memo is old too if its node was the first to die.
 - **Chosen:** peers save the machine from which they last heard each member, and a lent head that any of them belies is infinite.
-  What is left is a member that moved, came back wiped, and was heard meanwhile only by nodes that have lost their metadata too.
+  The first version believed any peer, also one that had fallen back on an old copy of its metadata, and refused needlessly (seed 7008671).
+  A sighting now has a term, and one from before the memo's says nothing. What is left is a member that moved, came back wiped, and was heard meanwhile only by nodes that have lost their metadata too.
 
 **Which part of a head to save.** A node that did not know its disk saved all of its head, also the part that came from a failed read, and
 then refused for ever (seed 6062993). With a mark, the next boot reads the tail again, so only the memo's end is saved now. Looking at that
-showed the opposite fault too: the unbounded term that a lone copy of the metadata gives was *not* saved, so a second power loss undid
-the fix for seed 3106346.
+showed the opposite fault too: the unbounded term that a lone copy of the metadata gives was *not* saved, so a second power loss could undo
+the fix for seed 3106346. That is reasoned: our one attempt at a script passed without the change.

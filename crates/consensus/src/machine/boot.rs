@@ -2,6 +2,7 @@
 
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
 use crate::permits::{Permits, Serial, Trios};
+use crate::whereabouts::Sighting;
 use crate::{
     Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
     Task, Term, Time,
@@ -58,7 +59,8 @@ impl Consensus {
             None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
         };
         if lent_head.is_some() {
-            promises.whereabouts.head_lent_by = Some(config.machine);
+            promises.whereabouts.head_lent_by =
+                Some(Sighting { machine: config.machine, term: remembered_term });
         }
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 

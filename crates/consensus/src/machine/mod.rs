@@ -22,7 +22,7 @@ use crate::rounds::{Round, Rounds};
 use crate::ruling::Inventory;
 use crate::seats::{Admission, Moves};
 use crate::strain::Strain;
-use crate::whereabouts::Whereabouts;
+use crate::whereabouts::{Sighting, Whereabouts};
 use crate::{
     Config, Event, Head, Identity, Log, Loss, Member, Members, Message, PerMember, Reign, Rng, Ruling, Seats,
     Term, Time,
@@ -147,7 +147,8 @@ impl Consensus {
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
-        if message.machine.is_some_and(|machine| self.whereabouts.hear(from, machine)) {
+        let term = self.term.max(message.term);
+        if message.machine.is_some_and(|machine| self.whereabouts.hear(from, Sighting { machine, term })) {
             self.out.save();
         }
         match message.body {
