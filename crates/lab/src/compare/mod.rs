@@ -77,10 +77,13 @@ pub async fn run(args: Args) -> Result<Report> {
     rustix::thread::disable_transparent_huge_pages(false)?;
     let mut report = Report::default();
     for &scenario in scenarios {
+        let takes_part = |system: &&System| match system {
+            System::Caulk => true,
+            System::Baseline => args.baseline.is_some(),
+            System::Etcd => scenario != Scenario::Overload,
+        };
         for run in 1..=args.runs {
-            for &system in
-                systems.iter().filter(|&&system| system != System::Baseline || args.baseline.is_some())
-            {
+            for &system in systems.iter().filter(takes_part) {
                 let name = format!("{scenario}, run {run}, {system}");
                 let mut cluster = system.start(scenario.setting(), &args).await.context(name.clone())?;
                 let measured = scenario.measure(&mut cluster, system, &args, &threads).await;

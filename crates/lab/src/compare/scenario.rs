@@ -43,7 +43,7 @@ pub enum Scenario {
     SlowFsync,
     /// Mutual TLS for clients and peers
     Tls,
-    /// Large values at the whole of --rate, which is far more than either system takes
+    /// Large values at the whole of --rate, far past saturation. Not for etcd, which would run the machine out of memory
     Overload,
 }
 
