@@ -86,5 +86,6 @@ machine, and came back to the first with no metadata, so its head was ten terms 
 
 **Which part of a head to save.** A node that did not know its disk saved all of its head, also the part that came from a failed read, and
 then refused for ever (seed 6062993). With a mark, the next boot reads the tail again, so only the memo's end is saved now. Looking at that
-showed the opposite fault too: the unbounded term that a lone copy of the metadata gives was *not* saved, so a second power loss could undo
-the fix for seed 3106346. That is reasoned: our one attempt at a script passed without the change.
+showed the opposite fault too: that a lone copy of the metadata bounds no term was *not* saved, so a second power loss could undo the fix for
+seed 3106346. That is reasoned: our one attempt at a script passed without the change. Saving the unbounded head would have saved a failed
+read with it again (seed 7038994), so the metadata keeps only the fact that its term may be old.

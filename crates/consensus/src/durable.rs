@@ -62,6 +62,8 @@ pub struct Record {
     /// The end of the target, once an unproven node has one. Up to there a gap is one that the node has yet to
     /// fill, and so no sign of an entry from any later term.
     pub refilling: Head,
+    /// The term came from a lone copy of the metadata, so a garbled entry may be of any. Until there is a target.
+    pub term_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
     pub trim: Identity,
@@ -77,6 +79,7 @@ impl Record {
             to_mark: Chain::at(Identity::GENESIS),
             head: None,
             refilling: Head::default(),
+            term_may_be_old: false,
             holdings: Holdings::default(),
             trim: Identity::GENESIS,
             commit: Identity::GENESIS,
@@ -113,6 +116,8 @@ pub struct Found {
     pub copied: bool,
     /// The node has not been proven on this machine since the disk was on another.
     pub moved: bool,
+    /// See [`Record::term_may_be_old`].
+    pub term_may_be_old: bool,
     pub holdings: Holdings,
     pub leftovers: Leftovers,
     /// How far past the mark the log may have been acknowledged.

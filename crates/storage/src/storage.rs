@@ -163,8 +163,9 @@ impl Storage {
             Effort::Full => Depth::FULL,
         };
         // A copy that is left alone may be the one that rested through the last elections.
-        let may_be_old = copies.len() == 1 && storage.settings.may_lie;
-        let term = record.filter(|_| !may_be_old).map(|record| record.promises.term);
+        let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
+            || record.is_some_and(|record| record.term_may_be_old);
+        let term = record.filter(|_| !term_may_be_old).map(|record| record.promises.term);
         let scan = scan::scan(&segments, record, term, files, depth);
         storage.log.found_written_to(scan.written_to);
         let mut unlisted = scan.unlisted.iter().chain(scan.leftovers.runs());
@@ -181,6 +182,7 @@ impl Storage {
         let found = Found {
             copied,
             moved,
+            term_may_be_old,
             holdings: scan.holdings,
             leftovers: scan.leftovers,
             // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.

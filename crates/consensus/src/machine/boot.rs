@@ -29,8 +29,7 @@ impl Consensus {
         let lent_head = lent_head(&found, &remembered);
         let head = lent_head.unwrap_or_else(|| head(&config, &found, &record, &remembered));
 
-        let saved_head =
-            if found.record.is_some() { head_to_save(&found, &record, &remembered) } else { head };
+        let saved_head = if found.record.is_some() { head_to_save(&record, &remembered) } else { head };
         // A wiped node that remembers a term is not one that `caulk init` may found afresh.
         let remembered_term = match &remembered {
             Remembered::AnotherDisk(Some(memo)) => memo.promises.term,
@@ -81,6 +80,7 @@ impl Consensus {
             ruling: promises.ruling,
             standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
             refilling: record.refilling,
+            term_may_be_old: found.term_may_be_old && memo.is_none(),
             log: Log::new(
                 record.to_mark,
                 found.holdings,
@@ -190,15 +190,12 @@ fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered
 }
 
 /// What the next boot could not work out again from the mark and the tail. The rest may come from a read error that passes.
-fn head_to_save(found: &Found, record: &Record, remembered: &Remembered) -> Head {
+fn head_to_save(record: &Record, remembered: &Remembered) -> Head {
     let remembered_end = match remembered {
         Remembered::AnotherDisk(Some(memo)) => Some(Head::of(memo.chain.end())),
         _ => None,
     };
-    // A lone copy of the metadata bounds no term. Once it has been written out again, it would seem to.
-    let of_any_term =
-        Some(found.head).filter(|&head| head.term == Head::OPEN_ENDED.term && head != Head::OPEN_ENDED);
-    record.head.max(remembered_end).max(of_any_term).unwrap_or_default()
+    record.head.max(remembered_end).unwrap_or_default()
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a

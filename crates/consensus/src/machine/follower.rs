@@ -131,7 +131,7 @@ impl Consensus {
             if *head != Head::OPEN_ENDED {
                 *head = chain.highest_within(*head);
             }
-            (*saved_head, self.refilling) = (*head, Head::of(chain.end()));
+            (*saved_head, self.refilling, self.term_may_be_old) = (*head, Head::of(chain.end()), false);
         }
         let claimed = self.log.adopt(chain, trim);
         self.repair.unreadable = Default::default();

@@ -58,6 +58,8 @@ pub struct Consensus {
     standing: Standing,
     /// The end of the chain that it last adopted while it was unproven: see [`crate::Record::refilling`].
     refilling: Head,
+    /// See [`crate::Record::term_may_be_old`].
+    term_may_be_old: bool,
     role: Role,
     rounds: Rounds,
     /// Set from the first survey until the node serves again. Meanwhile it acknowledges nothing.

@@ -133,6 +133,7 @@ impl Consensus {
             to_mark,
             head,
             refilling: head.map_or(Head::default(), |_| self.refilling),
+            term_may_be_old: self.term_may_be_old,
             holdings: self.log.holdings().clone(),
             trim: self.log.trim(),
             commit: self.log.commit(),

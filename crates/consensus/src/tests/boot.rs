@@ -19,6 +19,7 @@ fn disk() -> Found {
         record: Some(record),
         copied: false,
         moved: false,
+        term_may_be_old: false,
         head: Head::default(),
         searched_to: u64::MAX,
         trim: e(0),
