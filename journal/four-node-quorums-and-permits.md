@@ -27,6 +27,9 @@ word is enough, if it names the permit. So permits have a random serial, and pee
 
 That assumes W and nothing more. If both survivors were restarted too, and heard of it from nobody since, the node waits as before.
 Hiding the wait, by listing a permit in `/status` for W after its drop, was rejected: it would pass the test and help no cluster.
+The simulator then found two faults in the telling. An outage can come before the news has arrived (seed 5058581), so it is now repeated until it
+is confirmed, and `/status` lists the permit until then. And all members' serials shared one list of 32, where we think that old ones, heard again, pushed out
+a new one (seed 67972). Each member now has its own.
 
 One corner stays shut. A node that was wiped or put back from a copy less than W ago can forget its whole recovery, and then shows no
 metadata of its own. That disk is byte for byte the disk of a node that gave a permit, wrote with its trio and was wiped *then*; and the

@@ -17,12 +17,16 @@ or be paused at any moment.
 
 - A job pays *while* it works. If it paid first, an urgent job's class would be empty during each of its reads, and
   scrubbers would take that time.
-- Strict priority would starve checkpoints, and logs would then grow without bound. So repair keeps 5%, checkpoints 12%
-  and every other class 1%. These floors are judgement, not measurement.
+- Strict priority would starve checkpoints, and logs would then grow without bound. So repair and scrubbing keep 5%, checkpoints
+  12% and every other class 1%. These floors are judgement, not measurement.
 - "Least damaged first" is by powers of two of what a node lacks, so that the ledger has a fixed size.
-- The default of 600 MB/s is the reference disk's 1 GB/s less a margin for clients' writes. It was not tuned.
+- At first the budget was 600 MB/s, a fixed margin under the reference disk for clients' writes. The margin was too small for busy clusters, and
+  wasted on a cluster that is down. Now whatever a node's disk moves that no job paid for is entered as its clients', afterwards and without
+  waiting, and served first. The default is 900 MB/s. Clients are served three quarters at most, so a budget set too low cannot stop a repair.
+  Yielding when syncs get slow was rejected on paper: by then the neighbour's p99 has already risen.
+- Scrubbing pays double, so that it takes half of what is left and the disk's queue stays short.
 
-**Measured** with `caulk dev -- --recovery-budget RATE`, five nodes with 152 MB of log each, one run each, on a busy
+**Measured**, before clients were counted, with `caulk dev -- --recovery-budget RATE`, five nodes with 152 MB of log each, one run each, on a busy
 machine, from `caulk_budget_bytes_total`:
 
 | Restart | Until all were verified and loaded | Drawn from the budget |
@@ -33,5 +37,4 @@ machine, from `caulk_budget_bytes_total`:
 
 The wiped node served after 6.1 s. By then repair and loading had drawn 551 MB and the scrubbers 73 MB.
 
-**Known weakness.** A fetched byte is charged at both ends, which on one machine is twice. And a starting node whose turn
-cannot come within its half second still waits that long, because `Pace` has no way to say no.
+**Known weakness.** A fetched byte is charged at both ends, which on one machine is twice.
