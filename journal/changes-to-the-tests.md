@@ -56,3 +56,4 @@ someone who did not write the change checks it. These are the changes that could
 | Storage's unit tests: a mend over an unreadable block fails, and an entry with another in its padding is a leftover | They demanded the loss of the neighbours, and of the other entry | Stricter: both must now survive |
 | The tree's unit test has byte strings for keys | Pairs do not reach the new comparison of prefixes | **Tightened.** It lost the keys that have no spelling, as leases' have none. Now it runs with both |
 | The peer fuzzer seals its edits with the node's own checksum | Its copy had the old version's seed, so every edited message was dropped unread | Stricter |
+| The script of a late job also damages an entry before the checkpoint | Its set-up was a race: the node wrote the checkpoint again before the manifest came, so no job was ever held | Not yet checked |

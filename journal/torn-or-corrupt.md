@@ -82,7 +82,7 @@ machine, and came back to the first with no metadata, so its head was ten terms 
   an honest memo is old too if its node was the first to die.
 - **Chosen:** peers save the machine from which they last heard each member, and a lent head that any of them belies is infinite.
   The first version believed any peer, also one that had fallen back on an old copy of its metadata, and refused needlessly (seed 7008671).
-  A sighting now has a term, and one from before the memo's says nothing. What is left is a member that moved, came back wiped, and was heard meanwhile only by nodes that have lost their metadata too.
+  A sighting now has a term, and one from before the memo's says nothing. That must be the sender's term: with the hearer's, a late message did the same (7063072). What is left is a member that moved, came back wiped, and was heard meanwhile only by nodes that have lost their metadata too.
 
 **Which part of a head to save.** A node that did not know its disk saved all of its head, also the part that came from a failed read, and
 then refused for ever (seed 6062993). With a mark, the next boot reads the tail again, so only the memo's end is saved now. Looking at that

@@ -27,6 +27,10 @@ impl Whereabouts {
     /// Returns whether `peer` has changed machines, which must be saved.
     #[must_use]
     pub fn hear(&mut self, peer: Member, sighting: Sighting) -> bool {
+        // A message can be late, and come from a machine that the peer left long ago.
+        if self.last_heard[peer].is_some_and(|before| before.term > sighting.term) {
+            return false;
+        }
         self.last_heard[peer].replace(sighting).is_some_and(|before| before.machine != sighting.machine)
     }
 

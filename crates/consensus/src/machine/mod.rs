@@ -149,7 +149,7 @@ impl Consensus {
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
-        let term = self.term.max(message.term);
+        let term = message.term;
         if message.machine.is_some_and(|machine| self.whereabouts.hear(from, Sighting { machine, term })) {
             self.out.save();
         }
