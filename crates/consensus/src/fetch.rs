@@ -55,8 +55,13 @@ impl Fetcher {
         self.sources[peer].request.is_some()
     }
 
-    pub fn is_asked_for(&self, want: &Want) -> bool {
-        self.sources.0.iter().filter_map(|source| source.request.as_ref()).any(|r| r.want.overlaps(want))
+    /// Whether it has let two time limits pass.
+    pub fn is_tardy(&self, peer: Member) -> bool {
+        self.sources[peer].slowness > 2
+    }
+
+    pub fn is_asked_for(&self, among: Members, want: &Want) -> bool {
+        among.iter().filter_map(|peer| self.sources[peer].request.as_ref()).any(|r| r.want.overlaps(want))
     }
 
     /// Those of `peers` who have not lately refused `want`.

@@ -2,7 +2,7 @@
 
 use super::progress::Progress;
 use super::{Consensus, Role};
-use crate::message::{Ack, Append, Body, Cargo, Note, Request};
+use crate::message::{Ack, Append, Body, Cargo, Fitness, Note, Request};
 use crate::permits::is_quorum;
 use crate::{Batch, Chain, Event, Identity, Index, Member, Members, Message, PerMember, Reign, Task, Time};
 
@@ -31,6 +31,8 @@ pub struct Leadership {
     handover: Option<Handover>,
     /// It does not hand over of its own accord before this.
     stays_until: Time,
+    /// A state that was loaded counts as such until then: it falls behind for a moment after a large commit.
+    loaded_until: Time,
     /// The barred seats open once this entry is committed (R7).
     seats_open_at: Option<Index>,
 }
@@ -254,6 +256,7 @@ impl Consensus {
             announce_at: Time::MAX,
             handover: None,
             stays_until: now + self.config.heartbeat_interval,
+            loaded_until: now,
             seats_open_at: None,
         }));
         self.new_round();
@@ -301,11 +304,13 @@ impl Consensus {
             self.resign("it has not heard from a majority");
             return self.stand_soon();
         }
-        let restless = leadership.stays_until <= now;
+        if self.fitness.loaded {
+            leadership.loaded_until = now + config.election_timeout;
+        }
+        let (restless, loaded) = (leadership.stays_until <= now, now < leadership.loaded_until);
+        let own = Fitness { loaded, ..self.own_fitness() };
         self.choose_trio();
-        let fitter = |&peer: &Member| {
-            self.leadership().is_some_and(|l| l.followers[peer].fitness > self.own_fitness())
-        };
+        let fitter = |&peer: &Member| self.leadership().is_some_and(|l| l.followers[peer].fitness > own);
         if let Some(peer) = self.fittest().filter(fitter).filter(|_| restless) {
             self.hand_over(now, Some(peer));
         }

@@ -199,6 +199,9 @@ impl Consensus {
         let round = self.rounds.round();
         self.raise_seats(answer.seats.clone());
         self.recognise(&answer.checkpoints);
+        if answer.serving.is_none() && self.is_proven() {
+            self.consider_checkpoints(term, &answer.checkpoints);
+        }
         let current = round == self.rounds.round() && self.halted.is_none();
         if let Some(survey) = self.survey().filter(|_| current) {
             survey.answers[from] = Some(answer);

@@ -216,16 +216,24 @@ impl Consensus {
         let conclusive = !sources.is_empty()
             || self.config.size == 1
             || self.repair.progress_at + self.config.election_timeout / 2 <= self.now;
+        // A machine that has lost power closes no connection. It is asked last, and nothing waits for it.
+        let peers = self.config.peers();
+        let awake = peers.filter(|peer| self.heard_lately(peer) || !self.repair.fetcher.is_tardy(peer));
         for want in self.wants() {
-            let willing = self.repair.fetcher.willing(sources, &want);
-            if self.repair.fetcher.is_asked_for(&want) {
+            let fetcher = &self.repair.fetcher;
+            if fetcher.is_asked_for(awake, &want) {
                 continue;
             }
-            let idle = willing.filter(|peer| !self.repair.fetcher.is_busy(peer));
+            let willing = fetcher.willing(sources, &want);
+            let likely = willing.filter(|peer| awake.contains(peer));
+            let asked =
+                if likely.is_empty() && !fetcher.is_asked_for(peers, &want) { willing } else { likely };
+            let idle = asked.filter(|peer| !fetcher.is_busy(peer));
             if let Some(peer) = idle.iter().max_by_key(|&peer| self.preference(peer)) {
                 self.out.start(Task::Allowance { peer, bytes: self.size_of(&want) });
-                self.repair.fetcher.reserve(peer, want);
-            } else if willing.is_empty() && conclusive {
+                self.repair.fetcher.reserve(peer, want.clone());
+            }
+            if likely.is_empty() && conclusive {
                 self.on_nobody_has(&want);
             }
         }
@@ -269,7 +277,7 @@ impl Consensus {
         for (peer, at) in offers {
             let (fetcher, want) = (&mut self.repair.fetcher, Want::Pieces { at, pieces: 0..1 });
             let is_willing = fetcher.willing(self.config.peers(), &want).contains(peer);
-            if is_willing && !fetcher.is_busy(peer) && !fetcher.is_asked_for(&want) {
+            if is_willing && !fetcher.is_busy(peer) && !fetcher.is_asked_for(self.config.peers(), &want) {
                 fetcher.reserve(peer, want.clone());
                 fetcher.send(peer, self.now);
                 let pin = Pin { log_after: at, checkpoint: Some(at) };
@@ -458,6 +466,17 @@ impl Consensus {
         }
         if let Some(offer) = offer.filter(|_| self.log.is_anchored() && !self.log.is_whole()) {
             self.consider(term, &offer);
+        }
+    }
+
+    /// A peer with no target makes no offers, but its answer to a survey names its checkpoints.
+    pub(super) fn consider_checkpoints(&mut self, term: Term, theirs: &[Checkpoint]) {
+        if self.log.is_anchored() && self.log.rebuild_from().is_none() {
+            let checkpoints = theirs.iter().filter(|held| held.is_whole()).map(|held| held.at).collect();
+            self.consider(
+                term,
+                &Offer { chain: self.log.chain().clone(), trim: self.log.trim(), checkpoints },
+            );
         }
     }
 
