@@ -34,7 +34,7 @@ First came [permits and elections under overload](overload.md). Then, with 600 c
 | The changes above; a rest between scrubs of a quarter of the node's age; no resizing of metadata at boot | Stopped before the cut: a leader had waited 3 s for its disk. The machine read 1.2 GB/s before the load began |
 | A longer rest, a pause of 100 times each read, and marks that wait while syncs are slow | Median 10.4 s, slowest 28.2 s. It read 0.5 GB/s. No doomed write was acknowledged within its second |
 | Leaders leave gaps between small batches while their syncs are slow | Median 8.69 s, slowest 19.3 s. All checks held |
-| Half that rest, a fix to yielding, and a merge; seed 2, on another host | Median 19.3 s, slowest 24.5 s. Three doomed writes were late. We do not know why the median doubled |
+| Half that rest, a fix to yielding, and a merge; seed 2, on another virtual machine | Median 19.3 s, slowest 24.5 s. Three doomed writes were late. We do not know why the median doubled |
 
 **Wrong guess: a node that is young may scrub often.** 3,000 young nodes with 4 MB each read more than the disk could give. But with the longer rest,
 two tests of damage under a running node took over a minute, so it is now half the time since the last start or find, at most ten minutes.
