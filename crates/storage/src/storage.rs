@@ -158,8 +158,9 @@ impl Storage {
         let slice = storage.settings.slice_bytes;
         let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
         let depth = match storage.settings.effort {
-            Effort::Quick => quick,
-            Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
+            // With no mark the tail begins after the last entry found, and what it shows is saved for good.
+            Effort::Quick if record.is_some() => quick,
+            Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };
         // A copy that is left alone may be the one that rested through the last elections.
