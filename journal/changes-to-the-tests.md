@@ -57,3 +57,5 @@ someone who did not write the change checks it. These are the changes that could
 | The tree's unit test has byte strings for keys | Pairs do not reach the new comparison of prefixes | **Tightened.** It lost the keys that have no spelling, as leases' have none. Now it runs with both |
 | The peer fuzzer seals its edits with the node's own checksum | Its copy had the old version's seed, so every edited message was dropped unread | Stricter |
 | The script of a late job also damages an entry before the checkpoint | Its set-up was a race: the node wrote the checkpoint again before the manifest came, so no job was ever held | Not yet checked |
+| Going on is excused from the first entry that is traceless, even if an earlier one is not | A node whose reads were failing made an intact entry look gone, and that hid the later ones (seed 8031449) | Not yet checked |
+| A word of fill must lie wholly in the file | The oracle's stand-in for a missing byte happened to complete one (seed 8145253) | Not yet checked |

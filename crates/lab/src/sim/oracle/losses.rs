@@ -248,12 +248,12 @@ impl Oracle {
         let witnessed = readers.iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
         let committed = self.ledger.committed_after(Index(0));
         let unwitnessed = &committed[committed.partition_point(|entry| entry.identity.rank() <= witnessed)..];
-        let Some(dropped) = unwitnessed.iter().find(is_dropped) else { return };
         // A majority that lost it to damage alone must refuse, whatever the others dropped.
-        let scarred = self.setup.everyone().filter(|m| self.nodes[m].reached >= dropped.identity.rank());
-        if scarred.len() >= self.setup.majority() {
-            return;
-        }
+        let is_traceless = |entry: &&Rc<Written>| {
+            let scarred = self.setup.everyone().filter(|m| self.nodes[m].reached >= entry.identity.rank());
+            is_dropped(entry) && scarred.len() < self.setup.majority()
+        };
+        let Some(dropped) = unwitnessed.iter().find(is_traceless) else { return };
         // A disk that goes back in time also takes back the checkpoints for which earlier entries were deleted.
         let checkpointed = self.whole_checkpoints().next().unwrap_or_default();
         let was_deleted = |entry: &&Rc<Written>| {
@@ -304,7 +304,9 @@ impl Oracle {
         };
         let log = platter::read_log(host, start..platter::extent(host).end);
         let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.identity.end);
-        let Some(fill) = format::fill_words(self.cluster(), start, &log).find(|&at| !is_padding(at)) else {
+        // What stands for a missing byte can happen to complete a word.
+        let shows = |at: Offset| !is_padding(at) && self.spot(member, at + 7).is_some();
+        let Some(fill) = format::fill_words(self.cluster(), start, &log).find(|&at| shows(at)) else {
             return false;
         };
         let ends = intact.iter().map(|entry| entry.identity.end).filter(|&end| end <= fill);
