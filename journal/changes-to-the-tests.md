@@ -56,6 +56,10 @@ someone who did not write the change checks it. These are the changes that could
 | Storage's unit tests: a mend over an unreadable block fails, and an entry with another in its padding is a leftover | They demanded the loss of the neighbours, and of the other entry | Stricter: both must now survive |
 | The tree's unit test has byte strings for keys | Pairs do not reach the new comparison of prefixes | **Tightened.** It lost the keys that have no spelling, as leases' have none. Now it runs with both |
 | The peer fuzzer seals its edits with the node's own checksum | Its copy had the old version's seed, so every edited message was dropped unread | Stricter |
-| The script of a late job also damages an entry before the checkpoint | Its set-up was a race: the node wrote the checkpoint again before the manifest came, so no job was ever held | Not yet checked |
-| Going on is excused from the first entry that is traceless, even if an earlier one is not | A node whose reads were failing made an intact entry look gone, and that hid the later ones (seed 8031449) | Not yet checked |
-| A word of fill must lie wholly in the file | The oracle's stand-in for a missing byte happened to complete one (seed 8145253) | Not yet checked |
+| The script of a late job also damages an entry before the checkpoint | Its set-up was a race: the node wrote the checkpoint again before the manifest came, so no job was ever held | Sound, and as strict: with the bug planted again, so that the job creates its file, the script fails |
+| Going on is excused from the first entry that is traceless, even if an earlier one is not | A node whose reads were failing made an intact entry look gone, and that hid the later ones (seed 8031449) | Sound: each entry must pass the same two conditions as before, and going on without the earlier one is still a violation. The exceptions are the old ones: it was trimmed with no checkpoint left, or its commit rests on the traceless entry |
+| A word of fill must lie wholly in the file | The oracle's stand-in for a missing byte happened to complete one (seed 8145253) | Sound: no node can read a byte that is not there. A file only loses its end, so testing the word's last byte is enough |
+| Rack drill: the doomed write connects four seconds beforehand | Connecting on a busy machine used up part of the second that was meant for the write | Sound: it is sent at the same moment, once, and a failure still fails the drill, as it did in the last run of 600 clusters |
+| Rack drill: the nodes' budget is 90% of their disk, not 60% | It was not wrong. It follows caulk's default, against which clients' writes now count | Sound: that is a setting of the system. The caps on disk and link, and every limit, are as they were. Nothing but a comment ties the two numbers together |
+| Rack drill: the power is cut in one call, while the last look at the nodes may still be going on | A slow look made the cut late | Sound, by another reader. A node that is cut before it answers is taken to have been serving, which can only make a right refusal count as needless. The rest of that commit is stricter |
+| The three tightenings above: the bounded search in the stories, the tree's two kinds of key, and striking the rack before all five serve | As above | Sound, by another reader. Each only adds a case or a bound, or takes away a wait |
