@@ -42,8 +42,8 @@ impl Fetcher {
     }
 
     /// How many slices to ask for at once.
-    pub fn stride(&self) -> u64 {
-        self.stride.slices()
+    pub fn stride(&self, slice_bytes: u64) -> u64 {
+        self.stride.slices(slice_bytes)
     }
 
     /// A reply has brought something. A repair that crawls asks for more at once.

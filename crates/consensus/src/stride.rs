@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// Twice as many fit a link's queue.
 pub const MOST_SLICES: u64 = 16;
+/// A narrow link crawls too, and there a longer stride only outlasts its time limit and is fetched twice.
+const MOST_BYTES: u64 = 2 << 20;
 /// A transfer crawls if it takes fewer steps than this in a lap.
 const BRISK_STEPS: u32 = 32;
 
@@ -19,8 +21,8 @@ pub struct Stride {
 }
 
 impl Stride {
-    pub fn slices(&self) -> u64 {
-        1 << self.doublings
+    pub fn slices(&self, slice_bytes: u64) -> u64 {
+        (MOST_BYTES / slice_bytes).clamp(1, 1 << self.doublings)
     }
 
     pub fn count_step(&mut self, now: Time, lap: Duration) {

@@ -376,7 +376,8 @@ impl Consensus {
         while let Some(leadership) = self.leadership() {
             let follower = &leadership.followers[peer];
             // However long a stride is, it counts as one slice here, so that the next can follow it.
-            let beyond_a_slice = (follower.stride.slices() - 1) * self.config.slice_bytes;
+            let beyond_a_slice =
+                (follower.stride.slices(self.config.slice_bytes) - 1) * self.config.slice_bytes;
             let (after, in_flight) = (follower.sent, follower.in_flight().saturating_sub(beyond_a_slice));
             if after == self.log.end() || in_flight >= window || self.now < follower.paused_until {
                 return;
@@ -396,8 +397,7 @@ impl Consensus {
                 && leadership.trio.is_none()
                 || leadership.trio.is_some_and(|trio| trio.contains(peer));
             if let Role::Leader(leadership) = &mut self.role {
-                let slices = leadership.followers[peer].begin_read(self.now, self.config.election_timeout);
-                let bytes = slices * self.config.slice_bytes;
+                let bytes = leadership.followers[peer].begin_read(self.now, &self.config);
                 self.out.start(Task::CatchUp { peer, after, bytes, urgent });
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::message::{Ack, Fitness};
 use crate::stride::Stride;
-use crate::{Identity, Offset, Time};
+use crate::{Config, Identity, Offset, Time};
 use std::time::Duration;
 
 #[derive(Clone, Debug, Default)]
@@ -62,15 +62,15 @@ impl Progress {
         self.caught_up_to.is_some_and(|at| now < at + span)
     }
 
-    /// Returns how many slices to read. They are fewer if the link is slow to take them, for the follower hears
+    /// Returns how many bytes to read. They are fewer if the link is slow to take them, for the follower hears
     /// nothing else meanwhile.
-    pub fn begin_read(&mut self, now: Time, election_timeout: Duration) -> u64 {
-        if self.read_at + election_timeout / 2 < now {
+    pub fn begin_read(&mut self, now: Time, config: &Config) -> u64 {
+        if self.read_at + config.election_timeout / 2 < now {
             self.stride.shorten();
         }
-        self.stride.count_step(now, election_timeout);
+        self.stride.count_step(now, config.election_timeout);
         self.reading = true;
-        self.stride.slices()
+        self.stride.slices(config.slice_bytes) * config.slice_bytes
     }
 
     pub fn acknowledged(&mut self, ack: Ack, leaders_end: Offset, now: Time) {

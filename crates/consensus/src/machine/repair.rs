@@ -305,7 +305,7 @@ impl Consensus {
     /// What to fetch next: first the state, then the log.
     fn wants(&self) -> Vec<Want> {
         let (config, mut wants) = (&self.config, Vec::new());
-        let stride = self.repair.fetcher.stride();
+        let stride = self.repair.fetcher.stride(config.slice_bytes);
         let holes = self.repair.unreadable.yet_to_come(self.wanted_holes());
         if self.log.rebuild_from().is_none() && !self.has_hope() {
             wants.push(Want::AnyCheckpoint);
