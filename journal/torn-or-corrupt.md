@@ -89,3 +89,7 @@ then refused for ever (seed 6062993). With a mark, the next boot reads the tail 
 showed the opposite fault too: that a lone copy of the metadata bounds no term was *not* saved, so a second power loss could undo the fix for
 seed 3106346. That is reasoned: our one attempt at a script passed without the change. Saving the unbounded head would have saved a failed
 read with it again (seed 7038994), so the metadata keeps only the fact that its term may be old.
+
+A second reader then broke the sightings in three ways, each with a script, where ten million crashes had found none: a memo's *term* can be one
+that nobody ever heard, so the head's term dates it; a *first* sighting was not saved; and a blank node, unlike a moved one, did not wait W for its
+sightings to be beyond forgetting. The mechanism is delicate. Never lending a head would remove all of it, and is the thing to do if it breaks again.

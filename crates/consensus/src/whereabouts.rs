@@ -19,19 +19,21 @@ pub struct Sighting {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
     last_heard: PerMember<Option<Sighting>>,
-    /// This node's head rests on nothing but a memo from there and then, until the node is proven.
+    /// This node's head rests on nothing but a memo from that machine, of a log that ended in that term, until the node is proven.
     pub head_lent_by: Option<Sighting>,
+    /// It came with no metadata and no memo, so this machine may be new to it. Until it is proven.
+    pub may_have_moved: bool,
 }
 
 impl Whereabouts {
-    /// Returns whether `peer` has changed machines, which must be saved.
+    /// Returns whether this is news of where `peer` is, which must be saved.
     #[must_use]
-    pub fn hear(&mut self, peer: Member, sighting: Sighting) -> bool {
+    pub fn hear(&mut self, peer: Member, sighting: Sighting, own_term: Term) -> bool {
         // A message can be late, and come from a machine that the peer left long ago.
-        if self.last_heard[peer].is_some_and(|before| before.term > sighting.term) {
+        if self.last_heard[peer].is_some_and(|before| before.term.min(own_term) > sighting.term) {
             return false;
         }
-        self.last_heard[peer].replace(sighting).is_some_and(|before| before.machine != sighting.machine)
+        self.last_heard[peer].replace(sighting).is_none_or(|before| before.machine != sighting.machine)
     }
 
     /// Whether this node may have heard `peer` from another machine since the memo that `theirs` relies on.

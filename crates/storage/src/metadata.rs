@@ -180,9 +180,16 @@ impl Writer {
             opened => opened,
         }?;
         self.metadata.origin = file.origin()?;
-        let bytes = envelope::seal(Purpose::Metadata { copy }, &self.metadata, disk.block_bytes());
-        let length = bytes.len() as u64;
-        file.write(0, &bytes)?;
+        let sealed = |length| envelope::seal(Purpose::Metadata { copy }, &self.metadata, length);
+        // Half a block is kept in hand, so that the record can still grow when the disk is full.
+        let (needed, block) = (sealed(1).len() as u64, disk.block_bytes());
+        let mut length = (needed + block / 2).next_multiple_of(block);
+        if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
+            let fits = |&old: &u64| failure.is_disk_full() && (needed..length).contains(&old);
+            length = before.filter(fits).ok_or(failure)?;
+            file.write(0, &sealed(length))?;
+            file.set_len(length)?;
+        }
         if before != Some(length) {
             file.set_len(length)?;
         }

@@ -36,6 +36,8 @@ impl Consensus {
             _ => Term::default(),
         };
 
+        let has_memo = matches!(remembered, Remembered::AnotherDisk(Some(_)));
+
         let (memo, why) = match remembered {
             _ if displaced => (None, "its disk was last used at another address"),
             Remembered::ThisDisk(Some(memo)) => {
@@ -57,9 +59,9 @@ impl Consensus {
             None if own_record => record.promises,
             None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
         };
-        if lent_head.is_some() {
-            promises.whereabouts.head_lent_by =
-                Some(Sighting { machine: config.machine, term: remembered_term });
+        if found.record.is_none() {
+            let lender = lent_head.map(|head| Sighting { machine: config.machine, term: head.term });
+            (promises.whereabouts.head_lent_by, promises.whereabouts.may_have_moved) = (lender, !has_memo);
         }
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 

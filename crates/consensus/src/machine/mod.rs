@@ -150,7 +150,7 @@ impl Consensus {
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
         let term = message.term;
-        if message.machine.is_some_and(|machine| self.whereabouts.hear(from, Sighting { machine, term })) {
+        if message.machine.is_some_and(|machine| self.whereabouts.hear(from, Sighting { machine, term }, self.term)) {
             self.out.save();
         }
         match message.body {

@@ -255,7 +255,10 @@ impl Consensus {
         let Some(recovery) = &mut self.recovery else { return };
         let Some(survey) = recovery.survey.take() else { return };
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
-        recovery.has_target = true;
+        // Those who answered have saved where this node is, and must be past forgetting it (R6).
+        if !std::mem::replace(&mut recovery.has_target, true) && self.whereabouts.may_have_moved {
+            self.quiet_until = self.quiet_until.max(self.now + self.config.fsync_window);
+        }
         let (mark, head) = self.mark_and_head();
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);
@@ -289,7 +292,7 @@ impl Consensus {
     /// Step 4.
     fn finish_recovery(&mut self) {
         (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, Head::default());
-        self.whereabouts.head_lent_by = None;
+        (self.whereabouts.head_lent_by, self.whereabouts.may_have_moved) = (None, false);
         if !self.seats.is_known(self.config.me) {
             // Every copy of the seats is gone, so each member is taken to be where it is.
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);
