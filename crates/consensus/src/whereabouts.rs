@@ -6,8 +6,9 @@
 use crate::{Member, PerMember, Term};
 use serde::{Deserialize, Serialize};
 
+/// Short, since it is in every message and only has to tell one member's machines apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MachineId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct MachineId(#[serde(with = "postcard::fixint::le")] pub u32);
 
 /// A member was on this machine in this term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,13 +20,23 @@ pub struct Sighting {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
     last_heard: PerMember<Option<Sighting>>,
-    /// This node's head rests on nothing but a memo from that machine, of a log that ended in that term, until the node is proven.
-    pub head_lent_by: Option<Sighting>,
-    /// It came with no metadata and no memo, so this machine may be new to it. Until it is proven.
-    pub may_have_moved: bool,
+    /// How this node came here, if that was with no metadata. Until it is proven.
+    pub arrival: Option<Arrival>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrival {
+    /// With no memo either, so this machine may be new to it.
+    Blank,
+    /// Its head rests on nothing but that machine's memo, of a log that ended in that term.
+    Lent(Sighting),
 }
 
 impl Whereabouts {
+    pub fn head_lent_by(&self) -> Option<Sighting> {
+        if let Some(Arrival::Lent(memo)) = self.arrival { Some(memo) } else { None }
+    }
+
     /// Returns whether this is news of where `peer` is, which must be saved.
     #[must_use]
     pub fn hear(&mut self, peer: Member, sighting: Sighting, own_term: Term) -> bool {
@@ -38,7 +49,7 @@ impl Whereabouts {
 
     /// Whether this node may have heard `peer` from another machine since the memo that `theirs` relies on.
     pub fn belies(&self, peer: Member, theirs: &Whereabouts) -> bool {
-        let both = self.last_heard[peer].zip(theirs.head_lent_by);
+        let both = self.last_heard[peer].zip(theirs.head_lent_by());
         both.is_some_and(|(heard, memo)| heard.machine != memo.machine && heard.term >= memo.term)
     }
 }

@@ -2,7 +2,7 @@
 
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
 use crate::permits::{Permits, Serial, Trios};
-use crate::whereabouts::Sighting;
+use crate::whereabouts::{Arrival, Sighting};
 use crate::{
     Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
     Task, Term, Time,
@@ -60,8 +60,10 @@ impl Consensus {
             None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
         };
         if found.record.is_none() {
-            let lender = lent_head.map(|head| Sighting { machine: config.machine, term: head.term });
-            (promises.whereabouts.head_lent_by, promises.whereabouts.may_have_moved) = (lender, !has_memo);
+            promises.whereabouts.arrival = match lent_head {
+                Some(head) => Some(Arrival::Lent(Sighting { machine: config.machine, term: head.term })),
+                None => (!has_memo).then_some(Arrival::Blank),
+            };
         }
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 

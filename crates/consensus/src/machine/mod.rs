@@ -24,8 +24,8 @@ use crate::seats::{Admission, Moves};
 use crate::strain::Strain;
 use crate::whereabouts::{Sighting, Whereabouts};
 use crate::{
-    Config, Event, Head, Identity, Log, Loss, Member, Members, Message, PerMember, Reign, Rng, Ruling, Seats,
-    Term, Time,
+    Config, Event, Head, Identity, Log, Loss, MachineId, Member, Members, Message, PerMember, Reign, Rng,
+    Ruling, Seats, Term, Time,
 };
 use election::Campaign;
 use leader::Leadership;
@@ -149,10 +149,7 @@ impl Consensus {
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
-        let term = message.term;
-        if message.machine.is_some_and(|machine| self.whereabouts.hear(from, Sighting { machine, term }, self.term)) {
-            self.out.save();
-        }
+        self.sight(from, message.machine, message.term);
         match message.body {
             Body::Request { round, stamp, request } => {
                 if let Request::Survey { recovery, .. } = request
@@ -161,8 +158,17 @@ impl Consensus {
                     self.new_stamp();
                 }
                 if stamp != self.rounds.stamp() {
-                    self.send(from, Body::Stale(self.rounds.stamp()));
-                } else if let Some(reply) = self.on_request(from, message.term, request) {
+                    return self.send(from, Body::Stale(self.rounds.stamp()));
+                }
+                if let Request::Survey { .. } = request {
+                    // A blank node knows no term yet. But with the right stamp, this is no old message.
+                    let before = self.whereabouts.clone();
+                    self.sight(from, message.machine, self.term);
+                    if self.whereabouts != before {
+                        self.out.save();
+                    }
+                }
+                if let Some(reply) = self.on_request(from, message.term, request) {
                     self.reply(from, round, reply);
                 }
             }
@@ -294,6 +300,12 @@ impl Consensus {
     /// How often to repeat a request. There is no use in asking faster than the machine can answer.
     fn beat(&self) -> Duration {
         self.strain.delay(self.now).max(self.config.heartbeat_interval)
+    }
+
+    fn sight(&mut self, peer: Member, machine: Option<MachineId>, term: Term) {
+        if machine.is_some_and(|machine| self.whereabouts.hear(peer, Sighting { machine, term }, self.term)) {
+            self.out.save();
+        }
     }
 
     fn heard_lately(&self, peer: Member) -> bool {
@@ -478,7 +490,7 @@ impl Consensus {
         Message {
             claim: self.seats.claim(self.config.me, &self.config.address),
             moves: self.seats.moves(self.config.everyone()),
-            machine: self.whereabouts.head_lent_by.is_none().then_some(self.config.machine),
+            machine: self.whereabouts.head_lent_by().is_none().then_some(self.config.machine),
             era: self.era(),
             term: self.term,
             body,

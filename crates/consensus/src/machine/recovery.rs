@@ -6,6 +6,7 @@ use crate::message::Request;
 use crate::permits::{Permits, Serial, Trios};
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
+use crate::whereabouts::Arrival;
 use crate::{
     Chain, Event, Grounds, Head, Identity, Loss, Member, Members, Offset, PerMember, Rng, Seats, Term, Time,
 };
@@ -256,7 +257,9 @@ impl Consensus {
         let Some(survey) = recovery.survey.take() else { return };
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
         // Those who answered have saved where this node is, and must be past forgetting it (R6).
-        if !std::mem::replace(&mut recovery.has_target, true) && self.whereabouts.may_have_moved {
+        if !std::mem::replace(&mut recovery.has_target, true)
+            && self.whereabouts.arrival == Some(Arrival::Blank)
+        {
             self.quiet_until = self.quiet_until.max(self.now + self.config.fsync_window);
         }
         let (mark, head) = self.mark_and_head();
@@ -292,7 +295,7 @@ impl Consensus {
     /// Step 4.
     fn finish_recovery(&mut self) {
         (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, Head::default());
-        (self.whereabouts.head_lent_by, self.whereabouts.may_have_moved) = (None, false);
+        self.whereabouts.arrival = None;
         if !self.seats.is_known(self.config.me) {
             // Every copy of the seats is gone, so each member is taken to be where it is.
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);

@@ -234,6 +234,11 @@ fn rot_on_five_running_nodes_costs_no_write_for_the_state_is_kept_from_memory() 
 fn the_last_copy_of_a_chunk_is_found_in_a_file_that_nothing_names() -> Result<()> {
     let (mut story, values) = trimming::begin(&[])?;
     let all @ [a, b, c, _, _] = story.cast()?;
+    // A node deletes its log some time after it has heard of the trim.
+    let is_gone =
+        |node: usize| story[node].locate(Files::Segments, &values[0]).is_ok_and(|spots| spots.is_empty());
+    poll(EVENTUALLY, || [a, b, c].into_iter().all(is_gone).then_some(()))
+        .context("a log still holds the value")?;
     let landmark = story.landmark(&all)?;
     story.power_loss(&all)?;
     [a, b].iter().try_for_each(|&node| trimming::flip_in_checkpoints(&story, node, &values[0]))?;

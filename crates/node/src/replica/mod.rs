@@ -312,7 +312,7 @@ impl Context {
             me: config.me,
             size: config.names.len(),
             address: config.address.clone(),
-            machine: consensus::MachineId(self.machine.memory.machine()),
+            machine: consensus::MachineId(self.machine.memory.machine() as u32),
             fsync_window: config.fsync_window,
             strict_recovery: config.strict_recovery,
             heartbeat_interval: config.heartbeat_interval,
