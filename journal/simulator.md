@@ -68,6 +68,8 @@ failed none, late jobs 15, and the scrubber's own lateness 273. We had blamed th
   nothing is wrong. So only a transfer that crawls doubles its stride, up to 16 slices (`stride.rs`). Our first rule for followers,
   to double while one loses ground, left one that gained too slowly, and one behind a long link. And a fetch stopped at the end of a
   reign, so a log of 56 reigns took a round trip for each. A long stride now crosses them.
+  A narrow link crawls too, though, and there strides of 16 MB slowed a wiped node's 2 GB from 132 s to over 180, which failed that trial. We take it
+  that they outlasted their time limit and were fetched twice, but did not count the bytes. With at most 2 MB it took 118 s.
 - The scrubber's first pass read one slice for each job. It now reads 32, and draws on the budget for each.
 - That alone left 367 failures in 6,000 seeds: the pass went on to each newer checkpoint, for ever. It now goes from the newest back.
 
