@@ -20,14 +20,14 @@ pub struct Sighting {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
     last_heard: PerMember<Option<Sighting>>,
-    /// How this node came here, if that was with no metadata. Until it is proven.
+    /// How this node came here, if that is in any doubt. Until it is proven.
     pub arrival: Option<Arrival>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Arrival {
-    /// With no memo either, so this machine may be new to it.
-    Blank,
+    /// Its disk has moved, or it has neither metadata nor memo, so this machine may be new to it.
+    Unheard,
     /// Its head rests on nothing but that machine's memo, of a log that ended in that term.
     Lent(Sighting),
 }
@@ -37,13 +37,9 @@ impl Whereabouts {
         if let Some(Arrival::Lent(memo)) = self.arrival { Some(memo) } else { None }
     }
 
-    /// Returns whether this is news of where `peer` is, which must be saved.
+    /// Returns whether this is news, which must be saved.
     #[must_use]
-    pub fn hear(&mut self, peer: Member, sighting: Sighting, own_term: Term) -> bool {
-        // A message can be late, and come from a machine that the peer left long ago.
-        if self.last_heard[peer].is_some_and(|before| before.term.min(own_term) > sighting.term) {
-            return false;
-        }
+    pub fn hear(&mut self, peer: Member, sighting: Sighting) -> bool {
         self.last_heard[peer].replace(sighting).is_none_or(|before| before.machine != sighting.machine)
     }
 

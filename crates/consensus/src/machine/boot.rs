@@ -62,8 +62,10 @@ impl Consensus {
         if found.record.is_none() {
             promises.whereabouts.arrival = match lent_head {
                 Some(head) => Some(Arrival::Lent(Sighting { machine: config.machine, term: head.term })),
-                None => (!has_memo).then_some(Arrival::Blank),
+                None => (!has_memo).then_some(Arrival::Unheard),
             };
+        } else if found.moved && memo.is_none() {
+            promises.whereabouts.arrival.get_or_insert(Arrival::Unheard);
         }
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 

@@ -24,8 +24,8 @@ use crate::seats::{Admission, Moves};
 use crate::strain::Strain;
 use crate::whereabouts::{Sighting, Whereabouts};
 use crate::{
-    Config, Event, Head, Identity, Log, Loss, MachineId, Member, Members, Message, PerMember, Reign, Rng,
-    Ruling, Seats, Term, Time,
+    Config, Event, Head, Identity, Log, Loss, Member, Members, Message, PerMember, Reign, Rng, Ruling, Seats,
+    Term, Time,
 };
 use election::Campaign;
 use leader::Leadership;
@@ -149,7 +149,7 @@ impl Consensus {
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
-        self.sight(from, message.machine, message.term);
+        let sighting = message.machine.map(|machine| Sighting { machine, term: message.term.max(self.term) });
         match message.body {
             Body::Request { round, stamp, request } => {
                 if let Request::Survey { recovery, .. } = request
@@ -160,20 +160,14 @@ impl Consensus {
                 if stamp != self.rounds.stamp() {
                     return self.send(from, Body::Stale(self.rounds.stamp()));
                 }
-                if let Request::Survey { .. } = request {
-                    // A blank node knows no term yet. But with the right stamp, this is no old message.
-                    let before = self.whereabouts.clone();
-                    self.sight(from, message.machine, self.term);
-                    if self.whereabouts != before {
-                        self.out.save();
-                    }
-                }
+                self.sight(from, sighting, matches!(request, Request::Survey { .. }));
                 if let Some(reply) = self.on_request(from, message.term, request) {
                     self.reply(from, round, reply);
                 }
             }
             Body::Stale(stamp) if self.rounds.learn_stamp(from, stamp) => self.new_round(),
             Body::Reply { round, reply } if round == self.rounds.round() => {
+                self.sight(from, sighting, false);
                 self.on_reply(from, message.term, reply);
             }
             Body::Stale(_) | Body::Reply { .. } => {}
@@ -302,8 +296,12 @@ impl Consensus {
         self.strain.delay(self.now).max(self.config.heartbeat_interval)
     }
 
-    fn sight(&mut self, peer: Member, machine: Option<MachineId>, term: Term) {
-        if machine.is_some_and(|machine| self.whereabouts.hear(peer, Sighting { machine, term }, self.term)) {
+    /// R6. Only a message with the right stamp or round counts: any other may be an old one, from a machine that
+    /// the peer has left. A survey may be the last that this node hears of it, so that is saved with its term.
+    fn sight(&mut self, peer: Member, sighting: Option<Sighting>, is_survey: bool) {
+        let Some(sighting) = sighting else { return };
+        let before = is_survey.then(|| self.whereabouts.clone());
+        if self.whereabouts.hear(peer, sighting) || before.is_some_and(|before| before != self.whereabouts) {
             self.out.save();
         }
     }

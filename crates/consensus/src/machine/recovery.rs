@@ -258,7 +258,7 @@ impl Consensus {
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
         // Those who answered have saved where this node is, and must be past forgetting it (R6).
         if !std::mem::replace(&mut recovery.has_target, true)
-            && self.whereabouts.arrival == Some(Arrival::Blank)
+            && self.whereabouts.arrival == Some(Arrival::Unheard)
         {
             self.quiet_until = self.quiet_until.max(self.now + self.config.fsync_window);
         }
