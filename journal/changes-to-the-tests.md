@@ -63,5 +63,5 @@ someone who did not write the change checks it. These are the changes that could
 | Rack drill: the nodes' budget is 90% of their disk, not 60% | It was not wrong. It follows caulk's default, against which clients' writes now count | Sound: that is a setting of the system. The caps on disk and link, and every limit, are as they were. Nothing but a comment ties the two numbers together |
 | Rack drill: the power is cut in one call, while the last look at the nodes may still be going on | A slow look made the cut late | Sound, by another reader. A node that is cut before it answers is taken to have been serving, which can only make a right refusal count as needless. The rest of that commit is stricter |
 | The three tightenings above: the bounded search in the stories, the tree's two kinds of key, and striking the rack before all five serve | As above | Sound, by another reader. Each only adds a case or a bound, or takes away a wait |
-| The script of R5's first row now shows the wiped node still `recovering` after a second | A blank node now waits W after its target, on purpose. The script's times are unchanged | **Less strict, until it also has `wait 2s` and a second `status`.** The old output was out of date, but the new one no longer shows that n5 serves while n4 is down. With those two lines it does |
+| The script of R5's first row now shows the wiped node still `recovering` after a second | A blank node now waits W after its target, on purpose. The script's times are unchanged | **Tightened.** The old output was out of date, but the new one no longer showed that n5 serves while n4 is down. Now it looks again W later |
 | The story of a chunk in an unnamed file waits until no log holds the value | It assumed so once all had heard of the trim. A node that had not yet deleted its log let `recover` keep everything without the search that the story is about | Sound: the wait is bounded and comes before any fault, and every demand is as it was. It makes sure that the chunk is the last copy |
