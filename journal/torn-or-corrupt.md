@@ -93,5 +93,5 @@ read with it again (seed 7038994), so the metadata keeps only the fact that its 
 A second reader then broke the sightings in three ways, each with a script, where ten million crashes had found none: a memo's *term* can be one
 that nobody ever heard, so the head's term dates it; a *first* sighting was not saved; and a blank node, unlike a moved one, did not wait W for its
 sightings to be beyond forgetting. Then in two more: a moved disk waited W from its start and not from being heard, and a late message of the same term
-replaced a sighting. Now only messages with the right stamp or round count. Five holes in one mechanism say that the choice was wrong. Never lending a head would remove
+replaced a sighting. Now only messages with the right stamp or round count. That fix opened a sixth, which is [still open](../docs/promises.md). Six holes in one mechanism say that the choice was wrong. Never lending a head would remove
 all of it, and the README's limit with it. That is not yet done, because R6 asks for it, and the oracle and several stories expect it.
