@@ -8,7 +8,6 @@ mod follower;
 mod inventory;
 mod leader;
 mod outbox;
-mod progress;
 mod recovery;
 mod repair;
 mod retention;

@@ -6,10 +6,14 @@
 //!
 //! - `ledger`: every entry ever written, and the chain of those that were committed.
 //! - `losses`: what each fault destroyed, and what follows from that.
+//! - `checks`: what must hold after each step.
 //! - `duties`: that permits are kept, and that a failed sync is not forgiven.
 //! - `rulings`: what `caulk recover` should keep.
 //! - `platter`, `format`: how it reads a disk, and the little that it must know about the bytes.
+//! - `aim`: where a fault should strike.
 
+mod aim;
+mod checks;
 mod duties;
 mod format;
 mod ledger;
@@ -20,12 +24,10 @@ mod rulings;
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
 use super::setup::Setup;
-use super::trace::standing;
-use crate::disk::Rng;
-use crate::disk::damage::Spot;
 use caulk_consensus::{Identity, Index, Member, Members, PerMember, Rank, Reign, Term};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use caulk_storage::Content;
+use checks::check_standing;
 use duties::Duties;
 use ledger::Ledger;
 pub use ledger::Written;
@@ -280,146 +282,6 @@ impl Oracle {
         Ok(entries)
     }
 
-    /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
-    fn check_vote(&mut self, member: Member, before: &Status, status: &Status) -> Check {
-        let leads = (status.role == Role::Leader).then_some(status.term);
-        if std::mem::replace(&mut self.nodes[member].leads, leads) != leads {
-            self.forget_reign(member);
-        }
-        if let Some((leader, term)) = self.nodes[member].led_at_start
-            && status.counters.recoveries > 0
-            && status.counters.votes_cast > before.counters.votes_cast
-        {
-            let still_leads = self.nodes[leader].leads == Some(term) && !self.nodes[leader].unproven;
-            require!(
-                status.term > term || !still_leads,
-                "{member:?} voted in term {term}, which {leader:?} had won"
-            );
-        }
-        Ok(())
-    }
-
-    /// Once a reign is over, every disk may forget its term, and that may be won again.
-    fn forget_reign(&mut self, leader: Member) {
-        for known in &mut self.nodes.0 {
-            known.led_at_start.take_if(|(member, _)| *member == leader);
-        }
-    }
-
-    /// A torn write harms no entry that was synced, once the node has opened its disk again.
-    fn check_neighbours(&mut self, member: Member, status: &Status) -> Check {
-        if matches!(status.damage.first(), Some(Damage::Disk { .. })) {
-            return Ok(());
-        }
-        for entry in std::mem::take(&mut self.nodes[member].synced) {
-            // One that lies past the end of its log, both then and now, is a stray, which a boot may cut on purpose.
-            let end = status.last_index.max(self.nodes[member].reached.index.0);
-            let owed = self.ledger.trim.index.0 + 1..=end;
-            let is_owed = owed.contains(&entry.identity.index.0) && !self.nodes[member].misread;
-            require!(
-                !is_owed || self.holds(member, &entry),
-                "a torn write has ruined {:?} on {member:?}",
-                entry.identity
-            );
-        }
-        Ok(())
-    }
-
-    /// A node may serve without having met a block that cannot be read, so serving alone does not show it mended.
-    fn forget_mended_blocks(&mut self, member: Member) {
-        let mut unreadable = std::mem::take(&mut self.nodes[member].unreadable);
-        unreadable
-            .retain(|entry| entry.identity.index > self.nodes[member].trim && !self.holds(member, entry));
-        self.nodes[member].unreadable = unreadable;
-    }
-
-    /// Known damage stays known until it is mended, also across a crash.
-    fn check_repairs(&mut self, member: Member, seen: &Sighting, status: &Status) -> Check {
-        let known = &mut self.nodes[member];
-        for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
-            if let Damage::Entries { first, last, .. } = *damage {
-                known.confessed.push(first..=last);
-            }
-        }
-        if status.state != State::Serving || known.confessed.is_empty() {
-            return Ok(());
-        }
-        let confessed = std::mem::take(&mut known.confessed);
-        let shared = self.ledger.branch(seen.end).last().map_or(seen.end, |entry| entry.parent);
-        let owed = self.ledger.committed_after(seen.trim.index).iter();
-        for entry in
-            owed.take_while(|entry| self.ledger.is_committed(shared) && entry.identity.index <= shared.index)
-        {
-            let was_damaged = confessed.iter().any(|entries| entries.contains(&entry.identity.index.0));
-            let is_sound =
-                !was_damaged || self.nodes[member].injured_while_running || self.holds(member, entry);
-            require!(is_sound, "{member:?} serves, and has not mended {:?}", entry.identity);
-        }
-        Ok(())
-    }
-
-    /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
-    fn check_winner(&self, member: Member, term: Term, end: Identity) -> Check {
-        // A lone member proposes in the step in which it wins, and writes that in the next.
-        if self.setup.size() == 1 && self.ledger.get(end).is_none() {
-            return Ok(());
-        }
-        let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
-        match self.ledger.committer(first_lacked) {
-            Some(committer) if committer.reign.term <= term => {
-                Err(self.judge_rewrite(first_lacked, format!("{member:?} won {term:?} with {end:?}")))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// A leader that never heard of a forgiven commit needs no election and no commit to go on without it. Once a
-    /// majority is proven without it, that leader answers reads.
-    fn notice_forgiven_rewrite(&self) -> Check {
-        let Some((from, excuse)) = self.forgiven else { return Ok(()) };
-        let first_lacked = |member: Member| {
-            let end = self.nodes[member].end;
-            let first = self.ledger.fork(end).ok()?.unwrap_or(Index(end.index.0 + 1));
-            (first <= self.ledger.top().index).then_some(first)
-        };
-        let lacked: Vec<_> = self.proven().iter().filter_map(first_lacked).collect();
-        let has_gone_on = lacked.len() >= self.setup.majority() && lacked.iter().any(|&first| from <= first);
-        if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }
-    }
-
-    fn judge_rewrite(&self, index: Index, deed: String) -> Stop {
-        let entry = self.ledger.committed(index).expect("a rewrite is of something");
-        match self.forgiven {
-            Some((from, excuse)) if from <= index => Stop::Excused(excuse),
-            _ => Stop::Violation(format!(
-                "history is rewritten: {deed}, without the committed {:?}, of which {:?} hold a copy",
-                entry.identity,
-                self.copies(entry)
-            )),
-        }
-    }
-
-    /// A stopped node's disk must be whole, and hold each committed entry, byte for byte, at its offset.
-    pub fn audit(&self, member: Member, status: &Status) -> Check {
-        let owed = self.ledger.committed_after(self.nodes[member].trim);
-        let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.identity);
-        require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
-        let damage = self.damage(member);
-        require!(damage.is_empty(), "in the end {member:?} serves, and inspection finds {damage:?}");
-        let mut odd = None;
-        platter::visit(self.host(member), |name, bytes| {
-            if self.ledger.checkpoints.get(name).is_some_and(|first| first != bytes) {
-                odd = Some(name.to_owned());
-            }
-        });
-        require!(odd.is_none(), "{member:?}'s {odd:?} is not the same as the first one of that name");
-        Ok(())
-    }
-
-    pub fn damage(&self, member: Member) -> Vec<String> {
-        platter::inspect(self.host(member)).damage
-    }
-
     /// A node reports this loss, and by the oracle there is none.
     pub fn deny_loss(&self, loss: Option<&Loss>, context: &str) -> Stop {
         let first = Index(loss.map_or(1, |loss| loss.first));
@@ -453,83 +315,4 @@ impl Oracle {
         let is_founded = self.has_misread() || self.why_refuse().is_some();
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
-
-    /// A byte of one of the newest entries, or just past them.
-    pub fn spot_near_end(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
-        let end = if rng.bool() { self.nodes[member].end.end } else { self.ledger.top().end };
-        let back = [100, 512, 512, 1500][rng.usize(..4)];
-        self.spot(member, (end + 40).saturating_sub(rng.u64(..back + 40)))
-    }
-
-    /// A byte of an entry's header or payload. Most of a log with small batches is padding.
-    pub fn spot_in_log(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
-        let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim))?;
-        self.spot_in_entry(member, entry.identity, rng)
-    }
-
-    pub fn spot_in_entry(&self, member: Member, entry: Identity, rng: &mut Rng) -> Option<Spot> {
-        let entry = self.ledger.get(entry)?;
-        self.spot(member, entry.start() + rng.u64(..(entry.bytes.len() as u64).min(160)))
-    }
-
-    /// Where a byte of the log lies.
-    pub fn spot(&self, member: Member, offset: u64) -> Option<Spot> {
-        let mut spot = None;
-        self.hosts[member.position()].disk.visit(|name, _, bytes| {
-            if let Some(span) = format::segment(name).filter(|span| span.contains(&offset))
-                && offset - span.start < bytes.len() as u64
-            {
-                spot = Some(Spot { file: name.into(), offset: offset - span.start });
-            }
-        });
-        spot
-    }
-
-    /// Puts the fill back, as if the disk had dropped that one write.
-    #[cfg(test)]
-    pub fn unwrite(&self, member: Member, entry: &Written) {
-        for at in (entry.start()..entry.identity.end).step_by(8) {
-            self.overwrite(member, at, &format::fill(self.cluster(), at));
-        }
-    }
-
-    /// Puts an entry back, as if the disk had dropped that part of what was written over it.
-    #[cfg(test)]
-    pub fn resurface(&self, member: Member, entry: &Written) {
-        self.overwrite(member, entry.start(), &entry.bytes);
-    }
-
-    #[cfg(test)]
-    fn overwrite(&self, member: Member, offset: u64, bytes: &[u8]) {
-        use caulk_storage::Disk;
-        let spot = self.spot(member, offset).expect("it is on the disk");
-        let file = self.host(member).disk.open(&spot.file);
-        file.and_then(|file| file.write(spot.offset, bytes)).expect("memory does not fail");
-    }
-
-    /// The entry that holds `value`, and where in it that is.
-    #[cfg(test)]
-    pub fn find(&self, value: &[u8]) -> Option<(&Written, u64)> {
-        let mut entries = self.ledger.ending_in(0..u64::MAX);
-        entries.find_map(|entry| Some((&**entry, memchr::memmem::find(&entry.bytes, value)? as u64)))
-    }
-}
-
-/// Promise 4. A node may find damage later in the step in which it voted, or mend it earlier in that step.
-fn check_standing(member: Member, before: &Status, after: &Status) -> Check {
-    let is_damaged = |status: &Status| !status.damage.is_empty();
-    let (old, new) = (&before.counters, &after.counters);
-    let took_part = new.votes_cast > old.votes_cast || new.campaigns > old.campaigns;
-    // A disk that has failed twice in the same way was open in between.
-    let mut lasting = before.damage.iter().filter(|damage| !matches!(damage, Damage::Disk { .. }));
-    let stayed_damaged = lasting.any(|damage| after.damage.contains(damage));
-    require!(!(took_part && stayed_damaged), "{member:?} voted or stood, and is {}", standing(after));
-    let is_fit = !is_damaged(after) && after.state == State::Serving;
-    require!(
-        after.role == Role::Follower || is_fit,
-        "{member:?} has not stepped down, and is {}",
-        standing(after)
-    );
-    require!(after.state != State::Serving || is_fit, "{member:?} serves, and is {}", standing(after));
-    Ok(())
 }

@@ -1,32 +1,26 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
+mod turn;
+
 use super::aftermath::Aftermath;
 use super::clients::Clients;
 use super::dice::Dice;
-use super::host::{Activity, Host};
+use super::host::Host;
 use super::mishap::Blow;
 use super::network::{Network, Packet};
-use super::oracle::{Oracle, Sighting};
-use super::outcome::{Check, Stop, Tally, require};
-use super::process::{Deed, Input, Process, deeds};
+use super::oracle::Oracle;
+use super::outcome::{Check, Tally, require};
+use super::process::{Deed, Input, Process};
 use super::setup::{Setup, address};
-use super::trace::{Detail, Trace, note, standing};
+use super::trace::{Detail, Trace, note};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
-use caulk_node::{
-    ClusterId, Config, Founding, Job, Level, Node, Output, Pace, Priority, Role, State, Status,
-};
+use caulk_node::{ClusterId, Founding, Job, Pace, Role, State, Status};
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
-
-/// Even a step that does nothing takes this long, so that time passes for a node that spins.
-const STEP_TIME: Duration = Duration::from_micros(20);
-/// A node that takes this many steps in a row, with no pause and no input, is spinning.
-const MAX_BUSY_STEPS: u32 = 5_000;
 
 pub struct World {
     pub setup: Setup,
@@ -175,30 +169,6 @@ impl World {
         self[member].process.as_ref().map(|process| &process.status)
     }
 
-    pub fn start_all(&mut self, members: Members) -> Check {
-        members.except(self.running()).iter().try_for_each(|member| self.start(member))
-    }
-
-    fn start(&mut self, member: Member) -> Check {
-        note!(self, Story, "{member:?} starts");
-        let seed = self.rng.u64(..);
-        let config = Config { address: self[member].address.clone(), ..self.setup.config_of(member) };
-        let machine = self[member].host.machine(seed);
-        self[member].dials.clear();
-        self[member].life += 1;
-        self.oracle.handle_start(member);
-        let Some((opened, _)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))? else {
-            return Ok(());
-        };
-        let node = opened.map_err(|error| Stop::Violation(format!("{member:?} did not start: {error}")))?;
-        let busy_until = self[member].host.state().time;
-        let (status, inbox) = (node.status(), Vec::new());
-        self[member].process =
-            Some(Process { node, status, inbox, paused: false, due: busy_until, busy_until, busy_steps: 0 });
-        self.hint_links(member, true);
-        Ok(())
-    }
-
     /// Tells `member` and its peers that their connections were made, or broke.
     pub(super) fn hint_links(&mut self, member: Member, up: bool) {
         let reached = self.running().without(member).filter(|peer| self.network.is_open(member, peer));
@@ -315,195 +285,6 @@ impl World {
             }
             (None, Input::Message(packet)) => self.network.hold(packet, &mut self.rng),
             (None, _) => {}
-        }
-    }
-
-    /// Runs the jobs that were held. Their node has yet to hear what came of them.
-    #[cfg(test)]
-    pub fn release_jobs(&mut self, member: Member) -> Check {
-        let (_, jobs) = self[member].held.take().unwrap_or_default();
-        jobs.into_iter().try_for_each(|job| self.run_job(member, job))
-    }
-
-    fn run_job(&mut self, member: Member, job: Job) -> Check {
-        match &self[member].process {
-            None => {}
-            Some(process) if process.paused => {
-                let later = self.now + self.setup.config.heartbeat_interval;
-                self.schedule(later, Event::Job { member, life: self[member].life, job });
-            }
-            Some(_) => {
-                note!(self, All, "{member:?} runs job {}", job.name);
-                // A job has a thread of its own, so the time that it takes holds up nothing else.
-                let host = self[member].host.clone();
-                let start = host.state().time.max(self.now);
-                let run = |_: Option<&mut Process>| {
-                    let done = job.run(&mut Unpaced);
-                    (done, std::mem::replace(&mut host.state().time, start))
-                };
-                if let Some(((done, end), _)) = self.enter(member, run)? {
-                    let delay = end - self.now + self.rng.up_to(self.setup.timing.job);
-                    self.hand_in(member, delay, Input::Done(done));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Runs product code on `member`'s machine. `None` if the process died on the way.
-    fn enter<T>(
-        &mut self,
-        member: Member,
-        code: impl FnOnce(Option<&mut Process>) -> T,
-    ) -> Check<Option<(T, Activity)>> {
-        let site = &mut self.sites[member.position()];
-        let mut host = site.host.state();
-        host.advance(self.now);
-        host.activity.calls = (self.trace.detail == Detail::All).then(Vec::new);
-        drop(host);
-        let result = catch_unwind(AssertUnwindSafe(|| code(site.process.as_mut())));
-        let mut host = site.host.state();
-        let (activity, blown) = (std::mem::take(&mut host.activity), host.blown);
-        drop(host);
-        for call in activity.calls.iter().flatten() {
-            note!(self, All, "{member:?}   disk {call}");
-        }
-        let result = result.map_err(|_| Stop::Violation(format!("{member:?} {}", super::panics::take())))?;
-        self.oracle.handle_activity(member, &activity);
-        if blown {
-            return self.handle_blown(member).map(|()| None);
-        }
-        Ok(Some((result, activity)))
-    }
-
-    /// One step of a node, with all that has arrived for it.
-    pub fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Deed>> {
-        self.steps += 1;
-        if self.trace.detail == Detail::All {
-            self.note_inbox(member);
-        }
-        let entered = self.enter(member, |process| process.expect("only a process has turns").step(first))?;
-        let Some(((outputs, mut sighting, heard), activity)) = entered else { return Ok(Vec::new()) };
-        let site = &mut self.sites[member.position()];
-        let (process, host) = (site.process.as_mut().expect("it survived"), site.host.state());
-        process.busy_until = host.time + STEP_TIME;
-        process.due = host.when(process.due);
-        process.busy_steps = if process.due <= process.busy_until { process.busy_steps + 1 } else { 0 };
-        require!(process.busy_steps < MAX_BUSY_STEPS, "{member:?} spins: {}", standing(&process.status));
-        (sighting.time, sighting.sync_failed) = (host.time, activity.sync_failed);
-        drop(host);
-        if self.trace.detail > Detail::Off {
-            self.note_changes(member, &sighting, &outputs);
-        }
-        let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
-        let mut deeds =
-            deeds(&sighting.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
-        if self.aftermath.is_some() {
-            self.judge_ruled_step(member, &sighting)?;
-            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
-            return Ok(deeds);
-        }
-        let committed = self.oracle.handle_step(member, &sighting, after)?;
-        if !committed.is_empty() {
-            note!(self, Clients, "{member:?} commits up to {:?}", sighting.commit);
-            deeds.push(Deed::Committed);
-        }
-        self.clients.trimmed = self.oracle.trim();
-        committed.iter().try_for_each(|entry| self.clients.handle_commit(entry, sighting.time))?;
-        if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
-            self.network.remember(packet, &mut self.rng);
-        }
-        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
-        Ok(deeds)
-    }
-
-    fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
-        match output {
-            Output::Moved { member: moved, address } => drop(self[member].dials.insert(moved, address)),
-            Output::Send { to, .. } if !self.finds(member, to) => {}
-            Output::Reply { id, result } if self.aftermath.is_some() => {
-                self.judge_ruled_reply(member, id, result)?
-            }
-            Output::Watch { .. } if self.aftermath.is_some() => {}
-            Output::Send { to, message, .. } => {
-                let packet = Packet { from: member, to, message };
-                for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
-                    self.schedule(arrival, Event::Packet(packet.clone()));
-                }
-            }
-            Output::Reply { id, result } => {
-                note!(self, Clients, "{member:?} -> {id:?} {result:?}");
-                self.clients.handle_reply(id, result, self.now)?;
-            }
-            Output::Watch { stream, response, weight } => {
-                note!(self, Clients, "{member:?} -> {stream:?} {response:?}");
-                let delay = self.clients.handle_watch(stream, response)?;
-                self.hand_in(member, delay, Input::WatchSent(stream, weight));
-            }
-            Output::WatchClosed { stream, error } => {
-                note!(self, Clients, "{member:?} -> {stream:?} closed: {error}");
-                self.clients.handle_watch_closed(stream);
-            }
-            Output::Job(job) => {
-                let slowest = match job.priority {
-                    Priority::Scrub => self.setup.config.election_timeout / 2,
-                    _ if self.rng.percent(3) => self.setup.timing.job * 10,
-                    _ => self.setup.timing.job,
-                };
-                let start = at + self.rng.up_to(slowest);
-                self.schedule(start, Event::Job { member, life: self[member].life, job });
-            }
-            // A node's own verdict, as opposed to a peer's that it repeats.
-            Output::Notice { level: Level::Error, text }
-                if text.contains(" lost: ") && self.aftermath.is_none() =>
-            {
-                if let Some(loss) = self.status(member).and_then(|status| status.loss.as_ref()) {
-                    self.oracle.check_report(loss, &format!("{member:?} says: {text}"))?;
-                }
-            }
-            Output::Notice { .. } => {}
-        }
-        Ok(())
-    }
-
-    /// Whether `member` dials the address at which `peer` now is.
-    fn finds(&self, member: Member, peer: Member) -> bool {
-        match self[member].dials.get(&peer) {
-            _ if self.twin.as_ref().is_some_and(|twin| twin.hears_all) => true,
-            Some(dialled) => *dialled == self[peer].address,
-            None => self[peer].address == address(peer),
-        }
-    }
-
-    fn note_inbox(&mut self, member: Member) {
-        let inbox = self[member].process.iter().flat_map(|process| &process.inbox);
-        let lines: Vec<_> = inbox
-            .filter_map(|input| match input {
-                Input::Message(packet) => Some(format!(
-                    "{:?} > {member:?} {}",
-                    packet.from,
-                    caulk_node::describe_message(&packet.message)
-                )),
-                Input::Link(peer, up) => {
-                    Some(format!("{member:?} hears that its link to {peer:?} is up: {up}"))
-                }
-                _ => None,
-            })
-            .collect();
-        for line in lines {
-            note!(self, All, "{line}");
-        }
-    }
-
-    fn note_changes(&mut self, member: Member, sighting: &Sighting, outputs: &[Output]) {
-        for output in outputs {
-            if let Output::Notice { text, .. } = output {
-                note!(self, Story, "{member:?} says: {text}");
-            }
-        }
-        let now = self.status(member).map(standing).unwrap_or_default();
-        if now != standing(&sighting.before) {
-            note!(self, Story, "{member:?} is {now}; log {:?}..{:?}", sighting.trim, sighting.end);
         }
     }
 

@@ -1,43 +1,17 @@
-//! One node's files: opening them, whatever state they are in, and carrying out consensus's writes.
+//! Opening a node's files, whatever state they are in, and saying what was found.
 
+use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
 use crate::memo::Note;
 use crate::metadata::{self, COPIES, Copy, Metadata};
-use crate::scan::{self, Depth, Findings};
-use crate::segments::{self, Segments, Spare, TEMPORARY};
+use crate::scan::{self, Depth};
+use crate::segments::{self, Segments, TEMPORARY};
 use crate::writer::Writer;
-use crate::{ClusterId, Disk, Draft, HEADER_BYTES, Memory, Reader, aside};
-use caulk_consensus::{
-    Checkpoint, Found, Head, Holdings, Identity, Index, Leftovers, Offset, Pieces, Record, Reign, Remembered,
-    Rng, Run, Stage, Write,
-};
+use crate::{ClusterId, Disk, Memory};
+use caulk_consensus::{Checkpoint, Found, Index, Offset, Pieces, Record, Remembered, Rng, Run, Stage};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
-
-#[derive(Clone, Debug)]
-pub struct Settings {
-    pub member: String,
-    /// Every member's name, since quorums and permits mean nothing under another list. A restore gives none.
-    pub members: Vec<String>,
-    pub segment_bytes: u64,
-    /// The newest eight slices are verified at boot.
-    pub slice_bytes: u64,
-    /// The disk may forget its last writes.
-    pub may_lie: bool,
-    pub effort: Effort,
-}
-
-/// How hard a boot looks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Effort {
-    Quick,
-    /// Also everywhere that an entry thought missing could be, and at every piece thought bad.
-    SecondLook,
-    /// Also at the whole log.
-    Full,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -60,18 +34,6 @@ pub struct Boot {
     pub bytes_read: u64,
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
-}
-
-pub struct Storage {
-    settings: Settings,
-    log: Writer,
-    metadata: metadata::Writer,
-    checkpoints: Checkpoints,
-    note: Note,
-    deletable_to: Offset,
-    /// Files that are out of use, for someone with time to remove.
-    condemned: Vec<String>,
-    bytes_set_aside: u64,
 }
 
 impl Storage {
@@ -263,203 +225,6 @@ impl Storage {
         }
         Checkpoint { at: known.at, stage: if bad.is_empty() { Stage::Written } else { Stage::Lacking(bad) } }
     }
-
-    pub fn cluster(&self) -> ClusterId {
-        self.log.segments.cluster
-    }
-
-    /// Where the last memo said that the log ends. Nothing past that has been acknowledged.
-    pub fn remembered_end(&self) -> Option<Identity> {
-        self.note.memo.as_ref().map(|memo| memo.chain.end())
-    }
-
-    pub fn bytes_set_aside(&self) -> u64 {
-        self.bytes_set_aside
-    }
-
-    pub fn draft(&self, after: Identity, reign: Reign) -> Draft {
-        Draft::new(self.cluster(), self.log.segments.block_bytes(), self.settings.segment_bytes, after, reign)
-    }
-
-    pub fn reader(&self, holdings: &Holdings) -> Reader {
-        let (segments, checkpoints) = (self.log.segments.clone(), self.checkpoints.clone());
-        Reader { segments, checkpoints, holdings: holdings.clone() }
-    }
-
-    pub fn checkpoints(&self) -> &Checkpoints {
-        &self.checkpoints
-    }
-
-    pub fn has_checkpoint_file(&self, at: Identity) -> bool {
-        self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
-    }
-
-    pub fn temporary_name(&mut self) -> String {
-        self.log.temporary_name()
-    }
-
-    /// Returns the work of removing the files that are out of use, if there are any.
-    pub fn take_removals(&mut self) -> Option<impl FnOnce() + Send + use<>> {
-        if self.condemned.is_empty() {
-            return None;
-        }
-        let (disk, names) = (self.log.segments.disk.clone(), std::mem::take(&mut self.condemned));
-        // Whatever cannot be removed now is tried again after the next boot.
-        Some(move || names.iter().for_each(|name| _ = disk.remove(name)))
-    }
-
-    /// The part of the segments that is yet to be written.
-    pub fn unwritten(&self) -> Range<Offset> {
-        self.log.end()..self.log.segments.end()
-    }
-
-    pub fn spare_wanted(&mut self) -> Option<Spare> {
-        self.log.spare_wanted()
-    }
-
-    pub fn room(&self) -> u64 {
-        self.log.room()
-    }
-
-    pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
-        if self.log.still_wants(&spare) {
-            return self.log.install(spare);
-        }
-        self.condemned.push(spare.name);
-        Ok(())
-    }
-
-    /// Whether entries can be put in `span` without first making a segment.
-    pub fn has_room_for(&self, span: Range<Offset>) -> bool {
-        self.log.segments.unbroken_to(span.start) >= span.end + HEADER_BYTES as u64
-    }
-
-    /// Call this before taking entries on: a full disk then refuses them, and nothing is half done.
-    pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
-        self.log.make_room(end)
-    }
-
-    pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
-        let disk = self.log.segments.disk.clone();
-        match write {
-            Write::Put(batch) => self.log.put(batch.run.after.end, batch.bytes)?,
-            Write::SetAside(strays) if strays.is_empty() => {}
-            Write::SetAside(strays) => {
-                self.log.sync()?;
-                // Nobody is owed them, so a disk too full to keep them is no reason to stop.
-                match aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes) {
-                    Ok(kept) => self.bytes_set_aside += kept,
-                    Err(Failure::Write(_)) => {}
-                    Err(failure @ Failure::Sync(_)) => return Err(failure),
-                }
-            }
-            Write::Claim(runs) => self.restore_padding(&self.check(&runs, 0..Offset::MAX))?,
-            Write::GiveUp(block) => self.log.give_up(block)?,
-            Write::Cut(end) => {
-                self.deletable_to = self.deletable_to.min(end);
-                self.log.cut(end)?;
-            }
-            Write::Remember(memo, head) => {
-                self.log.sync()?;
-                (self.note.memo, self.note.head) = (memo.map(|memo| *memo), head);
-                self.note.store(memory)?;
-            }
-            Write::Save(record) => {
-                self.log.sync()?;
-                let head = record.head.filter(|_| record.refilling != Head::default());
-                self.log.unacknowledged_from = head.map_or(Offset::MAX, |head| head.end);
-                self.metadata.save(&*disk, *record)?;
-                if self.note.previous_run.take().is_some() {
-                    self.note.store(memory)?;
-                }
-                self.delete_log()?;
-            }
-            Write::Mark { record, refresh } => {
-                self.log.sync()?;
-                self.metadata.mark(&*disk, *record, refresh)?;
-                self.delete_log()?;
-            }
-            Write::DeleteLog(end) => self.deletable_to = end,
-            Write::DeleteCheckpoint(at) => self.condemned.extend(self.log.condemn(&checkpoint::name_at(at))),
-        }
-        Ok(())
-    }
-
-    /// If an older copy of the metadata were all that survived, what it names must not look lost.
-    fn delete_log(&mut self) -> Result<(), Failure> {
-        self.condemned.extend(self.log.condemn_up_to(self.deletable_to.min(self.metadata.log_start()))?);
-        Ok(())
-    }
-
-    pub fn sync(&mut self) -> Result<(), Failure> {
-        self.log.sync()
-    }
-
-    /// Looks again at a suspect part of the log, with no write under way. Mends its padding, and returns the
-    /// entries that need a peer, and whether any padding was bad.
-    pub fn examine(&mut self, holdings: &Holdings, span: Range<Offset>) -> Result<(Vec<Run>, bool), Failure> {
-        self.log.relist()?;
-        let findings = self.check(holdings.runs(), span);
-        self.restore_padding(&findings)?;
-        self.log.sync()?;
-        Ok((findings.holes, !findings.smudges.is_empty()))
-    }
-
-    /// As `examine`, but what lies in a leftover's padding is another entry, and stays.
-    pub fn examine_leftovers(&self, leftovers: &Leftovers, span: Range<Offset>) -> Vec<Run> {
-        self.check(leftovers.runs(), span).holes
-    }
-
-    fn check(&self, runs: &[Run], span: Range<Offset>) -> Findings {
-        let mut findings = Findings::default();
-        runs.iter().for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
-        findings
-    }
-
-    fn restore_padding(&mut self, findings: &Findings) -> Result<(), Failure> {
-        findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.padding.clone()))
-    }
-
-    /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may
-    /// be under way.
-    pub fn unreadable_at(&self, edge: Offset) -> Option<Range<Offset>> {
-        self.log.unreadable_at(edge)
-    }
-
-    /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.
-    pub fn mend_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
-        self.log.relist()?;
-        let mended = self.log.restore_fill(span)?;
-        self.log.sync()?;
-        Ok(mended)
-    }
-
-    /// The parts of the segments whose files have gone, or shrunk, under the running node.
-    pub fn absent_parts(&self) -> Result<Vec<Range<Offset>>, Failure> {
-        let segments = &self.log.segments;
-        let files = segments.disk.list()?;
-        let gone =
-            segments.all().filter(|segment| scan::file_length(&files, &segments.name(segment)).is_none());
-        Ok(gone.chain(scan::short_parts(segments, &files)).collect())
-    }
-
-    /// Rewrites the bad copies of the metadata. Returns whether there were any.
-    pub fn mend_metadata(&mut self) -> Result<bool, Failure> {
-        Ok(self.metadata.scrub(&*self.log.segments.disk)? > 0)
-    }
-
-    /// The disk has failed, and this is the last use of it until it is opened again.
-    pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
-        forget_on_failed_sync(failure, memory)
-    }
-}
-
-/// R6: a failed sync is as bad as a power loss, so the memo must not vouch for the disk.
-fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory) -> Failure {
-    if let Failure::Sync(_) = failure {
-        memory.delete().expect("a memo that cannot be deleted would vouch for a failed disk");
-    }
-    failure
 }
 
 /// Which cluster the files are of, and the copies of the metadata that are this member's in it. One stray

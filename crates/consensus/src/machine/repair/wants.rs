@@ -1,0 +1,130 @@
+//! What repair should fetch next, in slices, and what it concludes when nobody has it.
+
+use crate::machine::Consensus;
+use crate::message::Pin;
+use crate::{Identity, Pieces, Run, Stage, Want};
+use std::ops::Range;
+
+/// How many slices of each kind are considered at a time.
+const LOOKAHEAD: usize = 16;
+
+impl Consensus {
+    /// About how much repair has yet to fetch.
+    pub fn lacking_bytes(&self) -> u64 {
+        let pieces =
+            self.log.checkpoints().iter().filter_map(|checkpoint| checkpoint.lacking()).map(Pieces::count);
+        self.log.holes().iter().map(Run::bytes).sum::<u64>() + pieces.sum::<u64>() * self.piece_bytes()
+    }
+
+    /// What to fetch next: first the state, then the log.
+    pub(super) fn wants(&self) -> Vec<Want> {
+        let (config, mut wants) = (&self.config, Vec::new());
+        let stride = self.repair.fetcher.stride(config.slice_bytes);
+        let holes = self.repair.unreadable.yet_to_come(self.wanted_holes());
+        if self.log.rebuild_from().is_none() && !self.has_hope() {
+            wants.push(Want::AnyCheckpoint);
+        }
+        for checkpoint in
+            self.log.checkpoints().iter().rev().filter(|held| self.log.chain().contains(held.at))
+        {
+            let Some(lacking) = checkpoint.lacking() else { continue };
+            let at = checkpoint.at;
+            if lacking.contains(0) {
+                wants.push(Want::Pieces { at, pieces: 0..1 });
+                continue;
+            }
+            let spans = lacking.ranges().iter().map(|pieces| pieces.start.into()..pieces.end.into());
+            let slices =
+                spans.flat_map(|span| slices(span, stride * u64::from(config.slice_pieces))).take(LOOKAHEAD);
+            wants.extend(
+                slices.map(|slice| Want::Pieces { at, pieces: slice.start as u32..slice.end as u32 }),
+            );
+        }
+        let (below_trim, owed): (Vec<Run>, Vec<Run>) =
+            holes.iter().partition(|hole| hole.last.end <= self.log.trim().end);
+        for holes in [below_trim, owed] {
+            wants.extend(slice_up(&holes, stride * config.slice_bytes, stride > 1));
+        }
+        wants
+    }
+
+    /// The holes, and whatever else is lacking between the likeliest checkpoint and the trim point.
+    pub(super) fn wanted_holes(&self) -> Vec<Run> {
+        let hopeful = self.bases().filter(|base| !self.repair.hopeless.contains(base)).last();
+        match hopeful.or(self.bases().next()) {
+            Some(base) if self.log.rebuild_from().is_none() && base.end < self.log.trim().end => {
+                self.log.lacking_after(base)
+            }
+            _ => self.log.holes().to_vec(),
+        }
+    }
+
+    /// Where the state could be rebuilt from, once enough is fetched. Oldest first.
+    fn bases(&self) -> impl Iterator<Item = Identity> {
+        let checkpoints = self.log.checkpoints().iter().map(|checkpoint| checkpoint.at);
+        std::iter::once(Identity::GENESIS).chain(checkpoints).filter(|&base| self.log.chain().contains(base))
+    }
+
+    pub(super) fn has_hope(&self) -> bool {
+        self.bases().any(|base| !self.repair.hopeless.contains(&base))
+    }
+
+    pub(super) fn on_nobody_has(&mut self, want: &Want) {
+        let hopeless: Vec<Identity> = match want {
+            Want::Entries { span, .. } if span.start < self.log.trim().end => {
+                self.bases().filter(|base| base.end <= span.start).collect()
+            }
+            Want::Pieces { at, .. } => vec![*at],
+            Want::Entries { .. } | Want::AnyCheckpoint => return self.on_repair_stalled(),
+        };
+        self.repair.hopeless.retain(|base| !hopeless.contains(base) && self.log.chain().contains(*base));
+        self.repair.hopeless.extend(hopeless);
+    }
+
+    /// What this node could not do without, if its sources trimmed it now.
+    pub(super) fn pin(&self) -> Pin {
+        let newest = self.bases().last().unwrap_or(self.log.trim());
+        let log_after = self.log.lacking_after(newest).first().map_or(self.log.end(), |hole| hole.after);
+        let unfinished = matches!(self.log.stage(newest), Some(Stage::Lacking(_)));
+        Pin { log_after, checkpoint: unfinished.then_some(newest) }
+    }
+
+    fn piece_bytes(&self) -> u64 {
+        self.config.slice_bytes / u64::from(self.config.slice_pieces)
+    }
+
+    pub(super) fn size_of(&self, want: &Want) -> u64 {
+        match want {
+            Want::Entries { span, .. } => span.end - span.start,
+            Want::Pieces { pieces, .. } => pieces.len() as u64 * self.piece_bytes(),
+            Want::AnyCheckpoint => 0,
+        }
+    }
+}
+
+/// Cuts `span` at the multiples of `size`, so that the slices stay the same while the span shrinks.
+fn slices(span: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    (span.start / size..span.end.div_ceil(size))
+        .map(move |n| (n * size).max(span.start)..((n + 1) * size).min(span.end))
+}
+
+/// The first slices of `holes`. With `across_reigns`, adjoining holes share one, under the first one's reign: a
+/// log of many short reigns would otherwise take a round trip for each.
+fn slice_up(holes: &[Run], size: u64, across_reigns: bool) -> Vec<Want> {
+    let mut wants = Vec::new();
+    for (reign, span) in
+        holes.iter().flat_map(|hole| slices(hole.span(), size).map(|span| (hole.reign(), span)))
+    {
+        let is_full = wants.len() == LOOKAHEAD;
+        match wants.last_mut() {
+            Some(Want::Entries { span: last, .. })
+                if across_reigns && last.end == span.start && span.start % size != 0 =>
+            {
+                last.end = span.end
+            }
+            _ if is_full => break,
+            _ => wants.push(Want::Entries { reign, span }),
+        }
+    }
+    wants
+}

@@ -1,0 +1,168 @@
+//! What must hold after each step of a node, and of its disk at the end of a run.
+
+use super::{Oracle, Sighting, platter};
+use crate::sim::outcome::{Check, Stop, require};
+use crate::sim::trace::standing;
+use caulk_consensus::{Identity, Index, Member, Term};
+use caulk_node::{Damage, Role, State, Status};
+
+impl Oracle {
+    /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
+    pub(super) fn check_vote(&mut self, member: Member, before: &Status, status: &Status) -> Check {
+        let leads = (status.role == Role::Leader).then_some(status.term);
+        if std::mem::replace(&mut self.nodes[member].leads, leads) != leads {
+            self.forget_reign(member);
+        }
+        if let Some((leader, term)) = self.nodes[member].led_at_start
+            && status.counters.recoveries > 0
+            && status.counters.votes_cast > before.counters.votes_cast
+        {
+            let still_leads = self.nodes[leader].leads == Some(term) && !self.nodes[leader].unproven;
+            require!(
+                status.term > term || !still_leads,
+                "{member:?} voted in term {term}, which {leader:?} had won"
+            );
+        }
+        Ok(())
+    }
+
+    /// Once a reign is over, every disk may forget its term, and that may be won again.
+    pub(super) fn forget_reign(&mut self, leader: Member) {
+        for known in &mut self.nodes.0 {
+            known.led_at_start.take_if(|(member, _)| *member == leader);
+        }
+    }
+
+    /// A torn write harms no entry that was synced, once the node has opened its disk again.
+    pub(super) fn check_neighbours(&mut self, member: Member, status: &Status) -> Check {
+        if matches!(status.damage.first(), Some(Damage::Disk { .. })) {
+            return Ok(());
+        }
+        for entry in std::mem::take(&mut self.nodes[member].synced) {
+            // One that lies past the end of its log, both then and now, is a stray, which a boot may cut on purpose.
+            let end = status.last_index.max(self.nodes[member].reached.index.0);
+            let owed = self.ledger.trim.index.0 + 1..=end;
+            let is_owed = owed.contains(&entry.identity.index.0) && !self.nodes[member].misread;
+            require!(
+                !is_owed || self.holds(member, &entry),
+                "a torn write has ruined {:?} on {member:?}",
+                entry.identity
+            );
+        }
+        Ok(())
+    }
+
+    /// A node may serve without having met a block that cannot be read, so serving alone does not show it mended.
+    pub(super) fn forget_mended_blocks(&mut self, member: Member) {
+        let mut unreadable = std::mem::take(&mut self.nodes[member].unreadable);
+        unreadable
+            .retain(|entry| entry.identity.index > self.nodes[member].trim && !self.holds(member, entry));
+        self.nodes[member].unreadable = unreadable;
+    }
+
+    /// Known damage stays known until it is mended, also across a crash.
+    pub(super) fn check_repairs(&mut self, member: Member, seen: &Sighting, status: &Status) -> Check {
+        let known = &mut self.nodes[member];
+        for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
+            if let Damage::Entries { first, last, .. } = *damage {
+                known.confessed.push(first..=last);
+            }
+        }
+        if status.state != State::Serving || known.confessed.is_empty() {
+            return Ok(());
+        }
+        let confessed = std::mem::take(&mut known.confessed);
+        let shared = self.ledger.branch(seen.end).last().map_or(seen.end, |entry| entry.parent);
+        let owed = self.ledger.committed_after(seen.trim.index).iter();
+        for entry in
+            owed.take_while(|entry| self.ledger.is_committed(shared) && entry.identity.index <= shared.index)
+        {
+            let was_damaged = confessed.iter().any(|entries| entries.contains(&entry.identity.index.0));
+            let is_sound =
+                !was_damaged || self.nodes[member].injured_while_running || self.holds(member, entry);
+            require!(is_sound, "{member:?} serves, and has not mended {:?}", entry.identity);
+        }
+        Ok(())
+    }
+
+    /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
+    pub(super) fn check_winner(&self, member: Member, term: Term, end: Identity) -> Check {
+        // A lone member proposes in the step in which it wins, and writes that in the next.
+        if self.setup.size() == 1 && self.ledger.get(end).is_none() {
+            return Ok(());
+        }
+        let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
+        match self.ledger.committer(first_lacked) {
+            Some(committer) if committer.reign.term <= term => {
+                Err(self.judge_rewrite(first_lacked, format!("{member:?} won {term:?} with {end:?}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A leader that never heard of a forgiven commit needs no election and no commit to go on without it. Once a
+    /// majority is proven without it, that leader answers reads.
+    pub(super) fn notice_forgiven_rewrite(&self) -> Check {
+        let Some((from, excuse)) = self.forgiven else { return Ok(()) };
+        let first_lacked = |member: Member| {
+            let end = self.nodes[member].end;
+            let first = self.ledger.fork(end).ok()?.unwrap_or(Index(end.index.0 + 1));
+            (first <= self.ledger.top().index).then_some(first)
+        };
+        let lacked: Vec<_> = self.proven().iter().filter_map(first_lacked).collect();
+        let has_gone_on = lacked.len() >= self.setup.majority() && lacked.iter().any(|&first| from <= first);
+        if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }
+    }
+
+    pub(super) fn judge_rewrite(&self, index: Index, deed: String) -> Stop {
+        let entry = self.ledger.committed(index).expect("a rewrite is of something");
+        match self.forgiven {
+            Some((from, excuse)) if from <= index => Stop::Excused(excuse),
+            _ => Stop::Violation(format!(
+                "history is rewritten: {deed}, without the committed {:?}, of which {:?} hold a copy",
+                entry.identity,
+                self.copies(entry)
+            )),
+        }
+    }
+
+    /// A stopped node's disk must be whole, and hold each committed entry, byte for byte, at its offset.
+    pub fn audit(&self, member: Member, status: &Status) -> Check {
+        let owed = self.ledger.committed_after(self.nodes[member].trim);
+        let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.identity);
+        require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
+        let damage = self.damage(member);
+        require!(damage.is_empty(), "in the end {member:?} serves, and inspection finds {damage:?}");
+        let mut odd = None;
+        platter::visit(self.host(member), |name, bytes| {
+            if self.ledger.checkpoints.get(name).is_some_and(|first| first != bytes) {
+                odd = Some(name.to_owned());
+            }
+        });
+        require!(odd.is_none(), "{member:?}'s {odd:?} is not the same as the first one of that name");
+        Ok(())
+    }
+
+    pub fn damage(&self, member: Member) -> Vec<String> {
+        platter::inspect(self.host(member)).damage
+    }
+}
+
+/// Promise 4. A node may find damage later in the step in which it voted, or mend it earlier in that step.
+pub(super) fn check_standing(member: Member, before: &Status, after: &Status) -> Check {
+    let is_damaged = |status: &Status| !status.damage.is_empty();
+    let (old, new) = (&before.counters, &after.counters);
+    let took_part = new.votes_cast > old.votes_cast || new.campaigns > old.campaigns;
+    // A disk that has failed twice in the same way was open in between.
+    let mut lasting = before.damage.iter().filter(|damage| !matches!(damage, Damage::Disk { .. }));
+    let stayed_damaged = lasting.any(|damage| after.damage.contains(damage));
+    require!(!(took_part && stayed_damaged), "{member:?} voted or stood, and is {}", standing(after));
+    let is_fit = !is_damaged(after) && after.state == State::Serving;
+    require!(
+        after.role == Role::Follower || is_fit,
+        "{member:?} has not stepped down, and is {}",
+        standing(after)
+    );
+    require!(after.state != State::Serving || is_fit, "{member:?} serves, and is {}", standing(after));
+    Ok(())
+}

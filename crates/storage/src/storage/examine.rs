@@ -1,0 +1,62 @@
+//! Looking again at what the scrubber or a reader suspects, and mending what needs no peer.
+
+use super::Storage;
+use crate::failure::Failure;
+use crate::scan::{self, Findings};
+use caulk_consensus::{Holdings, Leftovers, Offset, Run};
+use std::ops::Range;
+
+impl Storage {
+    /// Looks again at a suspect part of the log, with no write under way. Mends its padding, and returns the
+    /// entries that need a peer, and whether any padding was bad.
+    pub fn examine(&mut self, holdings: &Holdings, span: Range<Offset>) -> Result<(Vec<Run>, bool), Failure> {
+        self.log.relist()?;
+        let findings = self.check(holdings.runs(), span);
+        self.restore_padding(&findings)?;
+        self.log.sync()?;
+        Ok((findings.holes, !findings.smudges.is_empty()))
+    }
+
+    /// As `examine`, but what lies in a leftover's padding is another entry, and stays.
+    pub fn examine_leftovers(&self, leftovers: &Leftovers, span: Range<Offset>) -> Vec<Run> {
+        self.check(leftovers.runs(), span).holes
+    }
+
+    pub(super) fn check(&self, runs: &[Run], span: Range<Offset>) -> Findings {
+        let mut findings = Findings::default();
+        runs.iter().for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
+        findings
+    }
+
+    pub(super) fn restore_padding(&mut self, findings: &Findings) -> Result<(), Failure> {
+        findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.padding.clone()))
+    }
+
+    /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may
+    /// be under way.
+    pub fn unreadable_at(&self, edge: Offset) -> Option<Range<Offset>> {
+        self.log.unreadable_at(edge)
+    }
+
+    /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.
+    pub fn mend_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
+        self.log.relist()?;
+        let mended = self.log.restore_fill(span)?;
+        self.log.sync()?;
+        Ok(mended)
+    }
+
+    /// The parts of the segments whose files have gone, or shrunk, under the running node.
+    pub fn absent_parts(&self) -> Result<Vec<Range<Offset>>, Failure> {
+        let segments = &self.log.segments;
+        let files = segments.disk.list()?;
+        let gone =
+            segments.all().filter(|segment| scan::file_length(&files, &segments.name(segment)).is_none());
+        Ok(gone.chain(scan::short_parts(segments, &files)).collect())
+    }
+
+    /// Rewrites the bad copies of the metadata. Returns whether there were any.
+    pub fn mend_metadata(&mut self) -> Result<bool, Failure> {
+        Ok(self.metadata.scrub(&*self.log.segments.disk)? > 0)
+    }
+}
