@@ -120,12 +120,11 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
     filled.await.and(insist(|| put(0)).await).context("could not fill the log")
 }
 
-/// Connects now, and at `moment` puts a value that the log must hold exactly once, so it is not tried again.
-pub async fn put_once(endpoints: &[Endpoint], value: String, moment: std::time::Instant) -> Result<()> {
-    let request = pb::PutRequest { key: "/bench/once".into(), value: value.into(), ..Default::default() };
+/// Puts a value that can be searched for in the log, where it may then be more than once.
+pub async fn plant(endpoints: &[Endpoint], value: String) -> Result<()> {
+    let request = pb::PutRequest { key: "/bench/planted".into(), value: value.into(), ..Default::default() };
     let pool = connect(endpoints).await;
-    tokio::time::sleep_until(moment.into()).await;
-    pool.call::<pb::PutResponse>(PUT, &request).await.map(drop).context("a put failed")
+    insist(|| pool.call::<pb::PutResponse>(PUT, &request)).await.map(drop).context("could not plant a value")
 }
 
 /// Reads every key through one endpoint. Returns how many of them lack an acknowledged write.

@@ -13,7 +13,7 @@ mod mix;
 mod threads;
 mod watch;
 
-pub use bulk::{fill_log, first_read, gather, leader, populate, put_once, reachable};
+pub use bulk::{fill_log, first_read, gather, leader, plant, populate, reachable};
 pub use checks::Checks;
 pub use grpc::{Endpoint, plain};
 pub use keys::{Keys, Shape};

@@ -24,8 +24,8 @@ const WINDOW: Duration = Duration::from_millis(500);
 /// Latency above this, and above twice the usual, means that a backlog is still being worked off.
 const CAUGHT_UP_MS: f64 = 250.0;
 const USUAL_WINDOW: Duration = Duration::from_secs(4);
-/// The doomed entry is too young to have been trimmed, which takes a checkpoint as old as the fsync window.
-const DOOMED_AGE: Duration = Duration::from_secs(1);
+/// The usual latency is measured until so long before the cut.
+const USUAL_MARGIN: Duration = Duration::from_secs(1);
 /// The bystander is judged on the worst of the recovery, and not on the long scrubbing after it.
 const BYSTANDER_WINDOW: Duration = Duration::from_secs(30);
 
@@ -80,6 +80,15 @@ impl<'a> Clients<'a> {
         each.buffer_unordered(CLUSTERS_AT_ONCE).try_collect().await
     }
 
+    /// Returns once every entry that this outage will destroy has been acknowledged.
+    pub async fn write_doomed_entries(&self, outage: u32) -> Result<()> {
+        for client in self.clients.iter().filter(|client| self.plan.is_doomed(outage, client.cluster)) {
+            let planted = load::plant(&client.endpoints, self.plan.doomed_value(client.cluster)).await;
+            planted.with_context(|| format!("cluster {}", client.cluster))?;
+        }
+        Ok(())
+    }
+
     /// Loads every cluster through an outage at `cut`, and watches until `ended`. The loads go on after that.
     pub async fn drive(&self, outage: u32, cut: Instant, ended: &watch::Receiver<bool>) -> Vec<Load> {
         let drive = async |client: &Client| {
@@ -91,14 +100,9 @@ impl<'a> Clients<'a> {
             let mut load = Load::start(&client.endpoints, &client.keys, plan, &self.threads).await;
             let last_sent = load.newest_write_by(cut + self.plan.dark - self.skew);
 
-            sleep_until((cut - DOOMED_AGE - USUAL_WINDOW).into()).await;
+            sleep_until((cut - USUAL_MARGIN - USUAL_WINDOW).into()).await;
             load.take_window();
-            if self.plan.is_doomed(outage, client.cluster) {
-                let value = self.plan.doomed_value(client.cluster);
-                let put = load::put_once(&client.endpoints, value, cut - DOOMED_AGE).await;
-                client.record.lock().doom_failed = put.is_err();
-            }
-            sleep_until((cut - DOOMED_AGE).into()).await;
+            sleep_until((cut - USUAL_MARGIN).into()).await;
             client.record.lock().usual_p99_ms = load.take_window().p99_ms;
             let last_sent = last_sent.await.saturating_duration_since(cut + self.skew);
             client.record.lock().last_sent = last_sent.as_secs_f64();

@@ -4,6 +4,7 @@
 //! all keep to a timetable that follows from the plan and the time of the first cut.
 
 use super::clients::Clients;
+use super::company::Company;
 use super::hosts::Hosts;
 use super::plan::Plan;
 use super::progress::Progress;
@@ -38,12 +39,14 @@ struct Drill<'a> {
     dir: &'a Path,
 }
 
-pub fn run(plan: &Plan, site: &Site, first_cut: Option<Instant>, dir: &Path, memory: &Path) -> Result<Share> {
+pub fn run(plan: &Plan, site: &Site, company: Option<&Company>, dir: &Path, memory: &Path) -> Result<Share> {
     site.check(plan)?;
     let runtime = &tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (clients, progress) = (&Clients::new(plan, site)?, Progress::new());
     let hosts = Hosts::start(plan, site, dir, memory)?;
     runtime.block_on(clients.found_and_fill(&progress))?;
+    progress.begin("filled", 0);
+    let first_cut = company.map(Company::first_cut).transpose()?;
 
     let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress, dir };
     let mut outages = vec![drill.outage(0)?];
@@ -57,9 +60,11 @@ pub fn run(plan: &Plan, site: &Site, first_cut: Option<Instant>, dir: &Path, mem
             }
         }
     }
+    let share = Share { plan: plan.clone(), machine: site.here, machines: site.machines.len(), outages };
+    company.map(|company| company.leave(&share)).transpose()?;
     // Other machines may still be reading back from this one's nodes.
     drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - WARM_UP));
-    Ok(Share { plan: plan.clone(), machine: site.here, machines: site.machines.len(), outages })
+    Ok(share)
 }
 
 fn sleep_until(moment: Instant) {
@@ -68,16 +73,18 @@ fn sleep_until(moment: Instant) {
 
 impl Drill<'_> {
     fn timetabled(&self, outage: u32) -> Option<Instant> {
-        let period = self.plan.dark + self.plan.patience + SKEW + SETTLING + CHECKING + WARM_UP;
+        let settling = SETTLING + self.plan.refill_time();
+        let period = self.plan.dark + self.plan.patience + SKEW + settling + CHECKING + WARM_UP;
         self.first_cut.map(|first| first + period * outage)
     }
 
     fn outage(&mut self, number: u32) -> Result<Outage> {
         self.progress.begin(&format!("before outage {}", number + 1), 0);
         let ready_by = self.timetabled(number).map_or_else(|| Instant::now() + SETTLING, |cut| cut - WARM_UP);
-        ensure!(Instant::now() <= ready_by, "this machine is behind the timetable; give a later --start-at");
-        let unready = self.hosts.settle(&[], ready_by);
+        ensure!(Instant::now() <= ready_by, "this machine is behind the timetable; give a later start time");
+        let unready = self.hosts.settle(&[], ready_by.saturating_duration_since(Instant::now()));
         ensure!(unready.is_empty(), "not ready for outage {}: {}", number + 1, unready.join("\n"));
+        self.runtime.block_on(self.clients.write_doomed_entries(number))?;
         let cut = self.timetabled(number).unwrap_or_else(|| Instant::now() + WARM_UP);
         sleep_until(cut - WARM_UP);
         self.hosts.prepare(number)?;
@@ -97,19 +104,15 @@ impl Drill<'_> {
         let doomed: Vec<_> =
             self.plan.all_clusters().filter(|&cluster| self.plan.is_doomed(number, cluster)).collect();
         self.hosts.bring_back_all(cut)?;
-        outage.problems = self.hosts.settle(&doomed, Instant::now() + SETTLING);
+        outage.problems = self.hosts.settle(&doomed, SETTLING);
         outage.problems.extend(runtime.block_on(clients.check(loads, &doomed, &self.progress)));
         outage.clients = clients.records();
-        let undoomed = outage.clients.iter().filter(|client| client.doom_failed);
-        outage.problems.extend(undoomed.map(|client| {
-            format!("cluster {}: the entry to lose was not acknowledged before the cut", client.cluster)
-        }));
         Ok(outage)
     }
 
     fn strike(&mut self, number: u32, cut: Instant) -> Result<()> {
         sleep_until(cut - LAST_LOOK);
-        let at = self.hosts.cut_power(cut)?;
+        let at = self.hosts.cut_power(number, cut)?;
         self.progress.begin("dealing damage", 0);
         self.hosts.deal_damage(number, at)?;
         sleep_until(cut + self.plan.dark);
@@ -160,7 +163,9 @@ impl Drill<'_> {
 
     fn is_over(&self, number: u32, outage: &Outage) -> bool {
         judge_all(self.plan, number, outage).iter().all(|verdict| match verdict.outcome {
-            Outcome::Recovered => verdict.full_rate_s.is_some() && verdict.whole_s.is_some(),
+            Outcome::Recovered => {
+                verdict.full_rate_s.is_some() && (verdict.whole_s.is_some() || !self.plan.is_last(number))
+            }
             Outcome::CorrectRefusal | Outcome::ShouldHaveRefused | Outcome::WroteInTheDark => true,
             Outcome::NeedlessRefusal | Outcome::UnreportedLoss => false,
         })

@@ -1,14 +1,14 @@
 //! The nodes that run on this machine, grouped into the smaller machines that the drill pretends they stand in.
 
 use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
-use super::record::{NodeRecord, Stalled, Traffic};
+use super::record::{NodeRecord, Permit, Stalled, Traffic};
 use super::site::Site;
 use super::strike::{Strike, ruin_recent};
 use crate::cap::{Cap, Rates};
 use crate::cluster::{Circuit, Node, Program, empty, poll};
 use crate::disk::{Faults, wall_clock};
 use crate::usage::evict;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{State, Status};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -32,6 +32,8 @@ struct Host {
     node: Node,
     place: Place,
     record: NodeRecord,
+    /// When it was started on a disk that had been wiped.
+    refilling_since: Option<Instant>,
 }
 
 struct Group {
@@ -102,7 +104,8 @@ impl<'a> Hosts<'a> {
                 node.program = Program::Lab;
                 node.args.push(format!("--cap={}", memory.join(format!("cap-{group}")).display()));
             }
-            hosts.push(Host { node, place, record: NodeRecord { cluster, member, ..NodeRecord::default() } });
+            let record = NodeRecord { cluster, member, ..NodeRecord::default() };
+            hosts.push(Host { node, place, record, refilling_since: None });
         }
         let group = |number| {
             let cap = Cap::open(&memory.join(format!("cap-{number}")))?;
@@ -150,6 +153,7 @@ impl<'a> Hosts<'a> {
                 .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
             host.node.circuit = host.falls().then(|| circuit.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
+            host.refilling_since = (host.record.permit == Permit::Yes).then(Instant::now);
             host.node.start().map(|()| host.node.args = usual)
         })
     }
@@ -167,16 +171,22 @@ impl<'a> Hosts<'a> {
         })
     }
 
-    /// The verdicts assume that all five were serving. A permit for the rack's own trio is noted, but excuses
-    /// nothing: nobody had a reason to ask for it.
-    fn note_standing(&mut self, cut: Instant) -> Result<()> {
+    /// The verdicts assume that all five were serving. Two things are noted, but excuse nothing: a permit for the
+    /// rack's own trio, which nobody had a reason to ask for, and the repair of damage from an earlier outage.
+    fn note_standing(&mut self, outage: u32, cut: Instant) -> Result<()> {
         let plan = self.plan;
         self.each(|host| {
             let status = match host.node.status() {
                 Err(_) if Instant::now() >= cut && host.falls() => return Ok(()),
                 status => status?,
             };
-            ensure!(status.state == State::Serving, "before the outage it is {}", host.node.describe());
+            match status.state {
+                State::Serving => {}
+                State::Repairing if host.falls() && outage > 0 => {
+                    host.record.damage.push("was mending older damage".into())
+                }
+                _ => bail!("before the outage it is {}", host.node.describe()),
+            }
             let trio = BTreeSet::from(plan.in_rack(host.record.cluster).map(name));
             if status.permits.into_iter().any(|permit| BTreeSet::from_iter(permit) == trio) {
                 host.record.damage.push("held a permit for the rack's trio".into());
@@ -187,7 +197,7 @@ impl<'a> Hosts<'a> {
 
     /// Takes a last look at the nodes, and cuts the power when it is `due`, however long that look takes.
     /// Returns when that was, by the wall clock.
-    pub fn cut_power(&mut self, due: Instant) -> Result<Duration> {
+    pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<Duration> {
         let circuit = std::mem::take(&mut self.circuit);
         let (standing, (cut, late)) = std::thread::scope(|scope| {
             let switch = scope.spawn(|| {
@@ -195,7 +205,7 @@ impl<'a> Hosts<'a> {
                 circuit.cut();
                 (wall_clock(), due.elapsed())
             });
-            (self.note_standing(due), switch.join().expect("the switch panicked"))
+            (self.note_standing(outage, due), switch.join().expect("the switch panicked"))
         });
         // A write that was acknowledged after a late cut would pass for a recovery.
         ensure!(late < self.plan.dark / 4, "this machine is too busy: it cut the power {late:.1?} late");
@@ -303,12 +313,16 @@ impl<'a> Hosts<'a> {
     }
 
     /// Waits for the nodes of all but the `excused` clusters to serve. Returns what is wrong with the rest.
-    pub fn settle(&mut self, excused: &[usize], deadline: Instant) -> Vec<String> {
-        let problems = Mutex::new(Vec::new());
+    ///
+    /// A node that was wiped has the time that its budget needs for a whole log, counted from its own start, before
+    /// the same patience begins.
+    pub fn settle(&mut self, excused: &[usize], patience: Duration) -> Vec<String> {
+        let (problems, began, refill) = (Mutex::new(Vec::new()), Instant::now(), self.plan.refill_time());
         let settled = self.each(|host| {
             let serving = |node: &Node| node.status().is_ok_and(|status| is_serving(&status));
             let excused = excused.contains(&host.record.cluster);
-            let patience = deadline.saturating_duration_since(Instant::now());
+            let from = host.refilling_since.take().map_or(began, |start| began.max(start + refill));
+            let patience = (from + patience).saturating_duration_since(Instant::now());
             let problem = match host.node.check_alive() {
                 Err(error) => error.to_string(),
                 Ok(()) if excused || poll(patience, || serving(&host.node).then_some(())).is_some() => {

@@ -5,6 +5,7 @@
 //! and `rack-merge` judges the files that they leave. The machines never talk, except as nodes and clients.
 
 mod clients;
+mod company;
 mod drill;
 mod hosts;
 mod plan;
@@ -18,6 +19,7 @@ mod verdict;
 use crate::Findings;
 use crate::cluster::{Subnet, memory_dir};
 use anyhow::{Context, Result};
+use company::Company;
 use plan::Plan;
 use record::Share;
 use report::Report;
@@ -25,7 +27,6 @@ use site::Site;
 use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
 use tempfile::TempDir;
 
 /// Far enough below the ports of outgoing connections for the nodes of 600 clusters.
@@ -61,15 +62,11 @@ pub struct ShareArgs {
     /// Which of them this is, counting from 0
     #[arg(long)]
     machine: usize,
-    /// When the power is first cut, as 2027-01-31T12:00:00Z. Leave time to fill the logs
-    #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
-    start_at: SystemTime,
     /// Each node takes eight ports from here on
     #[arg(long, default_value_t = FIRST_PORT)]
     first_port: u16,
-    /// Where to write this machine's record
-    #[arg(long, value_name = "FILE.json")]
-    out: PathBuf,
+    #[command(flatten)]
+    company: Company,
 }
 
 /// Judge a rack outage from the records of all its machines
@@ -95,12 +92,10 @@ pub fn run_outage(args: OutageArgs) -> Result<Report> {
 
 /// Whether anything went wrong shows only when the shares are merged, so the logs are always kept.
 pub fn run_share(args: ShareArgs) -> Result<()> {
-    let wait = args.start_at.duration_since(SystemTime::now()).context("--start-at has passed")?;
     let site = Site { machines: args.machines, here: args.machine, first_port: args.first_port };
-    let (share, dir) = args.local.run(&site, Some(Instant::now() + wait))?;
+    let (_, dir) = args.local.run(&site, Some(&args.company))?;
     eprintln!("{}", keep_logs(dir));
-    fs::write(&args.out, serde_json::to_vec(&share)?)
-        .with_context(|| format!("writing {}", args.out.display()))
+    Ok(())
 }
 
 pub fn run_merge(args: MergeArgs) -> Result<Report> {
@@ -119,12 +114,12 @@ fn judge(shares: Vec<Share>, page: Option<&Path>) -> Result<Report> {
 }
 
 impl Local {
-    fn run(&self, site: &Site, first_cut: Option<Instant>) -> Result<(Share, TempDir)> {
+    fn run(&self, site: &Site, company: Option<&Company>) -> Result<(Share, TempDir)> {
         caulk_server::process::raise_file_limit();
         fs::create_dir_all(&self.dir)?;
         let (dir, memory) =
             (tempfile::Builder::new().prefix("caulk-rack-").tempdir_in(&self.dir)?, memory_dir()?);
-        match drill::run(&self.plan, site, first_cut, dir.path(), memory.path()) {
+        match drill::run(&self.plan, site, company, dir.path(), memory.path()) {
             Ok(share) => Ok((share, dir)),
             Err(error) => Err(error.context(keep_logs(dir))),
         }

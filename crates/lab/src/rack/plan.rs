@@ -14,8 +14,10 @@ const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000 };
 /// What caulk's default is, which is meant for the reference machine.
 const MACHINE_BUDGET: u64 = 900_000_000;
 const LIGHTEST_RATE: u32 = 10;
-/// Keeps a doomed entry within the part of the log that every node verifies as it starts.
-const DOOMED_RATE: u32 = 500;
+/// What every node verifies as it starts.
+const NEWEST_BYTES: u64 = 8_000_000;
+/// Twice what the load may add to the log before the cut, for each write a second: a block for each write.
+const WARM_UP_BYTES: u64 = 80_000;
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Plan {
@@ -55,7 +57,7 @@ pub struct Plan {
     /// How long the power is off
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub dark: Duration,
-    /// How long to watch after that, unless all is verified sooner. A cluster that should take writes and has not
+    /// How long to watch after that, unless all is shown sooner. A cluster that should take writes and has not
     /// by then has refused needlessly
     #[arg(long, default_value = "300s", value_parser = parse_duration)]
     pub patience: Duration,
@@ -87,7 +89,13 @@ impl Plan {
     pub fn is_doomed(&self, outage: u32, cluster: usize) -> bool {
         let few = if self.clusters >= 50 && !self.worst_case { 2 + self.clusters / 200 } else { 0 };
         let doomed = self.clusters.saturating_sub(self.doomed.unwrap_or(few))..self.clusters;
-        outage + 1 == self.outages && doomed.contains(&cluster)
+        self.is_last(outage) && doomed.contains(&cluster)
+    }
+
+    /// Only the last outage is watched until all is verified, which takes minutes. So each of the others leaves
+    /// the next some damage that has not been found.
+    pub fn is_last(&self, outage: u32) -> bool {
+        outage + 1 == self.outages
     }
 
     /// The value of which a doomed cluster loses every copy.
@@ -107,7 +115,9 @@ impl Plan {
         let rank =
             if self.is_bystander(cluster) { 1 } else { (cluster + 2).saturating_sub(self.busy).max(1) };
         let rate = (self.rate / rank as u32).max(LIGHTEST_RATE.min(self.rate));
-        if self.is_doomed(outage, cluster) { rate.min(DOOMED_RATE) } else { rate }
+        // A doomed entry is written before the load begins, and must be neither trimmed nor overlooked at a start.
+        let gentle = (self.log_size.min(NEWEST_BYTES) / WARM_UP_BYTES).max(1) as u32;
+        if self.is_doomed(outage, cluster) { rate.min(gentle) } else { rate }
     }
 
     /// The usual state with a log of 2 GB, and in proportion with a shorter one.
@@ -129,6 +139,11 @@ impl Plan {
     /// What an operator would tell caulk of a machine of that size.
     pub fn budget_for(&self, nodes: usize) -> u64 {
         if self.no_cap { MACHINE_BUDGET } else { share(MACHINE_BUDGET, nodes) }
+    }
+
+    /// What it takes to write a whole log within one node's share of the budget.
+    pub fn refill_time(&self) -> Duration {
+        Duration::from_secs_f64(self.log_size as f64 / self.budget_for(1) as f64)
     }
 
     /// Of a node in the rack.

@@ -69,8 +69,6 @@ pub struct ClientRecord {
     pub last_sent: f64,
     pub first_write: Option<f64>,
     pub full_rate: Option<f64>,
-    /// It was to lose an entry, but never acknowledged it. Then it may rightly recover, or rightly refuse.
-    pub doom_failed: bool,
     pub usual_p99_ms: f64,
     /// The bystander's figures while the others recover.
     pub meanwhile: Option<Window>,

@@ -51,6 +51,7 @@ pub struct Report {
     slowest_first_write_s: f64,
     median_first_write_s: f64,
     slowest_full_rate_s: f64,
+    /// In the last outage: the others are not watched for so long.
     slowest_whole_s: f64,
     /// Of those that took writes again, how many had not reached the milestone when the watch ended.
     never_at_full_rate: usize,
@@ -98,9 +99,11 @@ impl Report {
         verdicts.sort_by(|a, b| gravity(b).total_cmp(&gravity(a)));
 
         let count = |outcome| verdicts.iter().filter(|verdict| verdict.outcome == outcome).count();
-        let [first_write, full_rate, whole] = MILESTONES.map(|(_, time)| times(&plan, &verdicts, time));
+        let [first_write, full_rate, _] = MILESTONES.map(|(_, time)| times(&plan, &verdicts, time));
+        let last: Vec<_> = verdicts.iter().filter(|verdict| plan.is_last(verdict.outage)).cloned().collect();
+        let whole = times(&plan, &last, |verdict| verdict.whole_s);
         let slowest = |times: &[f64]| rounded(times.last().copied().unwrap_or(0.0));
-        let missed = |time: Time| {
+        let missed = |verdicts: &[Verdict], time: Time| {
             verdicts.iter().filter(|one| one.outcome == Outcome::Recovered && time(one).is_none()).count()
         };
         let clients = outages.iter().flat_map(|outage| &outage.clients);
@@ -116,8 +119,8 @@ impl Report {
             median_first_write_s: slowest(&first_write[..first_write.len().div_ceil(2)]),
             slowest_full_rate_s: slowest(&full_rate),
             slowest_whole_s: slowest(&whole),
-            never_at_full_rate: missed(|verdict| verdict.full_rate_s),
-            never_whole: missed(|verdict| verdict.whole_s),
+            never_at_full_rate: missed(&verdicts, |verdict| verdict.full_rate_s),
+            never_whole: missed(&last, |verdict| verdict.whole_s),
             needless_refusals: count(Outcome::NeedlessRefusal),
             correct_refusals: count(Outcome::CorrectRefusal),
             violations: count(Outcome::ShouldHaveRefused)

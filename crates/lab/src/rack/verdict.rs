@@ -69,8 +69,6 @@ fn judge(outage: u32, client: &ClientRecord, nodes: &[&NodeRecord], doomed: bool
     let reports_loss = returned.iter().any(|node| node.state == State::Lost);
     let outcome = match client.first_write {
         _ if nodes.iter().all(|node| node.killed < client.last_sent) => Outcome::WroteInTheDark,
-        Some(_) if client.doom_failed => Outcome::Recovered,
-        None if client.doom_failed => Outcome::CorrectRefusal,
         Some(_) if doomed || (best == Permit::Yes && !all_five) => Outcome::ShouldHaveRefused,
         Some(_) => Outcome::Recovered,
         None if doomed && !reports_loss => Outcome::UnreportedLoss,
