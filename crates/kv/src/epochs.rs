@@ -11,6 +11,7 @@ use crate::record::Place;
 use bytes::Bytes;
 use std::sync::Arc;
 
+/// How many epochs back a change may point.
 const REACH: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

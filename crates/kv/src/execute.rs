@@ -6,7 +6,7 @@ use crate::api::*;
 use crate::effects::{Deed, Effects, Prior};
 use crate::leases::{MAX_TTL_SECONDS, MIN_TTL_SECONDS};
 use crate::past::Past;
-use crate::read::{Halt, Plan, nested};
+use crate::read::{NotRun, Plan, nested};
 use crate::record::{Header, Place, Record};
 use crate::store::Store;
 use bytes::Bytes;
@@ -36,7 +36,7 @@ impl Store {
         command: &Command,
         pasts: &[Past],
         moment: Moment,
-    ) -> Result<(Response, Option<Effects>), Halt> {
+    ) -> Result<(Response, Option<Effects>), NotRun> {
         let mut execution = Execution::new(self, moment);
         let outcome = match *command {
             Command::Op(ref op) => execution.op(op, pasts)?,
@@ -113,7 +113,7 @@ impl<'a> Execution<'a> {
         self.effects
     }
 
-    fn op(&mut self, op: &Op, pasts: &[Past]) -> Result<Outcome, Halt> {
+    fn op(&mut self, op: &Op, pasts: &[Past]) -> Result<Outcome, NotRun> {
         let plan = self.store.plan(op);
         let in_txn = matches!(op, Op::Txn(_));
         plan.try_each(&mut |step| {

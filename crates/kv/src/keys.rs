@@ -43,10 +43,12 @@ impl Keys {
 
     pub(crate) fn ranks(&self, tree: &Tree<Record>) -> Range<usize> {
         let start = tree.rank(&self.key);
-        let end = match () {
-            () if self.is_single() => start + usize::from(tree.get(&self.key).is_some()),
-            () if self.is_open_ended() => tree.len(),
-            () => tree.rank(&self.end).max(start),
+        let end = if self.is_single() {
+            start + usize::from(tree.get(&self.key).is_some())
+        } else if self.is_open_ended() {
+            tree.len()
+        } else {
+            tree.rank(&self.end).max(start)
         };
         start..end
     }

@@ -32,7 +32,7 @@ pub use effects::{Deed, Effects, Prior};
 pub use epochs::Epoch;
 pub use execute::Moment;
 pub use past::{Past, Rewind};
-pub use read::Halt;
+pub use read::NotRun;
 pub use recent::Recent;
 pub use record::{Change, Place, Record};
 pub use store::Store;

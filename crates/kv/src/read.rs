@@ -10,15 +10,15 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 /// Why a command did not run. It has changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Halt {
+pub enum NotRun {
     Refused(Error),
     /// Try again, with a [`Past`] that covers this.
     Needs(Keys, Revision),
 }
 
-impl From<Error> for Halt {
-    fn from(error: Error) -> Halt {
-        Halt::Refused(error)
+impl From<Error> for NotRun {
+    fn from(error: Error) -> NotRun {
+        NotRun::Refused(error)
     }
 }
 
@@ -42,7 +42,7 @@ impl<'a> Plan<'a> {
 
 impl Store {
     /// Answers a command for which [`Command::is_read`] holds.
-    pub fn read(&self, command: &Command, pasts: &[Past]) -> Result<Response, Halt> {
+    pub fn read(&self, command: &Command, pasts: &[Past]) -> Result<Response, NotRun> {
         let outcome = match command {
             Command::Op(op) => {
                 let plan = self.plan(op);
@@ -99,7 +99,7 @@ impl Store {
     }
 
     /// Makes sure that every range of the plan can run.
-    pub(crate) fn check_ranges(&self, plan: &Plan, pasts: &[Past]) -> Result<(), Halt> {
+    pub(crate) fn check_ranges(&self, plan: &Plan, pasts: &[Past]) -> Result<(), NotRun> {
         let in_txn = matches!(plan, Plan::Txn { .. });
         plan.try_each(&mut |step| match step {
             // Outside a transaction etcd takes a negative revision for the latest; inside, for an old one.
@@ -129,7 +129,7 @@ impl Store {
         revision: Revision,
         present: Revision,
         pasts: &'a [Past],
-    ) -> Result<&'a Tree<Record>, Halt> {
+    ) -> Result<&'a Tree<Record>, NotRun> {
         let unchanged = || {
             keys.is_single() && self.keys.get(&keys.key).is_some_and(|record| record.revision() <= revision)
         };
@@ -165,9 +165,9 @@ pub(crate) fn nested(revision: Revision, outcome: Outcome) -> Response {
     }
 }
 
-fn find<'a>(pasts: &'a [Past], keys: &Keys, revision: Revision) -> Result<&'a Tree<Record>, Halt> {
+fn find<'a>(pasts: &'a [Past], keys: &Keys, revision: Revision) -> Result<&'a Tree<Record>, NotRun> {
     let past = pasts.iter().find(|past| past.covers(keys, revision));
-    past.map(|past| &past.tree).ok_or_else(|| Halt::Needs(keys.clone(), revision))
+    past.map(|past| &past.tree).ok_or_else(|| NotRun::Needs(keys.clone(), revision))
 }
 
 fn hash(tree: &Tree<Record>) -> u32 {

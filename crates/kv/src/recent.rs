@@ -6,6 +6,7 @@ use crate::record::Change;
 use crate::store::Store;
 use std::collections::VecDeque;
 
+/// How many changes are looked at from the end, before a search bisects them all.
 const NEWEST: usize = 64;
 
 pub struct Recent {

@@ -44,7 +44,7 @@ impl Default for Store {
 }
 
 impl Store {
-    /// How many commands or entries to [`Store::expect`] at a time.
+    /// How many commands or entries to [`Store::prefetch`] at a time.
     pub const LOOK_AHEAD: usize = 32;
 
     pub fn revision(&self) -> Revision {
@@ -107,7 +107,7 @@ impl Store {
     }
 
     /// Makes the work that is about to be done on these keys quicker, and changes nothing.
-    pub fn expect<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
         for record in self.keys.warm(keys.take(2 * Store::LOOK_AHEAD)) {
             std::hint::black_box((record.header().created, record.key().last().copied()));
         }

@@ -62,10 +62,13 @@ pub enum Reply {
     LeaderMoved,
 }
 
+/// A state, cut into the chunks of a checkpoint as they are asked for.
+pub type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
+
 /// The state at one revision, in the chunks of a checkpoint.
 pub struct Snapshot {
     pub revision: kv::Revision,
-    pub chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+    pub chunks: Chunks,
 }
 
 impl std::fmt::Debug for Snapshot {

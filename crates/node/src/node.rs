@@ -86,7 +86,7 @@ impl Node {
 
     /// When `step` is next due, if nothing is handed in. It may be due at once: send the output first.
     pub fn deadline(&self) -> Time {
-        self.replica.deadline().min(self.service.deadline(&self.replica))
+        self.replica.deadline().min(self.service.deadline())
     }
 
     /// The end of the log, its commit and its trim point, for a checker.

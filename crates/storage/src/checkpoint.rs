@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex};
 pub const PREFIX: &str = "checkpoint-";
 /// Chunks are written and verified about this much at a time: little enough not to hold up the log.
 const STEP_BYTES: u64 = 256 << 10;
+/// Chunks are loaded, or read for a peer, about this much at a time.
 const LOAD_BYTES: u64 = 1 << 20;
 /// What a chunk's hash is bound to. Its place is the manifest's business, so that it can be reused.
 const CHUNK_PLACE: u64 = 6;

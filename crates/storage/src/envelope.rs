@@ -55,6 +55,12 @@ pub fn seal(purpose: Purpose, value: &impl Serialize, unit: u64) -> Vec<u8> {
     bytes
 }
 
+/// The length that `seal` would give with a `unit` of 1.
+pub fn unpadded_length(value: &impl Serialize) -> u64 {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    (HEAD_BYTES + size.expect("our own types encode")) as u64
+}
+
 /// The length of the envelope that `bytes` appear to begin with.
 pub fn length(bytes: &[u8]) -> Option<u64> {
     let (magic, length) = bytes.get(HASH_BYTES..HEAD_BYTES)?.split_last_chunk()?;

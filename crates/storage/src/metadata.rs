@@ -182,7 +182,7 @@ impl Writer {
         self.metadata.origin = file.origin()?;
         let sealed = |length| envelope::seal(Purpose::Metadata { copy }, &self.metadata, length);
         // Half a block is kept in hand, so that the record can still grow when the disk is full.
-        let (needed, block) = (sealed(1).len() as u64, disk.block_bytes());
+        let (needed, block) = (envelope::unpadded_length(&self.metadata), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);
         if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
             let fits = |&old: &u64| failure.is_disk_full() && (needed..length).contains(&old);

@@ -18,6 +18,7 @@ pub use leftovers::Leftovers;
 use crate::{Batch, Identity, Reign, Run};
 use std::collections::VecDeque;
 
+/// What is known of the log. The entries themselves are on disk, apart from the newest.
 #[derive(Debug)]
 pub struct Log {
     /// If `anchored`, the history that this node answers for. Otherwise only the way to its mark.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 const MAX_SETBACKS: u32 = 4;
 
+/// Decides which of two rival candidates goes first: the better log, then the fitter, then the lower member.
 type Merit = (Rank, Fitness, Reverse<Member>);
 
 pub struct Campaign {

@@ -14,6 +14,7 @@ const PROMPT_SYNC: Duration = Duration::from_millis(20);
 /// this many times that wait, and up to a limit.
 const LAG_PER_WAIT: u32 = 8;
 const LONGEST_MARK_LAG: Duration = Duration::from_secs(1);
+/// The copies of the metadata that a mark does not write to.
 const RESTING_COPIES: u8 = 3;
 
 pub struct Retention {

@@ -49,8 +49,8 @@ impl Cluster {
                     effects.into_iter().for_each(|effects| self.commit(effects));
                     return Ok(response);
                 }
-                Err(Halt::Refused(error)) => return Err(error),
-                Err(Halt::Needs(keys, revision)) => pasts.push(self.past(&keys, revision)),
+                Err(NotRun::Refused(error)) => return Err(error),
+                Err(NotRun::Needs(keys, revision)) => pasts.push(self.past(&keys, revision)),
             }
         }
     }

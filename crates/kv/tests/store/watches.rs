@@ -104,7 +104,7 @@ impl Watching {
         if let Some(catch_up) = self.reading.take() {
             let (cluster, first) = (&self.run.cluster, catch_up.first);
             let hash = cluster.follower.read(&Command::Hash(Revision((first.0 - 1).max(1))), &[]);
-            let gone = hash == Err(Halt::Refused(Error::Compacted)) && !cluster.log.contains_key(&0);
+            let gone = hash == Err(NotRun::Refused(Error::Compacted)) && !cluster.log.contains_key(&0);
             let next =
                 Revision(if gone { first.0 } else { (first.0 + 10).min(self.watchers.revision().0 + 1) });
             let mut changes = if gone { Vec::new() } else { cluster.changes_from(first) };

@@ -41,7 +41,7 @@ pub enum Program {
 pub struct Node {
     pub name: String,
     pub program: Program,
-    /// Flags beyond those that INTERFACE.md requires.
+    /// Flags beyond those that every `caulk serve` needs.
     pub args: Vec<String>,
     /// Words to put before the command, such as `env A=b`. They must leave the program with their own process id.
     pub launcher: Vec<String>,

@@ -2,6 +2,7 @@
 
 use super::packet::Packet;
 use super::{Context, Era, Life, Open, Replica};
+use crate::api::Chunks;
 use bytes::Bytes;
 use caulk_consensus::{Batch, Condition, Consensus, Identity, Log, Member, Reign, Time};
 use caulk_storage::{Draft, Failure, Reader, Suspect};
@@ -138,7 +139,7 @@ impl Replica {
 
     /// Writes the state after the committed entry `at`, in the background. While one is being written, only
     /// the newest request waits. One that the node already has is ignored.
-    pub fn write_checkpoint(&mut self, at: Identity, chunks: Box<dyn Iterator<Item = Vec<u8>> + Send>) {
+    pub fn write_checkpoint(&mut self, at: Identity, chunks: Chunks) {
         if let Life::Open(open) = &mut self.life {
             open.checkpointer.request(at, chunks);
         }

@@ -36,6 +36,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use work::{Checkpointer, Room};
 
+/// The shortest pause between two searches of the disk, while a loss is reported.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
@@ -89,6 +90,7 @@ enum Life {
     },
 }
 
+/// A disk that works, and all that is known from it. It is dropped whole if the disk fails.
 struct Open {
     consensus: Consensus,
     storage: Storage,

@@ -13,6 +13,7 @@ use caulk_storage::{Failure, Suspect};
 use std::ops::Range;
 use std::time::Duration;
 
+/// How long `VerifyOnStart::Budget` may keep a node from starting.
 const TIME_ON_START: Duration = Duration::from_millis(500);
 /// Between two slices, and between two passes, once the first pass is done.
 const TRICKLE: Pause = Pause { least: Duration::from_millis(500), most: Duration::from_secs(7), part: 64 };
@@ -24,6 +25,7 @@ const PAUSE_PER_READ: u32 = 100;
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
+/// How often the metadata and the list of files are checked.
 const SLICES_PER_ROLL_CALL: u64 = 32;
 /// In the first pass, so that it ends soon even where each job is slow to start.
 const SLICES_PER_JOB: u64 = 32;
@@ -65,6 +67,7 @@ pub struct Scrubbed {
     doubt: Option<Doubt>,
 }
 
+/// What looked wrong to a job. It may only have raced with a write, so the node's own thread looks again.
 enum Doubt {
     Log(Range<Offset>),
     Pieces(Identity, Vec<u32>),

@@ -16,6 +16,7 @@ use caulk_consensus::{Identity, Time};
 use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
 use caulk_storage::{ReadError, Reader, entries};
 
+/// The most that is applied in one step on the node's thread, and in one job.
 const SLICES_PER_STEP: u64 = 4;
 const SLICES_PER_JOB: u64 = 32;
 /// About a second of changes at the usual rate.

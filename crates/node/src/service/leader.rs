@@ -14,6 +14,7 @@ use caulk_kv::Effects;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+/// How many of its own past reigns a node still answers for.
 const REIGNS_KEPT: usize = 16;
 
 #[derive(Default)]

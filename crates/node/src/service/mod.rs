@@ -165,7 +165,7 @@ impl Service {
         self.out.poll().or_else(|| self.watches.poll_output())
     }
 
-    pub fn deadline(&self, _: &Replica) -> Time {
+    pub fn deadline(&self) -> Time {
         let parts =
             [self.applier.deadline(), self.calls.deadline(), self.leader.deadline(), self.watches.deadline()];
         parts.into_iter().fold(self.pasts.deadline(), Time::min)

@@ -63,7 +63,7 @@ impl State {
                 return Ok(());
             }
             let changes = group.iter().flat_map(|(_, effects)| effects).flat_map(Effects::changes);
-            self.store.expect(changes.map(|(record, _)| record.key()));
+            self.store.prefetch(changes.map(|(record, _)| record.key()));
             for (entry, effects) in group.drain(..) {
                 self.apply(&entry, effects, duties, &mut observe).map_err(|Malformed| entry.identity)?;
             }

@@ -11,6 +11,7 @@ use caulk_storage::ReadError;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+/// How much a stream may have unsent before its watchers are left behind.
 const SLICES_PER_STREAM: u64 = 4;
 const MAX_DEFERRED: usize = 1 << 16;
 const KEEP_VERSIONS: Duration = Duration::from_secs(3);

@@ -1,4 +1,4 @@
-//! The budget for disk and network that the nodes of one machine share (DESIGN.md, section 5).
+//! The budget for disk and network that the nodes of one machine share (journal/machine-budget.md).
 //!
 //! There is no daemon. A [`Ledger`] lies in a file in the run directory, and each job that wants to move
 //! bytes locks it for a moment, takes a ticket, and sleeps until its turn. Whatever else a node moves on its

@@ -121,10 +121,12 @@ impl Calls {
     }
 
     pub fn deadline(&self) -> Time {
-        match () {
-            () if !self.fresh.is_empty() || self.reads.is_due() => Time::ZERO,
-            () if self.calls.is_empty() => Time::MAX,
-            () => self.sweep_at,
+        if !self.fresh.is_empty() || self.reads.is_due() {
+            Time::ZERO
+        } else if self.calls.is_empty() {
+            Time::MAX
+        } else {
+            self.sweep_at
         }
     }
 

@@ -12,7 +12,7 @@ use super::{Call, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{Command, Halt, Keys, Response, Revision};
+use caulk_kv::{Command, Keys, NotRun, Response, Revision};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -47,12 +47,12 @@ pub(in crate::service) enum ReadResult {
     Unreadable(ReadError),
 }
 
-impl From<Result<Response, Halt>> for ReadResult {
-    fn from(result: Result<Response, Halt>) -> ReadResult {
+impl From<Result<Response, NotRun>> for ReadResult {
+    fn from(result: Result<Response, NotRun>) -> ReadResult {
         match result {
             Ok(response) => ReadResult::Done(Ok(Served::Kv(response))),
-            Err(Halt::Refused(error)) => ReadResult::Done(Err(error.into())),
-            Err(Halt::Needs(keys, revision)) => ReadResult::Needs(keys, revision),
+            Err(NotRun::Refused(error)) => ReadResult::Done(Err(error.into())),
+            Err(NotRun::Needs(keys, revision)) => ReadResult::Needs(keys, revision),
         }
     }
 }

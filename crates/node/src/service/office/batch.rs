@@ -8,10 +8,11 @@ use super::cadence::log_bytes;
 use super::{Office, Owed, SLICES_PER_BATCH, Work};
 use crate::api::{Error, Receipt, Request};
 use caulk_consensus::{Hash, Identity, Index};
-use caulk_kv::{Command, Effects, Halt, Moment, Store};
+use caulk_kv::{Command, Effects, Moment, NotRun, Store};
 use caulk_storage::{Draft, entries};
 use std::time::Duration;
 
+/// Into how many epochs `retain_bytes` is divided. The log is trimmed an epoch at a time.
 const EPOCHS_RETAINED: u64 = 16;
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
@@ -58,7 +59,7 @@ impl Office {
             rest -= next;
             if drafting.results.len().is_multiple_of(Store::LOOK_AHEAD) {
                 let coming = std::iter::once(&work).chain(&self.queue.ready).take(Store::LOOK_AHEAD);
-                drafting.tip.expect(coming.filter_map(|work| work.request.first_key()));
+                drafting.tip.prefetch(coming.filter_map(|work| work.request.first_key()));
             }
             match drafting.execute(work, cx) {
                 Some(work) => self.queue.parked.push(work),
@@ -172,8 +173,8 @@ impl Drafting {
                 Ok((response, effects)) => {
                     break (Ok(Served::Kv(response)), effects.map(|effects| self.push(effects)));
                 }
-                Err(Halt::Refused(error)) => break (Err(error.into()), None),
-                Err(Halt::Needs(keys, revision)) => match pasts::find(&keys, revision, cx) {
+                Err(NotRun::Refused(error)) => break (Err(error.into()), None),
+                Err(NotRun::Needs(keys, revision)) => match pasts::find(&keys, revision, cx) {
                     Found::Ready(past) => work.pasts.push(past),
                     Found::Later | Found::Unavailable => return Some(work),
                 },

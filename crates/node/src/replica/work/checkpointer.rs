@@ -1,0 +1,81 @@
+//! Writing the checkpoints that the service asks for, and reading each back.
+
+use super::{Outcome, pay};
+use crate::api::Chunks;
+use crate::api::Level;
+use crate::replica::{Context, Open};
+use caulk_consensus::{Identity, Pieces, Time};
+use caulk_storage::Failure;
+
+/// Writes one checkpoint at a time.
+#[derive(Default)]
+pub struct Checkpointer {
+    next: Option<(Identity, Chunks)>,
+    writing: bool,
+    /// After a failure, none is asked for until then.
+    rests_until: Time,
+}
+
+impl Checkpointer {
+    pub fn request(&mut self, at: Identity, chunks: Chunks) {
+        self.next = Some((at, chunks));
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.next.is_some() && !self.writing
+    }
+
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.next.is_none() && !self.writing && self.rests_until <= now
+    }
+}
+
+impl Open {
+    pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
+        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
+            return;
+        };
+        let log = self.consensus.log();
+        let had = log.checkpoints().iter().any(|held| held.at == at && held.lacking().is_none());
+        // What was applied is committed, so a ruling may keep it though this node can no longer name the way there.
+        let is_wanted =
+            log.is_anchored() && log.chain().contains(at) || self.consensus.fenced_for().is_some();
+        if had || at == Identity::GENESIS || !is_wanted {
+            self.checkpointer.rests_until = context.now() + context.config.election_timeout;
+            return;
+        }
+        self.checkpointer.writing = true;
+        let is_urgent = !self.consensus.is_serving() || !self.room.is_left();
+        let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
+        self.start(context, "checkpoint", self.checkpoint_priority(), move |pace| {
+            let spend = &mut |bytes| pay(pace, bytes, is_urgent);
+            let written = checkpoints.write(at, &temporary, chunks, spend);
+            Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
+        });
+    }
+
+    pub(super) fn on_checkpointed(
+        &mut self,
+        context: &mut Context,
+        at: Identity,
+        bad: Result<Pieces, Failure>,
+    ) -> Result<(), Failure> {
+        self.checkpointer.writing = false;
+        // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.
+        self.flush(context)?;
+        match bad {
+            Ok(bad) if self.storage.has_checkpoint_file(at) => {
+                context.counters.checkpoints_written += 1;
+                self.consensus.handle_checkpoint(context.now(), at, bad);
+            }
+            Ok(_) => {}
+            Err(failure) => {
+                self.checkpointer.rests_until = context.now() + context.config.election_timeout;
+                let text =
+                    format!("checkpoint {} was not written: {failure}; the log is kept instead", at.index.0);
+                context.notice(Level::Warning, text);
+            }
+        }
+        Ok(())
+    }
+}

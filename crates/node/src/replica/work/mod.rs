@@ -1,0 +1,158 @@
+//! The replica's slow work, as jobs: how one is started, and what is done with its outcome.
+
+mod checkpointer;
+mod room;
+mod tasks;
+
+pub use checkpointer::Checkpointer;
+pub use room::Room;
+
+use super::scrub::Scrubbed;
+use super::{Context, Open, Replica};
+use crate::api::Output;
+use crate::job::{Done, Job, Pace, Priority};
+use bytes::Bytes;
+use caulk_consensus::{Batch, Goods, Identity, Member, Pieces};
+use caulk_storage::{Failure, ReadError, Spare, Suspect};
+use std::ops::Range;
+
+struct Finished {
+    opening: u64,
+    outcome: Outcome,
+}
+
+enum Outcome {
+    CaughtUp(Member, Result<Batch, ReadError>),
+    Served(Member, Result<Goods, ReadError>, Vec<Batch>),
+    Allowed(Member),
+    Stored { peer: Member, at: Identity, stored: Option<Vec<Range<u32>>> },
+    Verified { at: Identity, bad: Pieces },
+    Searched { at: Identity, bad: Pieces, manifest: Option<Bytes> },
+    Checkpointed { at: Identity, bad: Result<Pieces, Failure> },
+    Prepared(Result<Spare, Failure>),
+    Scrubbed(Scrubbed),
+    Removed,
+}
+
+impl Replica {
+    /// Gives back a result that is not its own.
+    pub fn handle_done(&mut self, done: Done) -> Option<Done> {
+        let Finished { opening, outcome } = match done.take() {
+            Ok(finished) => finished,
+            Err(done) => return Some(done),
+        };
+        self.with_open(
+            |open, context| if open.opening == opening { open.finish(context, outcome) } else { Ok(()) },
+        );
+        None
+    }
+}
+
+impl Open {
+    fn start(
+        &self,
+        context: &mut Context,
+        name: &'static str,
+        priority: Priority,
+        work: impl FnOnce(&mut dyn Pace) -> Outcome + Send + 'static,
+    ) {
+        let opening = self.opening;
+        let job = Job::new(name, priority, move |pace| Finished { opening, outcome: work(pace) });
+        context.output.push_back(Output::Job(job));
+    }
+
+    /// A checkpoint is urgent only for a node that is not whole.
+    fn checkpoint_priority(&self) -> Priority {
+        if self.consensus.log().is_whole() { Priority::Checkpoint } else { self.repair_priority() }
+    }
+
+    fn repair_priority(&self) -> Priority {
+        match self.consensus.leader() {
+            Some(_) => Priority::Repair,
+            None => Priority::Quorum { lacking_bytes: self.consensus.lacking_bytes() },
+        }
+    }
+
+    pub(super) fn start_background_work(&mut self, context: &mut Context) {
+        if let Some(remove) = self.storage.take_removals() {
+            self.start(context, "remove", Priority::Client, |_| {
+                remove();
+                Outcome::Removed
+            });
+        }
+        self.prepare_segment(context);
+        self.start_checkpoint(context);
+        if let Some(slice) = self.slice_to_scrub(context) {
+            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(slice(pace)));
+        }
+    }
+
+    fn finish(&mut self, context: &mut Context, outcome: Outcome) -> Result<(), Failure> {
+        match outcome {
+            Outcome::CaughtUp(peer, batch) => {
+                let batch = self.unless_suspect(context, batch)?;
+                context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.run.bytes());
+                self.consensus.handle_catch_up(context.now(), peer, batch);
+            }
+            Outcome::Served(peer, goods, sequels) => {
+                let goods = self.unless_suspect(context, goods)?;
+                context.counters.bytes_served +=
+                    goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels);
+                self.consensus.handle_served(context.now(), peer, goods, sequels);
+            }
+            Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
+            Outcome::Stored { peer, at, stored } => {
+                let has_failed = stored.is_none();
+                self.consensus.handle_stored(context.now(), peer, at, stored);
+                // No chunk can be stored without the manifest, and the scrubber reads only whole checkpoints.
+                if has_failed {
+                    self.examine(context, Suspect::Checkpoint { at, piece: 0 })?;
+                }
+            }
+            Outcome::Verified { at, bad } => self.consensus.handle_verified(context.now(), at, bad),
+            Outcome::Searched { at, bad, manifest } => {
+                self.consensus.handle_searched(context.now(), at, bad, manifest)
+            }
+            Outcome::Checkpointed { at, bad } => self.on_checkpointed(context, at, bad)?,
+            Outcome::Prepared(Ok(spare)) => {
+                self.flush(context)?;
+                self.storage.install(spare)?;
+                self.room = Room::Enough;
+            }
+            Outcome::Prepared(Err(failure)) => self.on_no_room(context, &failure),
+            Outcome::Scrubbed(scrubbed) => self.on_scrubbed(context, scrubbed)?,
+            Outcome::Removed => {}
+        }
+        Ok(())
+    }
+
+    fn unless_suspect<T>(
+        &mut self,
+        context: &mut Context,
+        read: Result<T, ReadError>,
+    ) -> Result<Option<T>, Failure> {
+        if let Err(ReadError::Suspect(suspect)) = read {
+            self.examine(context, suspect)?;
+        }
+        Ok(read.ok())
+    }
+}
+
+/// The node's thread blocks on the log, so whatever delays one write of it delays a request many times over.
+fn pay(pace: &mut dyn Pace, bytes: u64, is_urgent: bool) {
+    if !is_urgent {
+        pace.make_way();
+    }
+    pace.spend(bytes);
+}
+
+fn size_of_batches(batches: &[Batch]) -> u64 {
+    batches.iter().map(|batch| batch.run.bytes()).sum()
+}
+
+fn size_of_goods(goods: &Goods) -> u64 {
+    match goods {
+        Goods::Entries(batch) | Goods::Sequel(batch) => batch.run.bytes(),
+        Goods::Pieces { pieces, .. } => pieces.iter().map(|piece| piece.len() as u64).sum(),
+    }
+}

@@ -1,0 +1,86 @@
+//! Keeping a spare segment in hand, so that the log never waits for one, and noticing a full disk.
+
+use super::{Outcome, pay};
+use crate::api::Level;
+use crate::job::Priority;
+use crate::replica::{Context, Open};
+use caulk_consensus::{Offset, Time};
+use caulk_storage::Failure;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Whether the log can go on growing. A full disk is noticed half a segment before it matters.
+#[derive(Clone, Copy)]
+pub enum Room {
+    Enough,
+    Preparing { full: bool },
+    Failed { full: bool, retry_at: Time },
+}
+
+impl Room {
+    pub fn is_left(self) -> bool {
+        !matches!(self, Room::Preparing { full: true } | Room::Failed { full: true, .. })
+    }
+
+    pub fn deadline(self) -> Time {
+        if let Room::Failed { retry_at, .. } = self { retry_at } else { Time::MAX }
+    }
+}
+
+impl Open {
+    pub(super) fn prepare_segment(&mut self, context: &mut Context) {
+        self.room_bytes.store(self.storage.room(), Relaxed);
+        let due = match self.room {
+            Room::Enough => true,
+            Room::Preparing { .. } => false,
+            Room::Failed { retry_at, .. } => retry_at <= context.now(),
+        };
+        if !due {
+            return;
+        }
+        let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted());
+        let Some(spare) = wanted.flatten() else { return self.room = Room::Enough };
+        self.room = Room::Preparing { full: !self.room.is_left() };
+        let (room, mut unfilled) = (self.room_bytes.clone(), context.config.segment_bytes);
+        self.start(context, "prepare", Priority::Client, move |pace| {
+            Outcome::Prepared(spare.prepare(&mut |bytes| {
+                // At full speed, the fill is written at least twice as fast as the log.
+                pay(pace, bytes, 2 * room.load(Relaxed) < unfilled);
+                unfilled = unfilled.saturating_sub(bytes);
+            }))
+        });
+    }
+
+    /// Returns whether entries can go in `span`, making a segment on the spot if the spare is not ready.
+    pub(in crate::replica) fn make_room(
+        &mut self,
+        context: &mut Context,
+        span: Range<Offset>,
+    ) -> Result<bool, Failure> {
+        if self.storage.has_room_for(span.clone()) || span.end <= self.consensus.log().end().end {
+            return Ok(true);
+        }
+        if !self.room.is_left() {
+            return Ok(false);
+        }
+        self.flush(context)?;
+        match self.storage.make_room(span.end) {
+            Err(failure @ Failure::Write(_)) if failure.is_disk_full() => {
+                self.on_no_room(context, &failure);
+                Ok(false)
+            }
+            made => made.map(|()| true),
+        }
+    }
+
+    pub(super) fn on_no_room(&mut self, context: &mut Context, failure: &Failure) {
+        if self.room.is_left() {
+            context.notice(
+                Level::Warning,
+                format!("cannot prepare the next segment: {failure}; nothing is lost"),
+            );
+        }
+        let retry_at = context.now() + context.config.election_timeout / 2;
+        self.room = Room::Failed { full: failure.is_disk_full(), retry_at };
+    }
+}

@@ -1,0 +1,135 @@
+//! Each of consensus's tasks as a job: reading for a peer, and storing or checking a checkpoint.
+
+use super::{Outcome, size_of_batches, size_of_goods};
+use crate::job::{Pace, Priority};
+use crate::replica::{Context, Open};
+use bytes::Bytes;
+use caulk_consensus::{Batch, Goods, Identity, Member, Offset, Task, Want};
+use caulk_storage::{ReadError, Reader};
+
+/// The most reigns that follow the one which a peer has asked for.
+const MAX_SEQUELS: usize = 64;
+
+impl Open {
+    pub(in crate::replica) fn start_task(&self, context: &mut Context, task: Task) {
+        match task {
+            Task::CatchUp { peer, after, bytes, urgent } => {
+                let (reader, slice) = (self.reader(), context.config.slice_bytes);
+                self.start(context, "catch-up", priority_for_peer(urgent), move |pace| {
+                    let batch = reader.batch(after, Offset::MAX, bytes);
+                    spend_by_slices(pace, batch.as_ref().map_or(0, |batch| batch.run.bytes()), slice);
+                    Outcome::CaughtUp(peer, batch)
+                });
+            }
+            Task::Serve { peer, want, until, urgent } => self.start_serve(context, peer, want, until, urgent),
+            Task::Allowance { peer, bytes } => {
+                let slice = context.config.slice_bytes;
+                self.start(context, "fetch", self.repair_priority(), move |pace| {
+                    spend_by_slices(pace, bytes, slice);
+                    Outcome::Allowed(peer)
+                })
+            }
+            Task::Store { peer, at, first, pieces } => self.start_store(context, peer, at, first, pieces),
+            Task::Verify(at) => self.start_verify(context, at),
+            Task::Search { at, manifest } => self.start_search(context, at, manifest),
+        }
+    }
+
+    fn start_serve(&self, context: &mut Context, peer: Member, want: Want, until: Offset, urgent: bool) {
+        let (log, slice) = (self.reader(), context.config.slice_bytes);
+        let reader = match want {
+            Want::Entries { reign, .. } => self.storage.reader(&self.consensus.log().intact_of(reign)),
+            _ => self.reader(),
+        };
+        self.start(context, "serve", priority_for_peer(urgent), move |pace| {
+            let goods = read_goods(&reader, want);
+            let sequels = match &goods {
+                Ok(Goods::Entries(batch)) => read_sequels(&log, batch.run.last, until),
+                _ => Vec::new(),
+            };
+            spend_by_slices(pace, goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels), slice);
+            Outcome::Served(peer, goods, sequels)
+        });
+    }
+
+    fn start_store(&self, context: &mut Context, peer: Member, at: Identity, first: u32, pieces: Vec<Bytes>) {
+        context.counters.bytes_fetched += pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+        let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
+        if first == 0 {
+            self.reserve_checkpoint(at);
+        }
+        self.start(context, "store", self.repair_priority(), move |pace| {
+            let stored = checkpoints.store(at, first, &pieces, &donors, &mut |bytes| pace.spend(bytes));
+            Outcome::Stored { peer, at, stored }
+        });
+    }
+
+    fn start_verify(&self, context: &mut Context, at: Identity) {
+        let checkpoints = self.storage.checkpoints().clone();
+        self.start(context, "verify", self.checkpoint_priority(), move |pace| {
+            let (bad, _) = checkpoints.verify(at, 0, u64::MAX, &mut |bytes| pace.spend(bytes));
+            Outcome::Verified { at, bad }
+        });
+    }
+
+    fn start_search(&self, context: &mut Context, at: Identity, manifest: Option<Bytes>) {
+        let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
+        if manifest.is_some() {
+            self.reserve_checkpoint(at);
+        }
+        self.start(context, "search", self.repair_priority(), move |pace| {
+            let spend = &mut |bytes| pace.spend(bytes);
+            if let Some(manifest) = manifest {
+                // However that ends, what counts is what can be read afterwards.
+                checkpoints.store(at, 0, &[manifest], &donors, spend);
+            }
+            let (bad, _) = checkpoints.verify(at, 0, u64::MAX, spend);
+            Outcome::Searched { at, bad, manifest: checkpoints.read(at, 0..1).find_map(Result::ok) }
+        });
+    }
+
+    /// It may have been given up in the very step that asked for the task.
+    fn reserve_checkpoint(&self, at: Identity) {
+        if self.donors().contains(&at) {
+            self.storage.checkpoints().reserve(at);
+        }
+    }
+
+    /// The checkpoints that may have chunks in common with another.
+    fn donors(&self) -> Vec<Identity> {
+        self.consensus.log().checkpoints().iter().map(|held| held.at).collect()
+    }
+}
+
+fn priority_for_peer(urgent: bool) -> Priority {
+    if urgent { Priority::Quorum { lacking_bytes: 0 } } else { Priority::Repair }
+}
+
+/// A long stride waits for the budget slice by slice, so that more urgent work can come in between.
+fn spend_by_slices(pace: &mut dyn Pace, bytes: u64, slice: u64) {
+    let draws = (bytes / slice).max(1);
+    (0..draws).for_each(|_| pace.spend(bytes.div_ceil(draws)));
+}
+
+/// Damage after the first piece only ends the goods early.
+fn read_goods(reader: &Reader, want: Want) -> Result<Goods, ReadError> {
+    match want {
+        Want::Entries { span, .. } => reader.span(span).map(Goods::Entries),
+        Want::Pieces { at, pieces } => {
+            let (first, mut read) = (pieces.start, reader.pieces(at, pieces));
+            let head = read.next().ok_or(ReadError::Absent)??;
+            Ok(Goods::Pieces {
+                at,
+                first,
+                pieces: [head].into_iter().chain(read.map_while(Result::ok)).collect(),
+            })
+        }
+        Want::AnyCheckpoint => Err(ReadError::Absent),
+    }
+}
+
+/// Damage only ends them early: it is met again when it is asked for by name.
+fn read_sequels(reader: &Reader, after: Identity, until: Offset) -> Vec<Batch> {
+    let read = |after: Identity| (after.end < until).then(|| reader.batch(after, until, u64::MAX).ok())?;
+    std::iter::successors(read(after), |batch| read(batch.run.last)).take(MAX_SEQUELS).collect()
+}
