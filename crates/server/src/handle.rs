@@ -45,6 +45,8 @@ struct Published {
     status: Status,
     glance: Glance,
     at: Instant,
+    /// When the node last went from having a leader to having none.
+    lost_leader_at: Option<Instant>,
     /// Until then the status is the server's, and a long silence is no sign of trouble.
     opened: bool,
 }
@@ -122,7 +124,13 @@ impl Handle {
             outbox: Mailbox::default(),
             meters: Arc::default(),
             members: Mutex::new(members),
-            published: Mutex::new(Published { status, glance, at: Instant::now(), opened: false }),
+            published: Mutex::new(Published {
+                status,
+                glance,
+                at: Instant::now(),
+                lost_leader_at: None,
+                opened: false,
+            }),
             member_id,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             streams: AtomicU64::new(1),
@@ -194,8 +202,17 @@ impl Handle {
         answer.await.unwrap_or(Err(RecoverError::NotFenced))
     }
 
+    /// Whether the node has a leader, or had one within the last `while_ago`.
+    pub(crate) fn was_led_within(&self, while_ago: Duration) -> bool {
+        let published = self.0.published.lock();
+        published.glance.has_leader || published.lost_leader_at.is_some_and(|at| at.elapsed() < while_ago)
+    }
+
     pub(crate) fn publish(&self, status: Status, now: Instant) {
         let mut published = self.0.published.lock();
+        if published.glance.has_leader && status.leader.is_none() {
+            published.lost_leader_at = Some(now);
+        }
         published.glance = Glance {
             cluster_id: status.cluster_id,
             member_id: self.0.member_id,

@@ -90,6 +90,18 @@ async fn a_call_that_requires_a_leader_fails_at_once_without_one() {
 }
 
 #[tokio::test]
+async fn a_stream_that_requires_a_leader_may_begin_during_an_election() {
+    let service = port(Settings { election_timeout: Duration::from_secs(3600), ..Settings::default() });
+    for leader in [Some("n1".to_owned()), None] {
+        let status = caulk_node::Status { leader, ..Default::default() };
+        service.0.port.handle.publish(status, std::time::Instant::now());
+    }
+    let mut request = grpc("Lease/LeaseKeepAlive", vec![]);
+    request.headers_mut().insert("hasleader", "true".parse().unwrap());
+    assert_eq!(refusal(&service, request).await.0, Code::Ok);
+}
+
+#[tokio::test]
 async fn a_stream_that_requires_a_leader_is_cut_when_it_stays_away() {
     let led = caulk_node::Status { leader: Some("n1".to_owned()), ..Default::default() };
     let service = port(Settings { election_timeout: Duration::from_millis(1), ..Settings::default() });

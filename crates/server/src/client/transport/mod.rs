@@ -83,8 +83,10 @@ impl Transports {
         .boxed()
     }
 
+    /// etcd's clients give a watch up for good at this error. Those of a leader that has died arrive during the
+    /// election, which etcd would not yet have begun. So they are let in for as long as etcd would take to notice.
     fn check_leader(&self, needs_leader: bool) -> Answer<()> {
-        match needs_leader && !self.port.handle.glance().has_leader {
+        match needs_leader && !self.port.handle.was_led_within(self.limits.election_timeout) {
             true => Err(errors::status(Error::NoLeader)),
             false => Ok(()),
         }
