@@ -75,23 +75,8 @@ a garbled entry that opens a term. So a copy that is left alone now gives no bou
   neighbours after the write, as before, lets a vote out first. Now the node looks before it writes, keeps what it has fetched in memory,
   and gives the block up only when every entry wanted of it has arrived. A write that meets such a block anyway fails.
 
-**A memo can be stale.** R6 lets a wiped node give its memo's log end as its head. In seed 6054873 the member had since run on another
-machine, and came back to the first with no metadata, so its head was ten terms too low and a loss went unreported. No disk can see that.
-- Never believing a memo for a wiped disk is exact. But then three disks wiped under running machines refuse, though two survivors have everything.
-- Doubting a memo whose term is below the best chain's would have caught this seed. But a follower can move and return within one term, and
-  an honest memo is old too if its node was the first to die.
-- **Chosen:** peers save the machine from which they last heard each member, and a lent head that any of them belies is infinite.
-  The first version believed any peer, also one that had fallen back on an old copy of its metadata, and refused needlessly (seed 7008671).
-  A sighting now has a term, and one from before the memo's says nothing. That must be the sender's term: with the hearer's, a late message did the same (7063072). What is left is a member that moved, came back wiped, and was heard meanwhile only by nodes that have lost their metadata too.
-
 **Which part of a head to save.** A node that did not know its disk saved all of its head, also the part that came from a failed read, and
 then refused for ever (seed 6062993). With a mark, the next boot reads the tail again, so only the memo's end is saved now. Looking at that
 showed the opposite fault too: that a lone copy of the metadata bounds no term was *not* saved, so a second power loss could undo the fix for
 seed 3106346. That is reasoned: our one attempt at a script passed without the change. Saving the unbounded head would have saved a failed
 read with it again (seed 7038994), so the metadata keeps only the fact that its term may be old.
-
-A second reader then broke the sightings in three ways, each with a script, where ten million crashes had found none: a memo's *term* can be one
-that nobody ever heard, so the head's term dates it; a *first* sighting was not saved; and a blank node, unlike a moved one, did not wait W for its
-sightings to be beyond forgetting. Then in two more: a moved disk waited W from its start and not from being heard, and a late message of the same term
-replaced a sighting. Now only messages with the right stamp or round count. That fix opened a sixth, which is [still open](../docs/promises.md). Six holes in one mechanism say that the choice was wrong. Never lending a head would remove
-all of it, and the README's limit with it. That is not yet done, because R6 asks for it, and the oracle and several stories expect it.

@@ -1,6 +1,6 @@
 //! The settings that the protocol depends on.
 
-use crate::{MachineId, Member, Members, Seats};
+use crate::{Member, Members, Seats};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -10,7 +10,6 @@ pub struct Config {
     pub size: usize,
     /// This node's peer address, which it must hold the seat for (R7).
     pub address: String,
-    pub machine: MachineId,
     /// W: how far back a disk may silently forget.
     pub fsync_window: Duration,
     /// Gives up R5's second row.

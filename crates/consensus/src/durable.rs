@@ -1,10 +1,9 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
 use crate::permits::{Serial, Trios};
-use crate::whereabouts::Whereabouts;
 use crate::{
     Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Leftovers, Loss, LossCause, Member, Offset,
-    Ruling, Run, Seats, Term,
+    Ruling, Run, Seats, Stays, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -26,7 +25,6 @@ pub struct Promises {
     pub permits: Trios,
     pub serial: Serial,
     pub seats: Seats,
-    pub whereabouts: Whereabouts,
     pub halted: Option<Halt>,
     pub ruling: Option<Ruling>,
 }
@@ -96,6 +94,16 @@ pub struct Memo {
     pub trim: Identity,
 }
 
+/// All that a node leaves in the machine's memory.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Remembrance {
+    /// If the node is proven.
+    pub memo: Option<Memo>,
+    /// If not, the most that it may have acknowledged.
+    pub head: Option<Head>,
+    pub stays: Stays,
+}
+
 /// What the memo says of the disk that was found. `None` in place of a memo means "was unproven".
 #[derive(Clone, Debug)]
 pub enum Remembered {
@@ -105,6 +113,13 @@ pub enum Remembered {
     ThisDisk(Option<Memo>),
     /// The disk was wiped, swapped for an older copy, or has run elsewhere since.
     AnotherDisk(Option<Memo>),
+}
+
+impl Remembered {
+    /// The memo, if it is not of this disk. It may be stale, so it can only be evidence of more, never of less.
+    pub(crate) fn of_another_disk(&self) -> Option<&Memo> {
+        if let Remembered::AnotherDisk(memo) = self { memo.as_ref() } else { None }
+    }
 }
 
 /// What storage found at boot.
@@ -129,6 +144,8 @@ pub struct Found {
     pub checkpoints: Vec<Checkpoint>,
     /// Files of checkpoints that neither the metadata nor a manifest identifies. Their chunks may be intact.
     pub unnamed: Vec<Index>,
+    /// From the machine's memory, whichever disk that was of.
+    pub stays: Option<Stays>,
 }
 
 /// For the disk, in order. Each `Save`, `Mark` and `Remember` waits for all before it to be synced.
@@ -144,8 +161,7 @@ pub enum Write {
     GiveUp(Range<Offset>),
     /// The log now ends here, which may be further than before.
     Cut(Offset),
-    /// Replace the memo. An unproven node has none, and leaves its head instead.
-    Remember(Option<Box<Memo>>, Option<Head>),
+    Remember(Box<Remembrance>),
     /// Write the metadata so that it outlives the loss of any one copy.
     Save(Box<Record>),
     /// Write one copy, for nothing depends on it yet. With `refresh`, W has passed since any other was written,

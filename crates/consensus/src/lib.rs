@@ -20,16 +20,16 @@ mod rng;
 mod rounds;
 mod ruling;
 mod seats;
+mod stays;
 mod strain;
 mod stride;
 mod survey;
 #[cfg(test)]
 mod tests;
 mod unreadable;
-mod whereabouts;
 
 pub use config::Config;
-pub use durable::{Found, Memo, Promises, Record, Remembered, Write};
+pub use durable::{Found, Memo, Promises, Record, Remembered, Remembrance, Write};
 pub use event::{Event, Task};
 pub use identity::{Batch, Hash, Head, Identity, Index, Offset, Rank, Reign, Run, Term};
 pub use log::{Chain, Checkpoint, Holdings, Leftovers, Log, Manifest, Pieces, Ruling, Stage};
@@ -40,8 +40,8 @@ pub use permits::{Serial, Trios};
 pub use rng::Rng;
 pub use ruling::{Salvage, Testimony, next_era, salvage};
 pub use seats::Seats;
+pub use stays::Stays;
 pub use survey::{Grounds, Loss, LossCause};
-pub use whereabouts::MachineId;
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

@@ -4,8 +4,9 @@ use crate::durable::Halt;
 use crate::permits::Drops;
 use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
+use crate::stays::Presence;
 use crate::survey::{Answer, Loss};
-use crate::{Batch, Chain, Identity, Index, MachineId, Member, Members, Offset, Rank, Reign, Ruling, Term};
+use crate::{Batch, Chain, Identity, Index, Member, Members, Offset, Rank, Reign, Ruling, Term};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -15,8 +16,8 @@ pub struct Message {
     pub(crate) claim: Claim,
     /// R7: whoever counts this node's word must first stop counting a machine that this node knows is replaced.
     pub(crate) moves: Moves,
-    /// R6: left out while the sender relies on a memo that may be stale.
-    pub(crate) machine: Option<MachineId>,
+    /// R6: so that peers can tell whether a memo that the sender left behind has become stale.
+    pub(crate) presence: Presence,
     pub(crate) era: Reign,
     pub(crate) term: Term,
     pub(crate) body: Body,

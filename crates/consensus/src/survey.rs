@@ -4,7 +4,7 @@
 
 use crate::permits::Trios;
 use crate::seats::Moves;
-use crate::whereabouts::Whereabouts;
+use crate::stays::{self, Stays};
 use crate::{
     Chain, Checkpoint, Config, Head, Holdings, Identity, Index, Leftovers, MAX_MEMBERS, Member, Members,
     Offset, PerMember, Pieces, Rank, Run,
@@ -32,7 +32,7 @@ pub struct Answer {
     pub trim: Identity,
     pub commit: Identity,
     pub seats: Moves,
-    pub whereabouts: Whereabouts,
+    pub stays: Stays,
 }
 
 impl Answer {
@@ -136,7 +136,10 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
     let best = Chain::piece_together(trim, runs());
     let end = best.end();
     let floors = who(answers, |answer| answer.floor > end.rank() || answer.commit.rank() > end.rank());
-    let heads = config.everyone().filter(|member| head_of(member, answers) > Head::of(end));
+    let answer_of = |member: Member| answers[member].as_ref().expect("everyone has answered");
+    let loans = stays::believable_loans(config, |member| &answer_of(member).stays);
+    let head_of = |member| answer_of(member).head.min(loans[member].unwrap_or(Head::OPEN_ENDED));
+    let heads = config.everyone().filter(|member| head_of(member) > Head::of(end));
     if !floors.is_empty() || heads.len() >= config.majority() {
         let resumes = runs().map(|run| run.after.index).filter(|&after| after > end.index).min();
         let finished = all().map(|answer| answer.floor.index).max().filter(|&floor| floor > end.index);
@@ -171,13 +174,6 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
             cause: LossCause::Checkpoints,
         }),
     }
-}
-
-/// R6: a head that was taken from a memo is no bound if the member has been heard from another machine.
-fn head_of(member: Member, answers: &PerMember<Option<Answer>>) -> Head {
-    let is_sound =
-        |own: &&Answer| who(answers, |peer| peer.whereabouts.belies(member, &own.whereabouts)).is_empty();
-    answers[member].as_ref().filter(is_sound).map_or(Head::OPEN_ENDED, |answer| answer.head)
 }
 
 fn who(answers: &PerMember<Option<Answer>>, test: impl Fn(&Answer) -> bool) -> Members {

@@ -2,7 +2,7 @@
 
 use crate::envelope::{self, Purpose};
 use crate::{ClusterId, Memory};
-use caulk_consensus::{Head, Memo, Remembered};
+use caulk_consensus::{Head, Remembered, Remembrance};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -14,9 +14,7 @@ pub struct Note {
     /// The disk's run id until the new one has been written there. A crash in between must not look like a
     /// change of disk.
     pub previous_run: Option<u64>,
-    pub memo: Option<Memo>,
-    /// The most that an unproven node may have acknowledged.
-    pub head: Option<Head>,
+    pub kept: Remembrance,
 }
 
 impl Note {
@@ -31,12 +29,13 @@ impl Note {
 
     /// What this says of a disk whose metadata has `run`.
     pub fn about(self, run: Option<u64>) -> Remembered {
-        if self.is_of(run) { Remembered::ThisDisk(self.memo) } else { Remembered::AnotherDisk(self.memo) }
+        let disk = if self.is_of(run) { Remembered::ThisDisk } else { Remembered::AnotherDisk };
+        disk(self.kept.memo)
     }
 
     /// The head that a node left in mid-recovery, if that was on a disk whose metadata has `run`.
     pub fn head_of(&self, run: Option<u64>) -> Option<Head> {
-        self.head.filter(|_| self.is_of(run))
+        self.kept.head.filter(|_| self.is_of(run))
     }
 
     fn is_of(&self, run: Option<u64>) -> bool {

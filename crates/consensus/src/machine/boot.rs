@@ -2,10 +2,9 @@
 
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
 use crate::permits::{Permits, Serial, Trios};
-use crate::whereabouts::{Arrival, Sighting};
 use crate::{
     Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
-    Task, Term, Time,
+    Stays, Task, Term, Time,
 };
 
 impl Consensus {
@@ -26,17 +25,14 @@ impl Consensus {
         // With no record, the log that was trimmed would look lost. An entry that names a trim point may
         // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
         let trim = if found.record.is_some() { record.trim } else { found.trim };
-        let lent_head = lent_head(&found, &remembered);
-        let head = lent_head.unwrap_or_else(|| head(&config, &found, &record, &remembered));
-
+        let head = head(&config, &found, &record, &remembered);
         let saved_head = if found.record.is_some() { head_to_save(&record, &remembered) } else { head };
         // A wiped node that remembers a term is not one that `caulk init` may found afresh.
-        let remembered_term = match &remembered {
-            Remembered::AnotherDisk(Some(memo)) => memo.promises.term,
-            _ => Term::default(),
+        let remembered_term = remembered.of_another_disk().map_or(Term::default(), |memo| memo.promises.term);
+        let stays = match &remembered {
+            Remembered::ThisDisk(_) if own_record && !found.moved => found.stays.clone(),
+            _ => borrow_head(&config, &found, &remembered),
         };
-
-        let has_memo = matches!(remembered, Remembered::AnotherDisk(Some(_)));
 
         let (memo, why) = match remembered {
             _ if displaced => (None, "its disk was last used at another address"),
@@ -54,19 +50,11 @@ impl Consensus {
             },
         };
         let mut rng = Rng::new(seed);
-        let mut promises = match &memo {
+        let promises = match &memo {
             Some(memo) => memo.promises.clone(),
             None if own_record => record.promises,
             None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
         };
-        if found.record.is_none() {
-            promises.whereabouts.arrival = match lent_head {
-                Some(head) => Some(Arrival::Lent(Sighting { machine: config.machine, term: head.term })),
-                None => (!has_memo).then_some(Arrival::Unheard),
-            };
-        } else if found.moved && memo.is_none() {
-            promises.whereabouts.arrival.get_or_insert(Arrival::Unheard);
-        }
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 
         // Until the new run id is beyond a lying disk's reach, the old machine's memo could pass for current.
@@ -79,7 +67,7 @@ impl Consensus {
             drops: Default::default(),
             fresh_drop: None,
             seats: promises.seats,
-            whereabouts: promises.whereabouts,
+            stays: stays.unwrap_or_else(|| Stays::begin(&mut rng)),
             halted: promises.halted,
             fenced_for: None,
             inventory: Default::default(),
@@ -171,25 +159,28 @@ impl Consensus {
 /// its mark: the node did finish writing that entry, and may be the only one left that can say so.
 fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
     let has_some_of = |memo: &Memo| found.holdings.runs().iter().any(|run| memo.chain.overlap(run).is_some());
-    match remembered {
-        Remembered::AnotherDisk(Some(memo)) if has_some_of(memo) => {
-            Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) }
-        }
+    match remembered.of_another_disk() {
+        Some(memo) if has_some_of(memo) => Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) },
         _ => Record::founding(&[]),
     }
 }
 
-/// A disk that cannot tell where its log ended may take the memo's word for it.
-fn lent_head(found: &Found, remembered: &Remembered) -> Option<Head> {
-    let Remembered::AnotherDisk(Some(memo)) = remembered else { return None };
-    (found.record.is_none() && found.head.term == Head::OPEN_ENDED.term).then(|| Head::of(memo.chain.end()))
+/// A disk that cannot tell where its log ended may offer the memo's word for it, for its peers to confirm.
+///
+/// They could not if the member can have been proven elsewhere without asking them: by an honest disk, or, if it
+/// has never had an entry, by a second `caulk init`.
+fn borrow_head(config: &Config, found: &Found, remembered: &Remembered) -> Option<Stays> {
+    let is_open_ended = found.record.is_none() && found.head.term == Head::OPEN_ENDED.term;
+    let end = remembered.of_another_disk().map(|memo| memo.chain.end());
+    let may_borrow = is_open_ended && !config.fsync_window.is_zero() && end != Some(Identity::GENESIS);
+    found.stays.clone().filter(|_| may_borrow)?.on_loan(end.map(Head::of))
 }
 
 /// The highest entry that this node may have acknowledged.
 fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> Head {
     let on_disk = found.head.max(Head::of(record.to_mark.end())).max(record.head.unwrap_or_default());
-    match remembered {
-        Remembered::AnotherDisk(Some(memo)) => on_disk.max(Head::of(memo.chain.end())),
+    match remembered.of_another_disk() {
+        Some(memo) => on_disk.max(Head::of(memo.chain.end())),
         _ if config.fsync_window.is_zero() && config.size > 1 && found.record.is_none() => Head::OPEN_ENDED,
         _ => on_disk,
     }
@@ -197,10 +188,7 @@ fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered
 
 /// What the next boot could not work out again from the mark and the tail. The rest may come from a read error that passes.
 fn head_to_save(record: &Record, remembered: &Remembered) -> Head {
-    let remembered_end = match remembered {
-        Remembered::AnotherDisk(Some(memo)) => Some(Head::of(memo.chain.end())),
-        _ => None,
-    };
+    let remembered_end = remembered.of_another_disk().map(|memo| Head::of(memo.chain.end()));
     record.head.max(remembered_end).unwrap_or_default()
 }
 

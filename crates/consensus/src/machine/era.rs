@@ -6,7 +6,7 @@ use crate::message::{Body, Note};
 use crate::permits::{Permits, Serial, Trios};
 use crate::ruling::TERM_JUMP;
 use crate::seats::Admission;
-use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Term, Testimony, Time, Write};
+use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Stays, Term, Testimony, Time, Write};
 
 /// For `caulk recover`.
 impl Consensus {
@@ -118,6 +118,10 @@ impl Consensus {
         (self.term, self.vote, self.halted) = (self.term.max(ruling.era.term), Vote::Spent, None);
         self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
+        // A ruling proves members with no survey, so what was heard of them before it says nothing (R6).
+        if self.stays.lent_head_mut().is_none_or(|lent| lent.term < ruling.era.term) {
+            self.stays = Stays::begin(&mut self.rng);
+        }
         self.retention = Retention::new(self.now);
         self.forget_reported_losses();
         self.raise_seats(ruling.seats.clone());

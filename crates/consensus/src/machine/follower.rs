@@ -131,6 +131,9 @@ impl Consensus {
             if *head != Head::OPEN_ENDED {
                 *head = chain.highest_within(*head);
             }
+            if let Some(lent) = self.stays.lent_head_mut() {
+                *lent = chain.highest_within(*lent);
+            }
             (*saved_head, self.refilling, self.term_may_be_old) = (*head, Head::of(chain.end()), false);
         }
         let claimed = self.log.adopt(chain, trim);

@@ -20,8 +20,8 @@ use crate::permits::{Drops, Permits};
 use crate::rounds::{Round, Rounds};
 use crate::ruling::Inventory;
 use crate::seats::{Admission, Moves};
+use crate::stays::{Presence, Stays};
 use crate::strain::Strain;
-use crate::whereabouts::{Sighting, Whereabouts};
 use crate::{
     Config, Event, Head, Identity, Log, Loss, Member, Members, Message, PerMember, Reign, Rng, Ruling, Seats,
     Term, Time,
@@ -46,7 +46,7 @@ pub struct Consensus {
     drops: PerMember<Drops>,
     fresh_drop: Option<FreshDrop>,
     seats: Seats,
-    whereabouts: Whereabouts,
+    stays: Stays,
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
     fenced_for: Option<Reign>,
@@ -148,7 +148,6 @@ impl Consensus {
         self.peers[from].heard_at = Some(now);
         self.peers[from].seat_used_at = Some(now);
         self.raise_seats(message.moves);
-        let sighting = message.machine.map(|machine| Sighting { machine, term: message.term.max(self.term) });
         match message.body {
             Body::Request { round, stamp, request } => {
                 if let Request::Survey { recovery, .. } = request
@@ -159,14 +158,14 @@ impl Consensus {
                 if stamp != self.rounds.stamp() {
                     return self.send(from, Body::Stale(self.rounds.stamp()));
                 }
-                self.sight(from, sighting, matches!(request, Request::Survey { .. }));
+                self.hear(from, message.presence);
                 if let Some(reply) = self.on_request(from, message.term, request) {
                     self.reply(from, round, reply);
                 }
             }
             Body::Stale(stamp) if self.rounds.learn_stamp(from, stamp) => self.new_round(),
             Body::Reply { round, reply } if round == self.rounds.round() => {
-                self.sight(from, sighting, false);
+                self.hear(from, message.presence);
                 self.on_reply(from, message.term, reply);
             }
             Body::Stale(_) | Body::Reply { .. } => {}
@@ -295,13 +294,10 @@ impl Consensus {
         self.strain.delay(self.now).max(self.config.heartbeat_interval)
     }
 
-    /// R6. Only a message with the right stamp or round counts: any other may be an old one, from a machine that
-    /// the peer has left. A survey may be the last that this node hears of it, so that is saved with its term.
-    fn sight(&mut self, peer: Member, sighting: Option<Sighting>, is_survey: bool) {
-        let Some(sighting) = sighting else { return };
-        let before = is_survey.then(|| self.whereabouts.clone());
-        if self.whereabouts.hear(peer, sighting) || before.is_some_and(|before| before != self.whereabouts) {
-            self.out.save();
+    /// R6. Only for a message with the right stamp or round: any other may be from a stay that has ended.
+    fn hear(&mut self, peer: Member, presence: Presence) {
+        if self.stays.hear(peer, presence) {
+            self.out.remember();
         }
     }
 
@@ -311,6 +307,8 @@ impl Consensus {
 
     fn on_request(&mut self, from: Member, term: Term, request: Request) -> Option<Reply> {
         match request {
+            // A disk that has just moved could forget having been here, and with that what it has heard (R6).
+            Request::Survey { .. } if !self.is_proven() && self.now < self.quiet_until => None,
             Request::Survey { loss, .. } => {
                 self.peers[from].loss = loss.map(|loss| (loss, self.now + self.config.election_timeout * 3));
                 self.remind_of_drops(from);
@@ -487,7 +485,7 @@ impl Consensus {
         Message {
             claim: self.seats.claim(self.config.me, &self.config.address),
             moves: self.seats.moves(self.config.everyone()),
-            machine: self.whereabouts.head_lent_by().is_none().then_some(self.config.machine),
+            presence: self.stays.presence(),
             era: self.era(),
             term: self.term,
             body,

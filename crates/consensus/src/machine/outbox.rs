@@ -3,7 +3,8 @@
 
 use super::{Consensus, Standing};
 use crate::{
-    Chain, Checkpoint, Event, Head, Member, Memo, Message, Promises, Record, Stage, Task, Time, Write,
+    Chain, Checkpoint, Event, Head, Member, Memo, Message, Promises, Record, Remembrance, Stage, Task, Time,
+    Write,
 };
 use std::collections::VecDeque;
 
@@ -57,7 +58,7 @@ impl Consensus {
             if self.out.record_is_stale {
                 self.save_now();
             } else if std::mem::take(&mut self.out.memo_is_stale) {
-                self.out.write(Write::Remember(self.memo(), self.unproven_head()));
+                self.remember_now();
             }
         }
         let write = self.out.writes.pop_front()?;
@@ -102,7 +103,7 @@ impl Consensus {
     /// Queues the memo and the metadata as they are now, for when a later write must not overtake them.
     pub(super) fn save_now(&mut self) {
         (self.out.memo_is_stale, self.out.record_is_stale) = (false, false);
-        self.out.write(Write::Remember(self.memo(), self.unproven_head()));
+        self.remember_now();
         self.out.write(Write::Save(self.record()));
         self.retention.saved(self.now, &self.config);
     }
@@ -110,7 +111,7 @@ impl Consensus {
     /// The memo goes first: after a crash, its chain must have all that the metadata calls committed.
     pub(super) fn mark_now(&mut self, refresh: bool) {
         if std::mem::take(&mut self.out.memo_is_stale) || self.out.record_is_stale {
-            self.out.write(Write::Remember(self.memo(), self.unproven_head()));
+            self.remember_now();
         }
         self.out.write(Write::Mark { record: self.record(), refresh });
     }
@@ -141,10 +142,11 @@ impl Consensus {
         })
     }
 
-    fn memo(&self) -> Option<Box<Memo>> {
+    fn remember_now(&mut self) {
         let memo =
             || Memo { promises: self.promises(), chain: self.log.chain().clone(), trim: self.log.trim() };
-        self.is_proven().then(memo).map(Box::new)
+        let (memo, head, stays) = (self.is_proven().then(memo), self.unproven_head(), self.stays.clone());
+        self.out.write(Write::Remember(Box::new(Remembrance { memo, head, stays })));
     }
 
     fn promises(&self) -> Promises {
@@ -154,7 +156,6 @@ impl Consensus {
             permits: self.permits.held(),
             serial: self.permits.serial(),
             seats: self.seats.clone(),
-            whereabouts: self.whereabouts.clone(),
             halted: self.halted,
             ruling: self.ruling.clone(),
         }

@@ -6,9 +6,9 @@ use crate::message::Request;
 use crate::permits::{Permits, Serial, Trios};
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
-use crate::whereabouts::Arrival;
 use crate::{
-    Chain, Event, Grounds, Head, Identity, Loss, Member, Members, Offset, PerMember, Rng, Seats, Term, Time,
+    Chain, Event, Grounds, Head, Identity, Loss, Member, Members, Offset, PerMember, Rng, Seats, Stays, Term,
+    Time,
 };
 
 pub struct Recovery {
@@ -125,7 +125,7 @@ impl Consensus {
             trim: self.log.trim(),
             commit: self.log.commit(),
             seats: self.seats.all(self.config.everyone()),
-            whereabouts: self.whereabouts.clone(),
+            stays: self.stays.clone(),
         }
     }
 
@@ -147,6 +147,7 @@ impl Consensus {
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
+        self.stays = Stays::begin(&mut self.rng);
         self.quiet_until = self.now + self.config.fsync_window;
         self.resign("its seat has moved");
         self.new_stamp();
@@ -256,12 +257,7 @@ impl Consensus {
         let Some(recovery) = &mut self.recovery else { return };
         let Some(survey) = recovery.survey.take() else { return };
         (recovery.loss, recovery.waiting_for, recovery.since) = (None, None, self.now);
-        // Those who answered have saved where this node is, and must be past forgetting it (R6).
-        if !std::mem::replace(&mut recovery.has_target, true)
-            && self.whereabouts.arrival == Some(Arrival::Unheard)
-        {
-            self.quiet_until = self.quiet_until.max(self.now + self.config.fsync_window);
-        }
+        recovery.has_target = true;
         let (mark, head) = self.mark_and_head();
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);
@@ -295,7 +291,7 @@ impl Consensus {
     /// Step 4.
     fn finish_recovery(&mut self) {
         (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, Head::default());
-        self.whereabouts.arrival = None;
+        self.stays.end_loan();
         if !self.seats.is_known(self.config.me) {
             // Every copy of the seats is gone, so each member is taken to be where it is.
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);

@@ -5,7 +5,7 @@ use crate::message::{Body, Note};
 use crate::permits::Trios;
 use crate::{
     Checkpoint, Condition, Config, Consensus, Found, Head, Member, Memo, Message, Record, Remembered, Seats,
-    Stage, Term, Time, Write,
+    Stage, Stays, Term, Time, Write,
 };
 
 /// A disk with three entries and nothing wrong.
@@ -14,6 +14,7 @@ fn disk() -> Found {
     (record.promises.term, record.to_mark, record.holdings) = (Term(1), chain(3), holdings(&[1, 2, 3]));
     Found {
         unnamed: Vec::new(),
+        stays: Some(Stays::founding()),
         holdings: record.holdings.clone(),
         leftovers: Default::default(),
         record: Some(record),
@@ -61,7 +62,7 @@ fn tell_of_moves(node: &mut Consensus, addresses: &[&str]) {
     let message = Message {
         claim: seats.claim(n2, "n2"),
         moves: Vec::new(),
-        machine: None,
+        presence: Stays::founding().presence(),
         era: node.era(),
         term: Term(1),
         body,
@@ -97,10 +98,18 @@ fn metadata_that_is_not_this_nodes_last_word_means_all_permits() {
 }
 
 #[test]
-fn a_wiped_disk_is_open_ended_unless_the_memo_says_where_its_log_ended() {
+fn a_wiped_disk_is_open_ended_and_has_its_memos_head_only_on_loan() {
     let wiped = || Found { record: None, holdings: holdings(&[]), head: Head::OPEN_ENDED, ..disk() };
-    assert_eq!(saved(&mut boot(wiped(), Remembered::Nothing)).head, Some(Head::OPEN_ENDED));
-    assert_eq!(head(&boot(wiped(), Remembered::AnotherDisk(memo(3)))), Head::of(e(3)));
+    let start = |config, remembered| {
+        let mut node = boot_with(config, wiped(), remembered);
+        assert_eq!((head(&node), saved(&mut node).head), (Head::OPEN_ENDED, Some(Head::OPEN_ENDED)));
+        node.testimony(None).answer.stays.lent_head_mut().copied()
+    };
+    let honest = Config { fsync_window: Time::ZERO, ..config(5) };
+    assert_eq!(start(config(5), Remembered::AnotherDisk(memo(3))), Some(Head::of(e(3))));
+    assert_eq!(start(config(5), Remembered::AnotherDisk(None)), None);
+    assert_eq!(start(config(5), Remembered::AnotherDisk(memo(0))), None);
+    assert_eq!(start(honest, Remembered::AnotherDisk(memo(3))), None);
 }
 
 #[test]

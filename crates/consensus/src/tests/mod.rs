@@ -14,7 +14,6 @@ fn config(size: usize) -> Config {
     Config {
         me: Member::new(0),
         size,
-        machine: crate::MachineId(1),
         address: "n1".into(),
         fsync_window: Duration::from_secs(2),
         strict_recovery: false,

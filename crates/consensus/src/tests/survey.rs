@@ -16,7 +16,7 @@ fn holding(intact: &[u64]) -> Answer {
         permits: Trios::default(),
         holdings: holdings(intact),
         leftovers: Default::default(),
-        whereabouts: Default::default(),
+        stays: Default::default(),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
         loaded: false,

@@ -5,7 +5,7 @@
 //! | `setup` | what a seed switches on |
 //! | `world`, `process`, `host`, `network` | how time passes, and how a node is fed |
 //! | `mishap`, `faults` | what can go wrong |
-//! | `schedule`, `liveness` | when it does, and what the cluster owes once it has stopped |
+//! | `schedule`, `wandering`, `liveness` | when it does, and what the cluster owes once it has stopped |
 //! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
 //! | `clients` | what the answers must be |
 //! | `moving`, `ruling`, `aftermath` | what an operator does: replace a machine, or rule on a refusal |
@@ -35,6 +35,7 @@ mod setup;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod wandering;
 mod world;
 
 pub use campaign::{Args, Report, run};
@@ -84,6 +85,7 @@ fn play(seed: u64, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
         world.tally.add("steps under faults", world.steps);
         // Chosen without the dice, so that it adds to the other seeds and changes none of them.
         match seed % 32 {
+            13 | 29 => world.wander_and_wipe()?,
             14 => world.tear_repairs()?,
             15 | 31 => world.destroy_newest_commit()?,
             _ => {}

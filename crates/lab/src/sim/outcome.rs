@@ -24,6 +24,7 @@ pub enum Excuse {
     DroppedAndDestroyed,
     FinishedEntryGone,
     TailsUnknown,
+    MemosUnconfirmed,
     OldMetadata,
     TornWithoutMark,
     MarkCameBack,
@@ -46,6 +47,9 @@ impl Excuse {
             }
             Excuse::TailsUnknown => {
                 "refused because a majority lost both their memos and the ends of their logs"
+            }
+            Excuse::MemosUnconfirmed => {
+                "refused because a majority lost the ends of their logs, and their memos might be stale"
             }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"

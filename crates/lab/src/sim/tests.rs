@@ -35,6 +35,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "seeds with three members",
         "trims",
         "watch events checked",
+        "wipes of a quorum whose members had moved",
     ];
     marks.iter().for_each(|mark| assert!(report.tally.contains_key(mark), "there were no {mark}"));
     assert!(report.correct_refusals > 0);

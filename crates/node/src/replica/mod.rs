@@ -266,6 +266,7 @@ impl Replica {
                 if let Occasion::Founding(_, addresses) = occasion {
                     let record = Record::founding(addresses);
                     boot.remembered = Consensus::founding_memo(&record);
+                    boot.found.stays = Some(consensus::Stays::founding());
                     (boot.found.record, boot.found.moved) = (Some(record), false);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
@@ -314,7 +315,6 @@ impl Context {
             me: config.me,
             size: config.names.len(),
             address: config.address.clone(),
-            machine: consensus::MachineId(self.machine.memory.machine() as u32),
             fsync_window: config.fsync_window,
             strict_recovery: config.strict_recovery,
             heartbeat_interval: config.heartbeat_interval,

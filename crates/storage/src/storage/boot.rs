@@ -80,6 +80,7 @@ impl Storage {
         let copied = newest.is_some_and(|copy| copy.copied);
         // A copy has its original's run id, and a disk that ran elsewhere may have forgotten the one that it got there.
         let noted_head = note.as_ref().filter(|_| !copied && !moved).and_then(|note| note.head_of(last_run));
+        let stays = note.as_ref().map(|note| note.kept.stays.clone());
         let remembered = note.map_or(Remembered::Nothing, |note| note.about(last_run));
         let record = newest.as_ref().map(|copy| &copy.metadata.record);
 
@@ -104,7 +105,7 @@ impl Storage {
                 settings.may_lie,
             ),
             checkpoints: Checkpoints::new(disk, cluster),
-            note: Note { cluster, member, run, previous_run, memo: None, head: None },
+            note: Note { cluster, member, run, previous_run, kept: Default::default() },
             condemned: files
                 .iter()
                 .map(|(name, _)| name.clone())
@@ -154,6 +155,7 @@ impl Storage {
             trim: scan.trim,
             checkpoints,
             unnamed,
+            stays,
             record: record.cloned(),
         };
         let (damage, blemishes) = (scan.findings.holes, bad_copies + scan.findings.smudges.len());

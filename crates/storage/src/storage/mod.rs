@@ -58,7 +58,7 @@ impl Storage {
 
     /// Where the last memo said that the log ends. Nothing past that has been acknowledged.
     pub fn remembered_end(&self) -> Option<Identity> {
-        self.note.memo.as_ref().map(|memo| memo.chain.end())
+        self.note.kept.memo.as_ref().map(|memo| memo.chain.end())
     }
 
     pub fn bytes_set_aside(&self) -> u64 {
@@ -147,9 +147,9 @@ impl Storage {
                 self.deletable_to = self.deletable_to.min(end);
                 self.log.cut(end)?;
             }
-            Write::Remember(memo, head) => {
+            Write::Remember(kept) => {
                 self.log.sync()?;
-                (self.note.memo, self.note.head) = (memo.map(|memo| *memo), head);
+                self.note.kept = *kept;
                 self.note.store(memory)?;
             }
             Write::Save(record) => {

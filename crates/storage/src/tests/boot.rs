@@ -5,7 +5,7 @@ use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, open, reopen, settings};
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
 use crate::{Disk, Effort, OpenError, Settings, Storage, verify};
-use caulk_consensus::{Batch, Head, Identity, Remembered, Run, Trios, Write};
+use caulk_consensus::{Batch, Head, Identity, Remembered, Remembrance, Run, Trios, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::sync::Arc;
@@ -77,7 +77,7 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
     let mut start = |disk: &TestDisk, seed| {
         let opened = Storage::open(Arc::new(disk.clone()), &mut node.memory, settings(), seed, None);
         let mut boot = opened.unwrap().unwrap();
-        for write in [Write::Remember(None, None), Write::Save(Box::new(node.record.clone()))] {
+        for write in [Write::Remember(Box::default()), Write::Save(Box::new(node.record.clone()))] {
             boot.storage.write(write, &mut node.memory).unwrap();
         }
         boot.remembered
@@ -91,7 +91,8 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
 fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
     let mut node = filled(1);
     let end = node.record.to_mark.end();
-    node.write(Write::Remember(None, Some(Head::of(end)))).unwrap();
+    let kept = Remembrance { head: Some(Head::of(end)), ..Remembrance::default() };
+    node.write(Write::Remember(Box::new(kept))).unwrap();
     node.harm(end.end..end.end + BLOCK, |bytes| bytes.fill(0));
     let crashed = Storage::open(Arc::new(node.disk.clone()), &mut node.memory, settings(), 2, None);
     assert_eq!(crashed.unwrap().unwrap().found.head, Head::of(end));

@@ -439,6 +439,19 @@ impl Oracle {
         });
         let unsure: Vec<_> = unsure.collect();
         let excuse = unsure.iter().find_map(|known| known.end_blurred).unwrap_or(Excuse::OldMetadata);
-        (unsure.len() >= self.setup.majority()).then_some(excuse)
+        if unsure.len() >= self.setup.majority() {
+            return Some(excuse);
+        }
+        let hidden = nodes().filter(|known| known.end_hidden || known.end_blurred.is_some());
+        (hidden.count() >= self.setup.majority() && !self.memos_can_be_confirmed())
+            .then_some(Excuse::MemosUnconfirmed)
+    }
+
+    /// Whether the members can tell that none of them has run on another machine. A disk that is declared honest
+    /// can do that without asking anyone, and so can a lone member.
+    fn memos_can_be_confirmed(&self) -> bool {
+        let has_memory = |member| !self.nodes[member].memo_lost && self.nodes[member].proven_end.index.0 > 0;
+        let is_heard = self.setup.size() > 1 && !self.setup.trusts_disks();
+        is_heard && self.all_remember_the_founding && self.setup.everyone().iter().all(has_memory)
     }
 }

@@ -46,6 +46,8 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
+    /// Every member is where it was founded, and has never had to take its peers' word for its past.
+    all_remember_the_founding: bool,
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
@@ -122,6 +124,7 @@ impl Oracle {
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
+            all_remember_the_founding: true,
             highest_trim_heard: Index(0),
             trim_without_metadata: Identity::GENESIS,
             tally: Tally::default(),
@@ -239,6 +242,7 @@ impl Oracle {
         }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
+            self.all_remember_the_founding &= !known.unproven && status.counters.recoveries == 0;
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();

@@ -1,0 +1,83 @@
+//! Members that wander between machines, and come back wiped to memos that are no longer true (R6).
+//!
+//! Random faults almost never line this up: a reader found six ways to rewrite history here that ten million
+//! crashes had not.
+
+use super::dice::{Dice, union};
+use super::mishap::{Blow, Injury};
+use super::outcome::Check;
+use super::process::Deed;
+use super::trace::note;
+use super::world::World;
+use crate::disk::Remains;
+use caulk_consensus::{Member, Members};
+use std::time::Duration;
+
+impl World {
+    /// A few members move, out of sight of some others. Then all that hold the newest commit are wiped.
+    pub fn wander_and_wipe(&mut self) -> Check {
+        note!(self, Story, "== members wander");
+        self.calm();
+        self.start_all(self.setup.everyone())?;
+        self.run_for(self.patience())?;
+        let mut group = self.rng.subset(self.setup.everyone(), self.setup.majority());
+        let mut away = Members::default();
+        for _ in 0..self.rng.pick(&[1, 1, 2, 3, 3, 6]) {
+            let Some(member) = self.rng.one_of(group) else { break };
+            let onlookers = self.rng.pick(&[0, 0, 1, 1, 4]);
+            let onlookers = self.rng.subset(self.setup.everyone().except(group), onlookers);
+            self.wander(member, union(group, onlookers))?;
+            away = if away.contains(member) { away.without(member) } else { away.with(member) };
+            if self.rng.percent(15) {
+                group = self.rng.subset(self.setup.everyone().without(member), group.len() - 1).with(member);
+            }
+        }
+        self.calm();
+        self.network.isolate(group, self.setup.everyone());
+        self.start_all(self.setup.everyone())?;
+        self.run_for(self.patience())?;
+        if self.run_until(self.patience(), |_, deed| deed == Deed::Committed)?.is_none() {
+            return Ok(());
+        }
+        self.wipe_newest_commit(away)
+    }
+
+    /// Restarts `member` on its other machine, and lets it recover among `group`.
+    fn wander(&mut self, member: Member, group: Members) -> Check {
+        self.calm();
+        self.network.isolate(group, self.setup.everyone());
+        self.strike(member, Blow::Crash)?;
+        self.move_disk(member);
+        if self.rng.percent(40) {
+            self.injure(member, Injury::Wipe);
+        }
+        self.start_all(self.setup.everyone())?;
+        self.run_until(self.patience(), |doer, deed| doer == member && deed == Deed::Recovered)?;
+        if let Some(witness) = self.rng.one_of(group.without(member)).filter(|_| self.rng.percent(30)) {
+            let blow = self.draw_blow();
+            self.strike(witness, blow)?;
+            self.start_all(self.setup.everyone())?;
+            self.run_for(self.patience())?;
+        }
+        Ok(())
+    }
+
+    fn wipe_newest_commit(&mut self, away: Members) -> Check {
+        note!(self, Story, "== every copy of {:?} is to be wiped", self.oracle.newest_commit());
+        self.tally.add("wipes of a quorum whose members had moved", 1);
+        self.setup.hazards.spare_last_copy = false;
+        let everyone = self.setup.everyone();
+        everyone.iter().for_each(|member| self.network.isolate(Members::default().with(member), everyone));
+        for member in self.oracle.holders_of_newest_commit().iter() {
+            let is_away = away.contains(member);
+            let power_loss = Blow::PowerLoss { forget: Duration::ZERO, remains: Remains::Nothing };
+            let blow = if self.rng.percent(if is_away { 10 } else { 40 }) { power_loss } else { Blow::Crash };
+            self.strike(member, blow)?;
+            if self.rng.percent(if is_away { 90 } else { 50 }) {
+                self.move_disk(member);
+            }
+            self.injure(member, Injury::Wipe);
+        }
+        Ok(())
+    }
+}
