@@ -131,9 +131,10 @@ impl Front {
     }
 
     async fn converse(self: &Arc<Self>, stream: Box<dyn Stream>, standing: Standing, offer: Offer) {
+        let calls = self.service.for_connection();
         let service = hyper::service::service_fn(|request| {
-            let front = self.clone();
-            async move { Ok::<_, Infallible>(front.answer(request, standing, offer).await) }
+            let (front, calls) = (self.clone(), calls.clone());
+            async move { Ok::<_, Infallible>(front.answer(request, &calls, standing, offer).await) }
         });
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         // How a client leaves is its own business.
@@ -150,6 +151,7 @@ impl Front {
     async fn answer(
         &self,
         request: Request<Incoming>,
+        calls: &client::Service,
         standing: Standing,
         offer: Offer,
     ) -> Response<client::Body> {
@@ -161,7 +163,7 @@ impl Front {
         } else if path.starts_with(admin::PREFIX) {
             Box::pin(admin::answer(&self.handle, standing, request)).await.map(Into::into)
         } else {
-            self.service.call(request).await
+            calls.call(request).await
         }
     }
 }

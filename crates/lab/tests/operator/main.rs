@@ -6,6 +6,7 @@ mod commands;
 mod monitoring;
 mod starting;
 mod tls;
+mod unread;
 
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, PROMISED_RECOVERY, poll, program};

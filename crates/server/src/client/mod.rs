@@ -27,6 +27,8 @@ pub struct Settings {
     pub max_request_bytes: usize,
     /// The most that all unanswered requests may hold together.
     pub max_held_bytes: usize,
+    /// Past this, large answers are dropped until clients have read some.
+    pub max_unread_bytes: usize,
     /// The most streaming calls that may be open at once, on all connections.
     pub max_streams: usize,
     /// A stream that requires a leader is cut after three of these without one.
@@ -38,13 +40,14 @@ impl Default for Settings {
         Settings {
             max_request_bytes: 3 << 19,
             max_held_bytes: 256 << 20,
+            max_unread_bytes: 1 << 30,
             max_streams: 65_536,
             election_timeout: Duration::from_secs(1),
         }
     }
 }
 
-/// Answers the HTTP requests of any number of connections.
+/// Answers HTTP requests.
 #[derive(Clone)]
 pub struct Service(Arc<Transports>);
 
@@ -55,6 +58,11 @@ pub fn service(handle: Handle, settings: Settings) -> Service {
 }
 
 impl Service {
+    /// The same service, with its own count of unread answers.
+    pub fn for_connection(&self) -> Service {
+        Service(Arc::new(self.0.for_connection()))
+    }
+
     pub async fn call<B>(&self, request: Request<B>) -> Response<Body>
     where
         B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,

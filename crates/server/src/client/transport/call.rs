@@ -1,5 +1,6 @@
 //! A call: its names, its function with the message types hidden, and its counters.
 
+use super::unread::Unread;
 use crate::client::api::{Answer, Port};
 use crate::meters::{Counter, Histogram};
 use bytes::{BufMut, Bytes};
@@ -18,7 +19,7 @@ const ASIDE_BYTES: usize = 1 << 20;
 static ASIDE_THREADS: Semaphore = Semaphore::const_new(4);
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
-pub type UnaryFn = Box<dyn Fn(Arc<Port>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
+pub type UnaryFn = Box<dyn Fn(Arc<Port>, Unread, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
 pub type StreamFn = Box<dyn Fn(Arc<Port>, Messages) -> Messages + Send + Sync>;
 
 pub struct Call {
@@ -48,8 +49,10 @@ impl Call {
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        let function = Function::Unary(Box::new(move |port, request| match decode(request) {
-            Ok(request) => function(port, request).and_then(encode_aside).boxed(),
+        let function = Function::Unary(Box::new(move |port, unread, request| match decode(request) {
+            Ok(request) => {
+                function(port, request).and_then(|response| encode_aside(response, unread)).boxed()
+            }
             Err(error) => future::err(error).boxed(),
         }));
         Call { name, paths, function, meters: Arc::default() }
@@ -130,9 +133,10 @@ pub(super) async fn aside<T: Send + 'static>(bytes: usize, work: impl FnOnce() -
     done.await.expect("a panic ends the process")
 }
 
-async fn encode_aside(response: impl Message + 'static) -> Answer<Bytes> {
+async fn encode_aside(response: impl Message + 'static, unread: Unread) -> Answer<Bytes> {
     let length = response.encoded_len();
-    aside(length, move || frame(response, length)).await
+    let charge = unread.admit(length)?;
+    aside(length, move || Ok(charge.carry(frame(response, length)?))).await
 }
 
 fn encode(response: impl Message) -> Answer<Bytes> {

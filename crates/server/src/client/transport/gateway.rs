@@ -6,6 +6,7 @@
 use super::body::{self, respond};
 use super::call::{Call, Function, Messages, PREFIX_BYTES, aside};
 use super::limits::{Claim, Reader};
+use super::unread::Unread;
 use super::{Body, Transports};
 use crate::client::api::{Answer, errors};
 use bytes::Bytes;
@@ -53,7 +54,7 @@ where
     B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
 {
     let call = route(&transports.calls, &request)?;
-    let method = descriptor(call);
+    let (method, unread) = (descriptor(call), transports.limits.unread.clone());
     let needs_leader = request.headers().get("grpc-metadata-hasleader").is_some_and(|value| value == "true");
     // Base64 makes a message a third longer.
     let (reader, limit) =
@@ -65,7 +66,7 @@ where
             let json =
                 aside(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
                     .await?;
-            return Ok(respond(StatusCode::OK, "application/json", json.into()));
+            return Ok(respond(StatusCode::OK, "application/json", unread.carry(json).into()));
         }
         Function::Stream(function) => {
             let (request, _) = only_object(reader, method.input(), MAX_STREAMED_OBJECT_BYTES).await?;
@@ -73,7 +74,7 @@ where
         }
         Function::Duplex(function) => (function, objects(reader, method.input())),
     };
-    streamed(transports.stream(function, call.start(), needs_leader, requests), method.output()).await
+    streamed(transports.stream(function, call.start(), needs_leader, requests), method.output(), unread).await
 }
 
 fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
@@ -136,11 +137,15 @@ where
 }
 
 /// Waits for the first response, so that a call that fails at once gets an HTTP status that says so.
-async fn streamed(mut responses: Messages, kind: MessageDescriptor) -> Answer<Response<Body>> {
+async fn streamed(
+    mut responses: Messages,
+    kind: MessageDescriptor,
+    unread: Unread,
+) -> Answer<Response<Body>> {
     let first = responses.next().await.transpose()?;
     let lines = stream::iter(first.map(Ok)).chain(responses.fuse()).map(move |response| {
         let line = response.and_then(|response| to_json(kind.clone(), response, [r#"{"result":"#, "}\n"]));
-        Frame::data(line.unwrap_or_else(|error| {
+        Frame::data(line.map(|line| unread.carry(line)).unwrap_or_else(|error| {
             let (code, http) = (error.code() as i32, http_status(&error).as_u16());
             let error =
                 json!({"code": code, "grpc_code": code, "http_code": http, "message": error.message()});
@@ -166,6 +171,7 @@ fn to_json(kind: MessageDescriptor, framed: Bytes, [before, after]: [&str; 2]) -
         .serialize_with_options(&mut serde_json::Serializer::new(&mut json), &options)
         .map_err(|error| Status::internal(error.to_string()))?;
     json.extend(after.as_bytes());
+    json.shrink_to_fit();
     Ok(json.into())
 }
 

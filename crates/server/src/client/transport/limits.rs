@@ -1,5 +1,6 @@
 //! Bounds on what clients can make the port hold, and the reading of requests within them.
 
+use super::unread::Unread;
 use crate::client::Settings;
 use crate::client::api::{Answer, errors};
 use bytes::Bytes;
@@ -13,11 +14,13 @@ use tonic::Status;
 /// As in etcd, a request that is only a little too large is still read, and refused in etcd's words.
 const OVERHEAD_BYTES: usize = 512 << 10;
 
+#[derive(Clone)]
 pub struct Limits {
     pub(super) request_bytes: usize,
     /// Nothing larger is even read.
     pub(super) message_bytes: usize,
     pub(super) election_timeout: Duration,
+    pub(super) unread: Unread,
     bytes: Arc<AtomicUsize>,
     streams: Arc<AtomicUsize>,
 }
@@ -28,6 +31,7 @@ impl Limits {
             request_bytes: settings.max_request_bytes,
             message_bytes: settings.max_request_bytes + OVERHEAD_BYTES,
             election_timeout: settings.election_timeout,
+            unread: Unread::new(settings.max_unread_bytes),
             bytes: Arc::new(settings.max_held_bytes.into()),
             streams: Arc::new(settings.max_streams.into()),
         }

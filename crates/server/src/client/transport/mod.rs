@@ -8,6 +8,7 @@ mod call;
 pub mod gateway;
 pub mod grpc;
 mod limits;
+mod unread;
 
 pub use body::{Body, json, text};
 pub use call::Call;
@@ -25,16 +26,23 @@ use tonic::Code;
 /// etcd's rule for streams that require a leader.
 const LEADERLESS_TIMEOUTS: u32 = 3;
 
+#[derive(Clone)]
 pub struct Transports {
     pub port: Arc<Port>,
     /// Searched in order. There are few, the busiest are first, and most differ in length.
-    pub calls: Vec<Call>,
+    pub calls: Arc<[Call]>,
     limits: Limits,
 }
 
 impl Transports {
     pub fn new(port: Arc<Port>, calls: Vec<Call>, limits: Limits) -> Transports {
-        Transports { port, calls, limits }
+        Transports { port, calls: calls.into(), limits }
+    }
+
+    pub fn for_connection(&self) -> Transports {
+        let mut transports = self.clone();
+        transports.limits.unread = self.limits.unread.for_another_connection();
+        transports
     }
 
     /// Returns a framed message.
@@ -52,7 +60,7 @@ impl Transports {
                 return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
             }
             tally.received(&request);
-            function(self.port.clone(), request).await
+            function(self.port.clone(), self.limits.unread.clone(), request).await
         }
         .await;
         tally.finish(&result);
@@ -66,6 +74,10 @@ impl Transports {
             Err(error) => (stream::once(async { Err(error) }).boxed(), None),
         };
         let responses = if needs_leader { self.while_led(responses) } else { responses };
+        let unread = self.limits.unread.clone();
+        let responses = responses.map(move |response| {
+            response.and_then(|response| Ok(unread.admit(response.len())?.carry(response)))
+        });
         stream::unfold(Some((responses, tally, claim)), |state| async {
             let (mut responses, tally, claim) = state?;
             match responses.next().await {
