@@ -9,11 +9,13 @@ pub mod compare;
 pub mod demo;
 pub mod disk;
 pub mod full_log;
+pub mod harm;
 pub mod history;
 pub mod load;
 pub mod node;
 pub mod page;
 pub mod rack;
+pub mod record;
 pub mod sim;
 pub mod usage;
 

@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, node, rack, sim};
+use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, harm, node, rack, record, sim};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -27,10 +27,12 @@ enum Command {
     CompareMerge(compare::MergeArgs),
     Demo(demo::Args),
     FullLog(full_log::Args),
+    Harm(harm::Args),
     Node(Box<node::Args>),
     RackOutage(rack::OutageArgs),
     RackShare(rack::ShareArgs),
     RackMerge(rack::MergeArgs),
+    Record(record::Args),
     Sim(sim::Args),
 }
 
@@ -43,10 +45,12 @@ fn main() -> Result<ExitCode> {
         Command::CompareMerge(args) => conclude(&compare::merge(args)?, json),
         Command::Demo(args) => conclude(&demo::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
+        Command::Harm(args) => harm::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),
         Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),
         Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),
         Command::RackMerge(args) => conclude(&rack::run_merge(args)?, json),
+        Command::Record(args) => conclude(&record::run(&args)?, json),
         Command::Sim(args) => conclude(&sim::run(&args), json),
     }
 }

@@ -11,11 +11,12 @@ mod watches;
 pub use keys::value;
 
 use crate::cluster::{BACKGROUND, Cluster, PROMISED_RECOVERY, poll};
-use crate::history::{History, Outcome, Request, Revision};
+use crate::history::{Call, History, Outcome, Request, Revision};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -74,7 +75,12 @@ pub struct Progress {
 impl Clients {
     /// Clients that do nothing until they are told to.
     pub fn idle(cluster: &Cluster, rest: Duration) -> Result<Clients> {
-        let nodes = cluster.endpoints().into_iter().map(channel).collect::<Result<_>>()?;
+        Clients::idle_at(cluster.endpoints(), rest)
+    }
+
+    /// The same, for a cluster that someone else runs.
+    pub fn idle_at(endpoints: Vec<String>, rest: Duration) -> Result<Clients> {
+        let nodes = endpoints.into_iter().map(channel).collect::<Result<_>>()?;
         let (history, progress) = Default::default();
         let shared = Shared { start: Instant::now(), rest, nodes: Mutex::new(nodes), history, progress };
         Ok(Clients { shared: Arc::new(shared), writers: JoinSet::new(), watchers: JoinSet::new() })
@@ -116,6 +122,16 @@ impl Clients {
         self.shared.progress.lock().last_write_sent.is_some_and(|sent| sent > moment)
     }
 
+    /// When each acknowledged write was sent, and when it was answered.
+    pub fn acknowledged(&self) -> Vec<Range<Instant>> {
+        let start = self.shared.start;
+        let span = |call: &Call| match call.outcome {
+            Outcome::Answered { at, answer } if answer.wrote => Some(start + call.sent..start + at),
+            _ => None,
+        };
+        self.shared.history.lock().calls.iter().filter_map(span).collect()
+    }
+
     /// Waits, as long as promise 5 allows, for the load to get a new write acknowledged.
     pub fn wait_for_write(&self) -> Result<Duration> {
         let start = Instant::now();
@@ -140,11 +156,16 @@ impl Clients {
     /// Ends the load, reads everything back from every node, and returns the violations in the record.
     /// If there are any, the record is written into the cluster's directory.
     pub fn finish(&mut self, cluster: &Cluster) -> Result<Vec<String>> {
-        BACKGROUND.block_on(self.wind_down(cluster.endpoints()))?;
+        self.finish_at(cluster.endpoints(), &cluster.dir().join("history.txt"))
+    }
+
+    /// The same, for a cluster that someone else runs.
+    pub fn finish_at(&mut self, endpoints: Vec<String>, evidence: &Path) -> Result<Vec<String>> {
+        BACKGROUND.block_on(self.wind_down(endpoints))?;
         let history = self.shared.history.lock();
         let mut violations = history.violations();
         if !violations.is_empty() {
-            save(&history, &violations, &cluster.dir().join("history.txt"))?;
+            save(&history, &violations, evidence)?;
             violations.truncate(VIOLATIONS_SHOWN);
         }
         Ok(violations)

@@ -11,7 +11,7 @@ mod node;
 pub use address::Subnet;
 pub use children::{Circuit, caulk, program};
 pub use link::Link;
-pub use node::{Node, Program, empty};
+pub use node::{Node, Program, empty, status_at};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
 use anyhow::{Context, Result, bail, ensure};

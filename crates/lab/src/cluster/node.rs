@@ -205,8 +205,7 @@ impl Node {
     pub fn status(&self) -> Result<Status> {
         ensure!(self.process.is_some(), "down");
         ensure!(!self.paused, "paused");
-        let body = HTTP.get(format!("{}/status", self.endpoint())).call()?.body_mut().read_to_string()?;
-        serde_json::from_str(&body).with_context(|| format!("not a status: {body}"))
+        status_at(&self.endpoint())
     }
 
     /// `caulk inspect`, with what it printed as the error unless the files are whole.
@@ -307,6 +306,12 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.crash();
     }
+}
+
+/// `GET /status`.
+pub fn status_at(endpoint: &str) -> Result<Status> {
+    let body = HTTP.get(format!("{endpoint}/status")).call()?.body_mut().read_to_string()?;
+    serde_json::from_str(&body).with_context(|| format!("not a status: {body}"))
 }
 
 /// Removes all that a directory holds.

@@ -19,7 +19,7 @@ impl fmt::Display for Spot {
 }
 
 /// Which files to choose from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Files {
     Any,
     /// The newest is usually a spare that holds no entry yet.
