@@ -5,8 +5,6 @@ use anyhow::{Result, ensure};
 use caulk_lab::cluster::{BACKGROUND, Link, PROMISED_RECOVERY, caulk};
 use caulk_lab::disk::Remains;
 use caulk_node::{Loss, State, Status};
-use caulk_server::proto::etcdserverpb::PutRequest;
-use caulk_server::proto::etcdserverpb::kv_client::KvClient;
 use caulk_server::proto::log::AppendRequest;
 use caulk_server::proto::log::log_client::LogClient;
 use tonic::Code;
@@ -126,16 +124,8 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
 #[test]
 fn a_loss_that_has_been_ruled_out_is_not_reported_again() -> Result<()> {
     let mut story = Story::begin_idle(5, &[])?;
-    let all @ [leader, b, c, d, e] = story.cast()?;
-    story.cut_off(&[leader]);
-    story.crash(&[b, c, d, e]);
-    let put = PutRequest { key: "alone".into(), value: "never acknowledged".into(), ..Default::default() };
-    let mut kv = BACKGROUND.block_on(KvClient::connect(story[leader].endpoint()))?;
-    ensure!(BACKGROUND.block_on(kv.put(put.clone())).is_err());
-    story.power_loss(&all)?;
-    story.flip(&[leader], &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
-    story.heal();
-    story.start(&all)?;
+    let all @ [leader, ..] = story.cast::<5>()?;
+    story.ruin_an_entry_that_one_alone_has(leader)?;
     story.expect_refusal(&all, "perhaps lost", |status| is_lost(status, |loss| !loss.certain))?;
 
     story.power_loss(&[leader])?;

@@ -127,3 +127,13 @@ fn a_single_member_trusts_its_disk() -> Result<()> {
     story.expect_writes("its return")?;
     story.finish()
 }
+
+#[test]
+fn a_long_election_timeout_still_resumes_in_time() -> Result<()> {
+    let mut story = Story::begin_with(5, &["--election-timeout", "5000"])?;
+    let [leader, b, c, _, _] = story.cast()?;
+    story.power_loss(&[leader, b, c])?;
+    story.start(&[b])?;
+    story.expect_writes("one returned")?;
+    story.finish()
+}

@@ -53,3 +53,18 @@ fn a_second_machine_waits_for_the_seat_while_the_first_answers() -> Result<()> {
     story.landmark(&[a, b, c, d, e])?;
     story.finish()
 }
+
+/// In the end no address is left that the cluster was founded with, and the leader has moved too.
+#[test]
+fn all_five_machines_are_replaced_one_by_one() -> Result<()> {
+    let mut story = Story::begin()?;
+    for node in story.cast::<5>()? {
+        drop(story.replace(node)?);
+        story.start(&[node])?;
+        let endpoint = story[node].endpoint();
+        story.clients.add_endpoint(endpoint)?;
+        story.wait_until_whole()?;
+        story.expect_writes("a replacement")?;
+    }
+    story.finish()
+}

@@ -171,6 +171,30 @@ fn a_loss_that_cannot_be_ruled_out_keeps_all_that_the_survivors_have() -> Result
     live_on(story)
 }
 
+/// The clients go on calling through the refusal and the ruling, and their whole record must hold.
+#[test]
+fn a_ruling_on_a_loss_that_is_none_keeps_every_write_of_the_load() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [a, b, c, _, _] = story.cast()?;
+    story.power_loss(&[a, b, c])?;
+    [a, b, c].iter().try_for_each(|&node| story[node].wipe())?;
+    story.start(&[a, b, c])?;
+    wait_for_state(&story, &all, State::Lost)?;
+    accept_loss(&story)?;
+    story.finish_after_a_loss()
+}
+
+/// Only the leader, cut off, wrote the entry that is ruined.
+#[test]
+fn a_ruling_on_an_entry_that_was_never_acknowledged_keeps_every_write_of_the_load() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all @ [leader, ..] = story.cast::<5>()?;
+    story.ruin_an_entry_that_one_alone_has(leader)?;
+    wait_for_state(&story, &all, State::Lost)?;
+    accept_loss(&story)?;
+    story.finish_after_a_loss()
+}
+
 #[test]
 fn three_members_that_never_return_are_replaced_at_new_addresses() -> Result<()> {
     let mut story = Story::begin()?;

@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use caulk_lab::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{Role, State, Status};
+use caulk_server::proto::etcdserverpb::PutRequest;
+use caulk_server::proto::etcdserverpb::kv_client::KvClient;
 use parking_lot::{Condvar, Mutex};
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, RangeInclusive};
@@ -105,6 +107,21 @@ impl Story {
         nodes.iter().try_for_each(|&i| self[i].harm(&Harm::Flip(3), &self.spot(i, landmark)?))
     }
 
+    /// The leader writes it while it is cut off. Then all lose power, and start again.
+    pub fn ruin_an_entry_that_one_alone_has(&mut self, leader: usize) -> Result<()> {
+        let (all, others) = (self.all(), self.all_but(&[leader]));
+        self.cut_off(&[leader]);
+        self.crash(&others);
+        let put =
+            PutRequest { key: "alone".into(), value: "never acknowledged".into(), ..Default::default() };
+        let mut kv = BACKGROUND.block_on(KvClient::connect(self[leader].endpoint()))?;
+        ensure!(BACKGROUND.block_on(kv.put(put.clone())).is_err());
+        self.power_loss(&all)?;
+        self.flip(&[leader], &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
+        self.heal();
+        self.start(&all)
+    }
+
     /// Promise 5.
     pub fn expect_writes(&self, when: &str) -> Result<()> {
         let took = self.clients.wait_for_write().with_context(|| when.to_owned())?;
@@ -145,7 +162,19 @@ impl Story {
     }
 
     /// Brings back whoever is missing, and checks everything.
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish(self) -> Result<()> {
+        self.finish_told_of_losses(0)
+    }
+
+    /// For a cluster that has rightly reported a loss, and has just been got past it with every write.
+    pub fn finish_after_a_loss(self) -> Result<()> {
+        self.wait_until_whole()?;
+        self.write_segments(1)?;
+        let told = self.clients.progress().losses_reported;
+        self.finish_told_of_losses(told)
+    }
+
+    fn finish_told_of_losses(mut self, told: u64) -> Result<()> {
         self.heal();
         let down: Vec<_> = self.all().into_iter().filter(|&i| self[i].pid().is_none()).collect();
         self.start(&down)?;
@@ -153,7 +182,7 @@ impl Story {
         let violations = self.clients.finish(&self.cluster)?;
         ensure!(violations.is_empty(), "{}", violations.join("\n"));
         ensure!(
-            self.clients.progress().losses_reported == 0,
+            self.clients.progress().losses_reported == told,
             "a client was told of a loss, and there was none"
         );
         self.stop_and_inspect()?;
