@@ -38,6 +38,7 @@ fn a_start_at_a_wrong_address_is_named_and_can_be_undone() -> Result<()> {
     cluster.start(&[1, 2])?;
     cluster.wait_until_whole()?;
     cluster.wait_for(&cluster.all(), "no advice", PROMISED_RECOVERY, |status| status.misplaced.is_none())?;
+    cluster.wait_for_leader()?;
     succeeds(&format!("status {}", endpoints(&cluster))).map(drop)
 }
 

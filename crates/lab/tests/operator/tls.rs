@@ -46,6 +46,12 @@ impl Secured {
         Ok(secured)
     }
 
+    /// A node listens before it has looked at its disk, and calls itself `recovering` until then.
+    fn wait_until_blank(&self) -> Result<()> {
+        let status = format!("status {}", self.client("onlooker")?);
+        poll(PROMISED_RECOVERY, || fails(&status, "blank: ").ok()).context("it is not blank").map(drop)
+    }
+
     fn anonymous(&self) -> String {
         let endpoints = self.cluster.endpoints().join(",").replace("http://", "https://");
         format!("--endpoints {endpoints} --cacert {}", self.authority.file())
@@ -64,6 +70,7 @@ impl Secured {
 fn only_an_administrator_founds_and_then_any_client_is_served() -> Result<()> {
     let secured = Secured::start_all("")?;
     let (root, app) = (secured.client("root")?, secured.client("app")?);
+    secured.wait_until_blank()?;
     fails(&format!("init {app}"), "administrator's certificate")?;
     fails(&format!("status {app}"), "blank")?;
     succeeds(&format!("init {root}"))?;
@@ -119,6 +126,7 @@ fn a_certificate_is_revoked_without_a_restart() -> Result<()> {
     let mut secured = Secured::new()?;
     let list = secured.authority.revoke(&[])?;
     secured.start(0, None, &format!("--client-crl-file {list}"))?;
+    secured.wait_until_blank()?;
     let status = format!("status {}", secured.client("app")?);
     fails(&status, "blank")?;
     secured.authority.revoke(&["app"])?;
@@ -129,6 +137,7 @@ fn a_certificate_is_revoked_without_a_restart() -> Result<()> {
 fn a_certificate_is_rotated_without_a_restart() -> Result<()> {
     let mut secured = Secured::new()?;
     secured.start(0, None, "")?;
+    secured.wait_until_blank()?;
     let (next, installed) = (Authority::new()?, secured.member(0, &secured.authority)?);
     let trusting_old = format!("status {}", secured.client("app")?);
     let trusting_new = trusting_old.replace(&secured.authority.file(), &next.file());
