@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 
 #[derive(Serialize, Deserialize)]
-pub struct Note {
+pub struct MemoFile {
     pub cluster: ClusterId,
     pub member: String,
     pub run: u64,
@@ -17,9 +17,9 @@ pub struct Note {
     pub kept: Remembrance,
 }
 
-impl Note {
-    pub fn load(memory: &mut dyn Memory, member: &str) -> Option<Note> {
-        envelope::open(Purpose::Memo, &memory.load()?).filter(|note: &Note| note.member == member)
+impl MemoFile {
+    pub fn load(memory: &mut dyn Memory, member: &str) -> Option<MemoFile> {
+        envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &MemoFile| memo.member == member)
     }
 
     /// No memo is always safe, and an old one never is.

@@ -10,18 +10,8 @@ use crate::{
 impl Consensus {
     pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: Remembered) -> Consensus {
         let record = found.record.clone().unwrap_or_else(|| stand_in_record(&found, &remembered));
-        let remembered = match remembered {
-            // A copy has the run id of its original, which may have run elsewhere since this memo was written.
-            Remembered::ThisDisk(Some(memo)) if found.copied || !accounts_for(&memo, &found) => {
-                Remembered::AnotherDisk(Some(memo))
-            }
-            remembered => remembered,
-        };
-        let displaced = config.is_displaced(&record.promises.seats);
-        let own_record = found.record.is_some()
-            && !found.copied
-            && !displaced
-            && !matches!(remembered, Remembered::AnotherDisk(_));
+        let remembered = doubt_memo(remembered, &found);
+        let own_record = is_own_record(&config, &found, &record, &remembered);
         // With no record, the log that was trimmed would look lost. An entry that names a trim point may
         // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
         let trim = if found.record.is_some() { record.trim } else { found.trim };
@@ -34,21 +24,7 @@ impl Consensus {
             _ => borrow_head(&config, &found, &remembered),
         };
 
-        let (memo, why) = match remembered {
-            _ if displaced => (None, "its disk was last used at another address"),
-            Remembered::ThisDisk(Some(memo)) => {
-                (Some(memo), "its memo shows that the machine kept its power")
-            }
-            Remembered::ThisDisk(None) => (None, "it had not finished recovering"),
-            _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
-            _ if !own_record => (None, "this is not the disk that it last ran on"),
-            _ => match honest_memo(&config, &found, &record, trim, head)
-                .filter(|memo| accounts_for(memo, &found))
-            {
-                Some(memo) => (Some(memo), "its disk is whole and is declared honest"),
-                None => (None, "it may have lost power"),
-            },
-        };
+        let (memo, why) = proof(&config, &found, &record, remembered, trim, head);
         let mut rng = Rng::new(seed);
         let promises = match &memo {
             Some(memo) => memo.promises.clone(),
@@ -153,6 +129,49 @@ impl Consensus {
     pub(super) fn owe_everything(&mut self) {
         self.permits.owe_exactly(self.log.end().rank().max(Rank { term: self.term, ..Rank::default() }));
     }
+}
+
+/// R1: the memo by which the node starts proven, if there is one, and the reason for the operator's log.
+fn proof(
+    config: &Config,
+    found: &Found,
+    record: &Record,
+    remembered: Remembered,
+    trim: Identity,
+    head: Head,
+) -> (Option<Memo>, &'static str) {
+    let own_record = is_own_record(config, found, record, &remembered);
+    match remembered {
+        _ if config.is_displaced(&record.promises.seats) => {
+            (None, "its disk was last used at another address")
+        }
+        Remembered::ThisDisk(Some(memo)) => (Some(memo), "its memo shows that the machine kept its power"),
+        Remembered::ThisDisk(None) => (None, "it had not finished recovering"),
+        _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
+        _ if !own_record => (None, "this is not the disk that it last ran on"),
+        _ => match honest_memo(config, found, record, trim, head).filter(|memo| accounts_for(memo, found)) {
+            Some(memo) => (Some(memo), "its disk is whole and is declared honest"),
+            None => (None, "it may have lost power"),
+        },
+    }
+}
+
+/// The run id is not enough. A copy has that of its original, which may have run elsewhere since the memo was written.
+fn doubt_memo(remembered: Remembered, found: &Found) -> Remembered {
+    match remembered {
+        Remembered::ThisDisk(Some(memo)) if found.copied || !accounts_for(&memo, found) => {
+            Remembered::AnotherDisk(Some(memo))
+        }
+        remembered => remembered,
+    }
+}
+
+/// Whether nothing shows that the member has made promises anywhere but in this record. Otherwise it holds all permits.
+fn is_own_record(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> bool {
+    found.record.is_some()
+        && !found.copied
+        && !config.is_displaced(&record.promises.seats)
+        && !matches!(remembered, Remembered::AnotherDisk(_))
 }
 
 /// For a disk with no metadata. If it still has some of the log that the memo names, the memo's end serves as

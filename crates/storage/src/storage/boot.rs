@@ -3,9 +3,9 @@
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
-use crate::memo::Note;
+use crate::memo::MemoFile;
 use crate::metadata::{self, COPIES, Copy, Metadata};
-use crate::scan::{self, Depth};
+use crate::scan::{self, Depth, Scan};
 use crate::segments::{self, Segments, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, Memory};
@@ -48,18 +48,18 @@ impl Storage {
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
         let files = disk.list().map_err(Failure::Write)?;
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
-        let note = Note::load(memory, &settings.member);
+        let memo = MemoFile::load(memory, &settings.member);
         let (cluster, copies) = identify(&files, copies, &settings.member)?;
         let mut lists = copies.iter().map(|copy| &copy.metadata.members);
         if let Some(members) = lists.find(|&members| !members.is_empty() && *members != settings.members) {
             return Err(OpenError::OtherMembers { members: members.clone() });
         }
-        let Some(cluster) = cluster.or(note.as_ref().map(|note| note.cluster)).or(join) else {
+        let Some(cluster) = cluster.or(memo.as_ref().map(|memo| memo.cluster)).or(join) else {
             return Ok(None);
         };
-        let note = note.filter(|note| note.cluster == cluster);
+        let memo = memo.filter(|memo| memo.cluster == cluster);
         let opened =
-            Storage::boot(Segments::new(disk, cluster, &files), memory, settings, seed, &files, copies, note);
+            Storage::boot(Segments::new(disk, cluster, &files), memory, settings, seed, &files, copies, memo);
         Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory))?))
     }
 
@@ -70,72 +70,26 @@ impl Storage {
         seed: u64,
         files: &[(String, u64)],
         copies: Vec<Copy>,
-        note: Option<Note>,
+        memo: Option<MemoFile>,
     ) -> Result<Boot, Failure> {
-        let (disk, cluster) = (segments.disk.clone(), segments.cluster);
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
-        let newest = copies.iter().max_by_key(|copy| copy.metadata.sequence);
-        let last_run = newest.as_ref().map(|copy| copy.metadata.run);
-        let moved = newest.is_some_and(|copy| copy.metadata.machine != memory.machine());
+        let newest = newest(&copies);
+        let last_run = newest.map(|copy| copy.metadata.run);
+        let moved = has_moved(&copies, memory);
         let copied = newest.is_some_and(|copy| copy.copied);
         // A copy has its original's run id, and a disk that ran elsewhere may have forgotten the one that it got there.
-        let noted_head = note.as_ref().filter(|_| !copied && !moved).and_then(|note| note.head_of(last_run));
-        let stays = note.as_ref().map(|note| note.kept.stays.clone());
-        let remembered = note.map_or(Remembered::Nothing, |note| note.about(last_run));
-        let record = newest.as_ref().map(|copy| &copy.metadata.record);
+        let left_head = memo.as_ref().filter(|_| !copied && !moved).and_then(|memo| memo.head_of(last_run));
+        let stays = memo.as_ref().map(|memo| memo.kept.stays.clone());
+        let remembered = memo.map_or(Remembered::Nothing, |memo| memo.about(last_run));
+        let record = newest.map(|copy| &copy.metadata.record);
 
-        let mut rng = Rng::new(seed);
-        let (run, member) = (rng.draw(), settings.member.clone());
-        let previous_run = last_run.filter(|_| !matches!(remembered, Remembered::AnotherDisk(_)));
-        let mut storage = Storage {
-            log: Writer::new(segments.clone(), settings.segment_bytes, rng.draw()),
-            metadata: metadata::Writer::new(
-                Metadata {
-                    cluster,
-                    member: member.clone(),
-                    members: settings.members.clone(),
-                    sequence: newest.as_ref().map_or(0, |copy| copy.metadata.sequence),
-                    run,
-                    machine: memory.machine(),
-                    origin: Default::default(),
-                    record: Record::founding(&[]),
-                },
-                &copies,
-                moved,
-                settings.may_lie,
-            ),
-            checkpoints: Checkpoints::new(disk, cluster),
-            note: Note { cluster, member, run, previous_run, kept: Default::default() },
-            condemned: files
-                .iter()
-                .map(|(name, _)| name.clone())
-                .filter(|name| name.starts_with(TEMPORARY))
-                .collect(),
-            bytes_set_aside: 0,
-            deletable_to: 0,
-            settings,
-        };
-
-        storage.log.replay_journal()?;
-        storage.restore_lengths(files)?;
-        let slice = storage.settings.slice_bytes;
-        let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
-        let depth = match storage.settings.effort {
-            // With no mark the tail begins after the last entry found, and what it shows is saved for good.
-            Effort::Quick if record.is_some() => quick,
-            Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
-            Effort::Full => Depth::FULL,
-        };
+        let mut storage = Storage::new(segments.clone(), memory, settings, seed, files, &copies);
+        storage.memo_file.previous_run =
+            last_run.filter(|_| !matches!(remembered, Remembered::AnotherDisk(_)));
         // A copy that is left alone may be the one that rested through the last elections.
         let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
             || record.is_some_and(|record| record.term_may_be_old);
-        let term = record.filter(|_| !term_may_be_old).map(|record| record.promises.term);
-        let scan = scan::scan(&segments, record, term, files, depth);
-        storage.log.found_written_to(scan.written_to);
-        let mut unlisted = scan.unlisted.iter().chain(scan.leftovers.runs());
-        unlisted.try_for_each(|run| storage.log.distrust(run.span()))?;
-        storage.restore_padding(&scan.findings)?;
-        storage.log.sync()?;
+        let scan = storage.scan_log(&segments, files, record, term_may_be_old)?;
 
         // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
@@ -150,7 +104,7 @@ impl Storage {
             holdings: scan.holdings,
             leftovers: scan.leftovers,
             // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
-            head: noted_head.map_or(head, |noted| head.min(noted)),
+            head: left_head.map_or(head, |left| head.min(left)),
             searched_to: scan.searched_to,
             trim: scan.trim,
             checkpoints,
@@ -168,6 +122,68 @@ impl Storage {
             bytes_read: segments.bytes_read(),
             checked_from: scan.checked_from,
         })
+    }
+
+    /// Begins a new run, and touches no file.
+    fn new(
+        segments: Segments,
+        memory: &dyn Memory,
+        settings: Settings,
+        seed: u64,
+        files: &[(String, u64)],
+        copies: &[Copy],
+    ) -> Storage {
+        let (disk, cluster, mut rng) = (segments.disk.clone(), segments.cluster, Rng::new(seed));
+        let (run, member) = (rng.draw(), settings.member.clone());
+        let metadata = Metadata {
+            cluster,
+            member: member.clone(),
+            members: settings.members.clone(),
+            sequence: newest(copies).map_or(0, |copy| copy.metadata.sequence),
+            run,
+            machine: memory.machine(),
+            origin: Default::default(),
+            record: Record::founding(&[]),
+        };
+        let names = files.iter().map(|(name, _)| name.clone());
+        Storage {
+            log: Writer::new(segments, settings.segment_bytes, rng.draw()),
+            metadata: metadata::Writer::new(metadata, copies, has_moved(copies, memory), settings.may_lie),
+            checkpoints: Checkpoints::new(disk, cluster),
+            memo_file: MemoFile { cluster, member, run, previous_run: None, kept: Default::default() },
+            condemned: names.filter(|name| name.starts_with(TEMPORARY)).collect(),
+            bytes_set_aside: 0,
+            deletable_to: 0,
+            settings,
+        }
+    }
+
+    /// Finishes what a crash interrupted, finds the entries, and makes what it found durable.
+    fn scan_log(
+        &mut self,
+        segments: &Segments,
+        files: &[(String, u64)],
+        record: Option<&Record>,
+        term_may_be_old: bool,
+    ) -> Result<Scan, Failure> {
+        self.log.replay_journal()?;
+        self.restore_lengths(files)?;
+        let slice = self.settings.slice_bytes;
+        let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
+        let depth = match self.settings.effort {
+            // With no mark the tail begins after the last entry found, and what it shows is saved for good.
+            Effort::Quick if record.is_some() => quick,
+            Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
+            Effort::Full => Depth::FULL,
+        };
+        let term = record.filter(|_| !term_may_be_old).map(|record| record.promises.term);
+        let scan = scan::scan(segments, record, term, files, depth);
+        self.log.found_written_to(scan.written_to);
+        let mut unlisted = scan.unlisted.iter().chain(scan.leftovers.runs());
+        unlisted.try_for_each(|run| self.log.distrust(run.span()))?;
+        self.restore_padding(&scan.findings)?;
+        self.log.sync()?;
+        Ok(scan)
     }
 
     /// A second look lengthens short ones too, now that their damage is known: what was cut off may have been zeros.
@@ -227,6 +243,14 @@ impl Storage {
         }
         Checkpoint { at: known.at, stage: if bad.is_empty() { Stage::Written } else { Stage::Lacking(bad) } }
     }
+}
+
+fn newest(copies: &[Copy]) -> Option<&Copy> {
+    copies.iter().max_by_key(|copy| copy.metadata.sequence)
+}
+
+fn has_moved(copies: &[Copy], memory: &dyn Memory) -> bool {
+    newest(copies).is_some_and(|copy| copy.metadata.machine != memory.machine())
 }
 
 /// Which cluster the files are of, and the copies of the metadata that are this member's in it. One stray

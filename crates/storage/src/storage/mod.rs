@@ -8,7 +8,7 @@ pub use boot::{Boot, OpenError};
 
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
-use crate::memo::Note;
+use crate::memo::MemoFile;
 use crate::metadata;
 use crate::segments::Spare;
 use crate::writer::Writer;
@@ -44,7 +44,7 @@ pub struct Storage {
     log: Writer,
     metadata: metadata::Writer,
     checkpoints: Checkpoints,
-    note: Note,
+    memo_file: MemoFile,
     deletable_to: Offset,
     /// Files that are out of use, for someone with time to remove.
     condemned: Vec<String>,
@@ -58,7 +58,7 @@ impl Storage {
 
     /// Where the last memo said that the log ends. Nothing past that has been acknowledged.
     pub fn remembered_end(&self) -> Option<Identity> {
-        self.note.kept.memo.as_ref().map(|memo| memo.chain.end())
+        self.memo_file.kept.memo.as_ref().map(|memo| memo.chain.end())
     }
 
     pub fn bytes_set_aside(&self) -> u64 {
@@ -149,16 +149,16 @@ impl Storage {
             }
             Write::Remember(kept) => {
                 self.log.sync()?;
-                self.note.kept = *kept;
-                self.note.store(memory)?;
+                self.memo_file.kept = *kept;
+                self.memo_file.store(memory)?;
             }
             Write::Save(record) => {
                 self.log.sync()?;
                 let head = record.head.filter(|_| record.refilling != Head::default());
                 self.log.unacknowledged_from = head.map_or(Offset::MAX, |head| head.end);
                 self.metadata.save(&*disk, *record)?;
-                if self.note.previous_run.take().is_some() {
-                    self.note.store(memory)?;
+                if self.memo_file.previous_run.take().is_some() {
+                    self.memo_file.store(memory)?;
                 }
                 self.delete_log()?;
             }

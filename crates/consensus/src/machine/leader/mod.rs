@@ -5,7 +5,7 @@ mod quorums;
 mod replication;
 
 use super::{Consensus, Role};
-use crate::message::{Ack, Cargo, Fitness, Note};
+use crate::message::{Ack, Cargo, Fitness};
 use crate::{Batch, Event, Identity, Index, Member, Members, PerMember, Reign, Time};
 use progress::Progress;
 
@@ -47,6 +47,10 @@ struct Handover {
 impl Leadership {
     pub fn reign(&self) -> Reign {
         self.reign
+    }
+
+    pub fn since(&self) -> Time {
+        self.since
     }
 
     pub fn deadline(&self) -> Time {
@@ -120,36 +124,6 @@ impl Consensus {
             leadership.handover = Some(Handover { to, until: now + self.config.election_timeout });
             leadership.stays_until = now + self.config.election_timeout * 5;
             leadership.followers[to].due = true;
-        }
-    }
-
-    /// R7: a node at `address` says that it is `member`, and has no seat. It gets one if the holder is gone.
-    pub fn handle_knock(&mut self, now: Time, member: Member, address: &str) {
-        self.now = now;
-        let silence = self.config.election_timeout * 2;
-        // A lone knock may be an old message, from a machine that has been replaced since.
-        let earlier =
-            self.peers[member].knock.take().filter(|(from, _, at)| from == address && now < *at + silence);
-        let since = earlier.map_or(now, |(_, since, _)| since);
-        self.peers[member].knock = Some((address.into(), since, now));
-        if !self.seats.is_elsewhere(member, address) || now < since + self.config.election_timeout {
-            return;
-        }
-        if let Some((leader, _)) = self.leader().filter(|&(leader, _)| leader != self.config.me) {
-            // The newcomer knows only the addresses that it was given, which may be those of the founding.
-            if self.seats.moved_to(leader).is_some() {
-                self.note(leader, Note::Knock { member, address: address.into() });
-            }
-            return;
-        }
-        let vacant = |leadership: &Leadership| {
-            leadership.since + silence <= now
-                && self.peers[member].seat_used_at.is_none_or(|at| at + silence <= now)
-        };
-        if self.seats.barred(self.config.peers()).is_empty() && self.leadership().is_some_and(vacant) {
-            self.raise_seats(vec![(member, self.seats.barred_for(member, address))]);
-            // The newcomer is given its time to speak before anyone can take the seat from it.
-            self.peers[member].seat_used_at = Some(now);
         }
     }
 }
