@@ -11,6 +11,6 @@ were run as printed, with each state brought about in real processes, under a re
 | 46 changes of leader in a cluster that had had a handful | A recovering node loses sight of its leader, and counted each sight | Once for each term and leader |
 | `CaulkDiskKeepsFailing` counted restarts | `changes` counts a reset | Resets are subtracted |
 | "To do: nothing" for a failing disk, a refused member and a replaced machine | Only absent members and full disks had advice | Each has its own |
+| With two histories, `recover` called acknowledged writes "entries of an earlier leader, which a later one replaced", and `status` advised looking for an old disk | That state had never been staged outside the simulator. It takes `--fsync-window 0`, and an older image written over a majority's files in place | `recover` names those entries, and says that clients may have been told of them |
 
 **Left as it is.** A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
-The state "two histories" was not staged by hand.

@@ -79,6 +79,11 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         let text = "can no longer be read from the log. Their effects on keys and leases are kept.";
         say("Unreadable", format!("{} {text}", entries(first.0, last.0)));
     }
+    if let Some((first, last)) = salvage.supplanted {
+        let text =
+            "of a second history, which was committed too. Clients may have been told of these writes.";
+        say("Given up", format!("{} {text}", entries(first.0, last.0)));
+    }
     match salvage.discarded_to {
         Some(last) if last.0 > kept => {
             say(
@@ -86,6 +91,7 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
                 format!("{}. Clients may have been told of these writes.", entries(kept + 1, last.0)),
             );
         }
+        _ if salvage.supplanted.is_some() => {}
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
         None => say("Given up", "No entry that any of these members knows of.".into()),
     }

@@ -68,6 +68,8 @@ pub struct Salvage {
     pub ruling: Ruling,
     /// The highest entry that some member finished writing or still holds, if that is not kept.
     pub discarded_to: Option<Index>,
+    /// R7's second history: entries that a member knows were committed, in whose place others are kept.
+    pub supplanted: Option<(Index, Index)>,
     /// Members that may have acknowledged more than anyone can name.
     pub open_ended: Members,
     /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
@@ -111,6 +113,7 @@ pub fn salvage(
     let earlier = remains.before.map_or(0, |ruling| ruling.ceiling);
     Salvage {
         discarded_to,
+        supplanted: remains.commits_supplanted_by(&chain),
         open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
@@ -163,6 +166,16 @@ impl<'a> Remains<'a> {
             };
             self.runs = self.runs.iter().flat_map(living).flatten().collect();
         }
+    }
+
+    fn commits_supplanted_by(&self, kept: &Chain) -> Option<(Index, Index)> {
+        let supplanted = self.testimonies.iter().filter_map(|Testimony { chain, answer, .. }| {
+            let fork = chain.shared(kept).filter(|&fork| fork != kept.end())?;
+            let is_past_fork = chain.contains(answer.commit) && fork.end < answer.commit.end;
+            (is_past_fork && self.admits(answer.commit))
+                .then_some((Index(fork.index.0 + 1), answer.commit.index))
+        });
+        supplanted.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
     fn hopes_beyond(&self, end: Identity) -> Vec<Identity> {

@@ -248,6 +248,9 @@ fn lost(loss: &Loss) -> Finding {
     let summary = format!("It has stopped: {}.", reason(loss));
     let action = match loss.first {
         0 => "Unless `caulk recover` is still running, run it again.",
+        _ if loss.reason.starts_with("two histories") => {
+            "Copy every data directory. `caulk recover` then says which history it would keep."
+        }
         _ => {
             "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` says \
              what can be kept."

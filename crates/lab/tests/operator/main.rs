@@ -6,6 +6,7 @@ mod commands;
 mod monitoring;
 mod starting;
 mod tls;
+mod two_histories;
 mod unread;
 
 use anyhow::{Context, Result, ensure};
