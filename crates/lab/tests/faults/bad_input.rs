@@ -137,7 +137,7 @@ fn a_second_init_on_five_wiped_disks_whose_machines_kept_their_power() -> Result
     let mut story = Story::begin()?;
     let all = story.cast::<5>()?;
     story.crash(&all);
-    all.iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&all)?;
     story.start(&all)?;
     story.expect_refusal(&all, "lost", |status| status.state == State::Lost)?;
     let output = caulk(["init", "--endpoints", &story.endpoints().join(",")])?;

@@ -76,7 +76,7 @@ fn three_that_lose_power_and_their_disks_are_a_loss_that_cannot_be_ruled_out() -
     let mut story = Story::begin()?;
     let [a, b, c, _, _] = story.cast()?;
     story.power_loss(&[a, b, c])?;
-    [a, b, c].iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&[a, b, c])?;
     story.start(&[a, b, c])?;
     expect_lost(&story, |loss| !loss.certain)?;
     story.end()
@@ -87,11 +87,11 @@ fn five_wiped_disks_do_not_become_a_new_cluster() -> Result<()> {
     let mut story = Story::begin()?;
     let all = story.cast::<5>()?;
     story.crash(&all);
-    all.iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&all)?;
     story.start(&all)?;
     story.expect_refusal(&all, "not serving", |status| status.state != State::Serving)?;
     story.power_loss(&all)?;
-    all.iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&all)?;
     story.start(&all)?;
     story.expect_refusal(&all, "blank", |status| status.state == State::Blank)?;
     story.end()

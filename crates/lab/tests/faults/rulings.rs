@@ -162,7 +162,7 @@ fn a_loss_that_cannot_be_ruled_out_keeps_all_that_the_survivors_have() -> Result
     let all @ [a, b, c, _, _] = story.cast()?;
     let landmark = story.landmark(&all)?;
     story.power_loss(&[a, b, c])?;
-    [a, b, c].iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&[a, b, c])?;
     story.start(&[a, b, c])?;
     wait_for_state(&story, &all, State::Lost)?;
     let printed = accept_loss(&story)?;
@@ -177,7 +177,7 @@ fn a_ruling_on_a_loss_that_is_none_keeps_every_write_of_the_load() -> Result<()>
     let mut story = Story::begin()?;
     let all @ [a, b, c, _, _] = story.cast()?;
     story.power_loss(&[a, b, c])?;
-    [a, b, c].iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&[a, b, c])?;
     story.start(&[a, b, c])?;
     wait_for_state(&story, &all, State::Lost)?;
     accept_loss(&story)?;

@@ -122,6 +122,10 @@ impl Story {
         self.start(&all)
     }
 
+    pub fn wipe(&self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().try_for_each(|&i| self[i].wipe())
+    }
+
     /// Promise 5.
     pub fn expect_writes(&self, when: &str) -> Result<()> {
         let took = self.clients.wait_for_write().with_context(|| when.to_owned())?;
