@@ -38,3 +38,43 @@ tests:
         eval_time: 50s
         exp_samples:
           - { labels: '{alertname="CaulkDiskKeepsFailing", instance="thrice"}', value: 1 }
+  - name: trouble that lasts is reported, and trouble that passes is not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="caulk", cluster="lasts", instance="n1"}', values: 0x30 }
+      - { series: 'up{job="caulk", cluster="lasts", instance="n2"}', values: 1x30 }
+      - { series: 'up{job="caulk", cluster="passes", instance="n1"}', values: 1x20 0x9 }
+      - { series: 'up{job="caulk", cluster="passes", instance="n2"}', values: 1x30 }
+      - { series: 'caulk_state{state="serving", cluster="lasts"}', values: 0x30 }
+      - { series: 'caulk_state{state="serving", cluster="passes"}', values: 1x20 0x9 }
+      - { series: 'caulk_disk_full{cluster="lasts"}', values: 1x30 }
+      - { series: 'caulk_disk_full{cluster="passes"}', values: 0x29 1 }
+      - { series: 'etcd_server_leader_changes_seen_total{cluster="lasts"}', values: 0+1x30 }
+      - { series: 'etcd_server_leader_changes_seen_total{cluster="passes"}', values: 0x20 2x9 }
+      - { series: 'etcd_server_proposals_failed_total{cluster="lasts"}', values: 0+600x30 }
+      - { series: 'etcd_server_proposals_failed_total{cluster="passes"}', values: 0x26 6000x3 }
+      - { series: 'etcd_disk_wal_fsync_duration_seconds_bucket{cluster="lasts", le="0.512"}', values: 0+50x30 }
+      - { series: 'etcd_disk_wal_fsync_duration_seconds_bucket{cluster="lasts", le="1.024"}', values: 0+60x30 }
+      - { series: 'etcd_disk_wal_fsync_duration_seconds_bucket{cluster="lasts", le="+Inf"}', values: 0+60x30 }
+      - { series: 'etcd_disk_wal_fsync_duration_seconds_bucket{cluster="passes", le="0.256"}', values: 0+60x30 }
+      - { series: 'etcd_disk_wal_fsync_duration_seconds_bucket{cluster="passes", le="+Inf"}', values: 0+60x30 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CaulkMemberDown", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkMemberNotServing", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkDiskFull", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkLeaderChanges", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkRequestsFail", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkSlowDisk", cluster="lasts"}', value: 1 }
+  - name: a first pass of the scrubber may take hours, but not six
+    interval: 1m
+    input_series:
+      - { series: 'caulk_verified{instance="slow"}', values: 0x300 1x70 }
+      - { series: 'caulk_verified{instance="stuck"}', values: 0x370 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[7h]))
+        eval_time: 370m
+        exp_samples:
+          - { labels: '{alertname="CaulkNotVerified", instance="stuck"}', value: 1 }
