@@ -7,7 +7,7 @@ permitted three. Raft libraries assume that storage never forgets.
 hash or retract a counted vote without a fork, and that a wrapper would be a second consensus protocol which the library's
 tests do not cover. Neither was built on. That is a decision from reading, not from measurement.
 
-**Chosen.** A state machine with no I/O, of about 4,000 lines. Three things keep it that small.
+**Chosen.** A state machine with no I/O, of about 4,000 lines when it first ran, and 6,400 with all that followed. Three things keep it small.
 
 - *Everything that is missing is a hole.* A node has a chain (what it answers for) and holdings (what it has). Damage shrinks
   the holdings. A recovery target, a memo and a jump over trimmed log replace the chain. One function, `adopt`, is the only way
