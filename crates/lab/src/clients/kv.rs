@@ -57,10 +57,10 @@ pub async fn use_registers(shared: Arc<Shared>) {
 }
 
 /// Reads at old revisions, and now and then compacts the oldest of them away.
-pub async fn read_the_past(shared: Arc<Shared>) {
+pub async fn read_the_past(shared: Arc<Shared>, compacts: bool) {
     loop {
         let newest = shared.progress.lock().last_written;
-        if newest > PAST && fastrand::u8(..100) == 0 {
+        if compacts && newest > PAST && fastrand::u8(..100) == 0 {
             let request = CompactionRequest { revision: newest - PAST * 3 / 4, physical: false };
             let _ = shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).compact(request)).await;
         }

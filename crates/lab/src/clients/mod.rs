@@ -41,6 +41,8 @@ const REFUSALS: [&str; 5] = [
 ];
 
 pub struct Clients {
+    /// Whether the load compacts the store, which would cut short the watches of any other load.
+    pub compacts: bool,
     shared: Arc<Shared>,
     /// Stopped first, so that the watchers can be seen to catch up.
     writers: JoinSet<()>,
@@ -83,7 +85,12 @@ impl Clients {
         let nodes = endpoints.into_iter().map(channel).collect::<Result<_>>()?;
         let (history, progress) = Default::default();
         let shared = Shared { start: Instant::now(), rest, nodes: Mutex::new(nodes), history, progress };
-        Ok(Clients { shared: Arc::new(shared), writers: JoinSet::new(), watchers: JoinSet::new() })
+        Ok(Clients {
+            compacts: true,
+            shared: Arc::new(shared),
+            writers: JoinSet::new(),
+            watchers: JoinSet::new(),
+        })
     }
 
     /// Starts the load: about ten writes for each `rest`, and reads, leases, locks and watches beside them.
@@ -94,7 +101,7 @@ impl Clients {
             self.writers.spawn(kv::keep_noting(shared(), node));
             self.writers.spawn(kv::use_registers(shared()));
         }
-        self.writers.spawn(kv::read_the_past(shared()));
+        self.writers.spawn(kv::read_the_past(shared(), self.compacts));
         self.writers.spawn(log::append(shared()));
         self.writers.spawn(log::follow(shared()));
         for _ in 0..2 {

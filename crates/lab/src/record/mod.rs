@@ -34,6 +34,9 @@ pub struct Args {
     /// How long a client rests between calls. About ten writes are made in each
     #[arg(long, default_value = "10ms", value_parser = humantime::parse_duration, value_name = "TIME")]
     rest: Duration,
+    /// Leave compacting to another load, such as `bench`, whose watchers need the history
+    #[arg(long)]
+    no_compaction: bool,
     /// How many outages are meant to end in `lost`, until you bring back a copy or run `caulk recover`
     #[arg(long, default_value_t = 0)]
     losses: usize,
@@ -62,6 +65,7 @@ struct Gap {
 
 pub fn run(args: &Args) -> Result<Report> {
     let mut clients = Clients::idle_at(args.endpoints.clone(), args.rest)?;
+    clients.compacts = !args.no_compaction;
     let lookout = Lookout::post(&args.endpoints);
     let start = Instant::now();
     clients.start();
@@ -139,5 +143,28 @@ impl fmt::Display for Report {
         writeln!(f, "{operations} calls answered, {acknowledged_writes} writes acknowledged and read back")?;
         write!(f, "{} violations", violations.len())?;
         violations.iter().try_for_each(|violation| write!(f, "\n  {violation}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_gaps_wrong_counts_of_losses_and_writes_during_a_loss_are_violations() {
+        let start = Instant::now();
+        let span = |from, to| start + Duration::from_secs(from)..start + Duration::from_secs(to);
+        let lost = |span| Spell { endpoint: "n1".into(), state: Some(State::Lost), span };
+        let writes = [span(0, 1), span(10, 11)];
+        let violations =
+            |end, losses: &[&Spell], meant| judge_gaps(&gaps(span(0, end), &writes, losses), meant).len();
+
+        assert_eq!(violations(41, &[], 0), 0);
+        assert_eq!(violations(42, &[], 0), 1);
+        assert_eq!(violations(12, &[&lost(span(2, 9))], 1), 0);
+        assert_eq!(violations(12, &[&lost(span(2, 9))], 0), 1);
+        assert_eq!(violations(12, &[], 1), 1);
+        assert!(judge_loss(&lost(span(2, 9)), &writes).is_none());
+        assert!(judge_loss(&lost(span(2, 12)), &writes).is_some());
     }
 }

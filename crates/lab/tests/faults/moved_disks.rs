@@ -1,0 +1,111 @@
+//! R6: what a machine remembers of a member, once the member's disk is gone or has been elsewhere.
+
+use crate::story::Story;
+use anyhow::Result;
+use caulk_lab::cluster::Link;
+use caulk_node::State;
+use std::path::PathBuf;
+
+/// Crashes a member and starts its disk on another machine, at the same address. Returns the memory of the
+/// machine that it left, which keeps its power.
+fn move_disk(story: &mut Story, node: usize) -> Result<PathBuf> {
+    story.crash(&[node]);
+    let elsewhere = story[node].run_dir.with_added_extension("elsewhere");
+    let left = std::mem::replace(&mut story[node].run_dir, elsewhere);
+    story.start(&[node])?;
+    Ok(left)
+}
+
+/// Only the `holders` and `moved` have the newest writes, and all are wiped. `moved` returns to a machine that
+/// remembers it from before those writes. To believe that memory would be to go on without them.
+fn expect_no_new_history(mut story: Story, holders: &[usize], moved: usize, memory: PathBuf) -> Result<()> {
+    story.crash(&[holders, &[moved]].concat());
+    story.power_loss(holders)?;
+    holders.iter().chain([&moved]).try_for_each(|&node| story[node].wipe())?;
+    story[moved].run_dir = memory;
+    story.heal();
+    story.start(&[holders, &[moved]].concat())?;
+    story.expect_refusal(&story.all(), "a loss", |status| status.state == State::Lost)?;
+    story.end()
+}
+
+#[test]
+fn a_disk_that_moves_under_load_and_moves_back_loses_nothing() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [leader, ..] = story.cast::<5>()?;
+    let memory = move_disk(&mut story, leader)?;
+    story.wait_until_whole()?;
+    story.write_segments(1)?;
+    story.crash(&[leader]);
+    story[leader].run_dir = memory;
+    story.finish()
+}
+
+#[test]
+fn a_wiped_member_does_not_believe_the_machine_that_it_had_left() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    let memory = move_disk(&mut story, c)?;
+    story.wait_until_whole()?;
+    story.cut_off(&[d, e]);
+    story.expect_writes("two were cut off")?;
+    story.landmark(&[a, b, c])?;
+    expect_no_new_history(story, &[a, b], c, memory)
+}
+
+/// The two that keep their disks never hear from it on the second machine.
+#[test]
+fn nor_if_those_who_saw_it_leave_are_wiped_too() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    story.set_links(&[c], &[d, e], Link::Cut);
+    story.set_links(&[d, e], &[c], Link::Cut);
+    let memory = move_disk(&mut story, c)?;
+    story.wait_until_serving(&[c])?;
+    story.cut_off(&[d, e]);
+    story.expect_writes("two were cut off")?;
+    story.landmark(&[a, b, c])?;
+    expect_no_new_history(story, &[a, b], c, memory)
+}
+
+/// It goes to a second machine, wiped back to the first, and wiped to the second again.
+#[test]
+fn nor_after_going_to_and_fro_among_three_members() -> Result<()> {
+    let mut story = Story::begin_with(3, &[])?;
+    let [a, b, c] = story.cast()?;
+    let first = move_disk(&mut story, c)?;
+    story.wait_until_whole()?;
+    story.crash(&[c]);
+    story[c].wipe()?;
+    let second = std::mem::replace(&mut story[c].run_dir, first);
+    story.start(&[c])?;
+    story.wait_until_whole()?;
+    story.cut_off(&[b]);
+    story.expect_writes("one was cut off")?;
+    story.landmark(&[a, c])?;
+    expect_no_new_history(story, &[a], c, second)
+}
+
+/// Without their machines' memory, this is a loss that cannot be ruled out.
+#[test]
+fn three_disks_wiped_on_machines_that_kept_their_power() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [_, _, c, d, e] = story.cast()?;
+    story.crash(&[c, d, e]);
+    [c, d, e].iter().try_for_each(|&node| story[node].wipe())?;
+    story.start(&[c, d, e])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
+#[test]
+fn three_disks_wiped_under_running_nodes() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [_, _, c, d, e] = story.cast()?;
+    // Paused, or the first could be mended before the last is reached.
+    [c, d, e].iter().for_each(|&node| story[node].pause());
+    [c, d, e].iter().try_for_each(|&node| story[node].wipe())?;
+    [c, d, e].iter().for_each(|&node| story[node].resume());
+    story.write_segments(3)?;
+    story.finish()
+}
