@@ -65,5 +65,6 @@ someone who did not write the change checks it. These are the changes that could
 | The three tightenings above: the bounded search in the stories, the tree's two kinds of key, and striking the rack before all five serve | As above | Sound, by another reader. Each only adds a case or a bound, or takes away a wait |
 | The script of R5's first row now shows the wiped node still `recovering` after a second | A blank node now waits W after its target, on purpose. The script's times are unchanged | **Tightened.** The old output was out of date, but the new one no longer showed that n5 serves while n4 is down. Now it looks again W later |
 | The story of a chunk in an unnamed file waits until no log holds the value | It assumed so once all had heard of the trim. A node that had not yet deleted its log let `recover` keep everything without the search that the story is about | Sound: the wait is bounded and comes before any fault, and every demand is as it was. It makes sure that the chunk is the last copy |
-| A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | Not yet checked |
-| The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Not yet checked |
+| A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
+| The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
+| Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Not yet checked |

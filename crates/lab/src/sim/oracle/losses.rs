@@ -442,7 +442,11 @@ impl Oracle {
         if unsure.len() >= self.setup.majority() {
             return Some(excuse);
         }
-        let hidden = nodes().filter(|known| known.end_hidden || known.end_blurred.is_some());
+        // A memo that agrees with its disk is not on loan, and needs nobody's word.
+        let hidden = nodes().filter(|known| {
+            (known.unproven || known.recovering || known.memo_lost || known.fell_back)
+                && (known.end_hidden || known.end_blurred.is_some())
+        });
         (hidden.count() >= self.setup.majority() && !self.memos_can_be_confirmed())
             .then_some(Excuse::MemosUnconfirmed)
     }
