@@ -5,6 +5,8 @@ use std::any::Any;
 /// Who goes first when the nodes of a machine compete for its disk and link. Lower is sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
+    /// Every write waits for it. It only computes, and a reign has one at a time.
+    Batch,
     /// A client waits for it, or soon will. Never held back.
     Client,
     /// It gives a cluster its quorum back. The node that lacks least goes first.

@@ -106,11 +106,10 @@ impl Driver {
             self.take_in(input);
         }
         self.inputs = inputs;
+        // A batch that was just begun aside is to be made during the step, not after it.
+        self.carry_out_all();
         self.node.step();
-        while let Some(output) = self.node.poll_output() {
-            let delivery = self.carry_out(output);
-            self.deliveries.extend(delivery);
-        }
+        self.carry_out_all();
         // In this order, so that no client is answered by a node whose status does not yet show why.
         self.publish_status();
         self.handle.0.outbox.post_all(&mut self.deliveries);
@@ -152,6 +151,13 @@ impl Driver {
             Input::HandOver => self.node.hand_over(),
             // The stream has ended.
             Input::Watch(..) | Input::WatchSent(..) | Input::Stop => {}
+        }
+    }
+
+    fn carry_out_all(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            let delivery = self.carry_out(output);
+            self.deliveries.extend(delivery);
         }
     }
 

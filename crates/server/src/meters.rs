@@ -34,7 +34,7 @@ pub const PRIORITY_NAMES: [&str; 5] = ["client", "quorum", "repair", "checkpoint
 /// A priority's position in [`PRIORITY_NAMES`].
 pub fn priority_class(priority: Priority) -> usize {
     match priority {
-        Priority::Client => 0,
+        Priority::Batch | Priority::Client => 0,
         Priority::Quorum { .. } => 1,
         Priority::Repair => 2,
         Priority::Checkpoint => 3,

@@ -162,7 +162,7 @@ fn small_config(size: usize) -> Config {
 fn draw_config(rng: &mut Rng) -> Config {
     let size = rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]);
     let election_timeout = millis(rng.pick(&[150, 300, 300, 1000]));
-    Config {
+    let config = Config {
         fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]) / 2,
         strict_recovery: rng.percent(10),
         heartbeat_interval: election_timeout / rng.pick(&[4, 5, 10]),
@@ -177,7 +177,10 @@ fn draw_config(rng: &mut Rng) -> Config {
         verify_on_start: rng.pick(&[VerifyOnStart::Tail, VerifyOnStart::Budget, VerifyOnStart::Full]),
         watch_progress_interval: election_timeout * 3,
         ..small_config(size)
-    }
+    };
+    // Bursts are small here. With the smaller slices, they are made aside as a saturated leader's are.
+    let commands_aside = if config.slice_bytes <= 2 << 10 { 2 } else { config.commands_aside };
+    Config { commands_aside, ..config }
 }
 
 fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {

@@ -5,7 +5,7 @@
 //! damage or handing over costs no client an error.
 
 use super::Context;
-use super::office::{Office, Owed};
+use super::office::{Drafting, Office, Owed};
 use super::post::{Answer, Ticket};
 use super::state::Fate;
 use crate::api::{Error, Request};
@@ -48,6 +48,14 @@ impl Leader {
         self.follow_reign(cx);
         if let Some(office) = &mut self.office {
             office.admit_commit_question(ticket);
+        }
+    }
+
+    pub fn finish_batch(&mut self, drafting: Drafting, cx: &mut Context) {
+        self.follow_reign(cx);
+        match &mut self.office {
+            Some(office) if office.reign == drafting.reign() => office.finish_batch(drafting, cx),
+            _ => drafting.abandon(cx),
         }
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 const LONGEST_TICK: Duration = Duration::from_secs(30);
 
+#[derive(Clone)]
 pub(super) struct LeaseClock {
     pub reading: Duration,
     read_at: Time,

@@ -30,6 +30,7 @@ use caulk_consensus::{Identity, Member, Time};
 use caulk_kv::{Past, WatchRequest};
 use caulk_storage::ReadError;
 use leader::Leader;
+use office::Drafting;
 use outbox::Outbox;
 use pasts::Pasts;
 use post::{Letter, Post, Question};
@@ -63,6 +64,7 @@ struct Context<'a> {
 /// The result of one of the service's jobs.
 enum Finished {
     Applying(Progress),
+    Batch(Box<Drafting>),
     Read { call: u64, result: ReadResult },
     Past(Result<Past, ReadError>),
     CatchUp(CaughtUp),
@@ -127,6 +129,10 @@ impl Service {
             None => {}
             Some(Finished::Applying(progress)) => {
                 self.applier.finish(progress, &self.config, replica, &mut self.out)
+            }
+            Some(Finished::Batch(drafting)) => {
+                let (actors, mut cx) = self.enter(replica);
+                actors.leader.finish_batch(*drafting, &mut cx);
             }
             Some(Finished::Read { call, result }) => {
                 let (actors, mut cx) = self.enter(replica);

@@ -31,7 +31,7 @@ const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 /// `None` for work that a client waits for, which takes no ticket.
 pub(super) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
-        Priority::Client => None,
+        Priority::Batch | Priority::Client => None,
         Priority::Quorum { lacking_bytes } => Some(
             ((lacking_bytes >> 20).checked_ilog2().map_or(0, |log| log as usize + 1)).min(QUORUM_CLASSES - 1),
         ),

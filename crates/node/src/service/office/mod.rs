@@ -5,6 +5,9 @@
 
 mod batch;
 mod cadence;
+mod drafting;
+
+pub(super) use drafting::Drafting;
 
 use super::Context;
 use super::calls::{MAX_BYTES, MAX_CALLS, weigh};
@@ -22,7 +25,7 @@ const SLICES_PER_BATCH: u64 = 2;
 
 pub(super) struct Office {
     pub reign: Reign,
-    /// Missing until the committed state has reached `proposed`, from which it is cloned.
+    /// Missing until the committed state has reached `proposed`, from which it is cloned, and while it is aside.
     tip: Option<Store>,
     clock: Option<LeaseClock>,
     /// The last entry that the tip takes account of.
@@ -48,10 +51,16 @@ struct Queue {
     parked: Vec<Work>,
     /// When they are next tried, if no job finishes before.
     retry_at: Time,
+    /// How many commands a job has, and their weight, which is still part of `bytes`.
+    aside: Option<(usize, usize)>,
     bytes: usize,
 }
 
 impl Queue {
+    fn len(&self) -> usize {
+        self.ready.len() + self.parked.len() + self.aside.map_or(0, |(count, _)| count)
+    }
+
     fn log_bytes(&self) -> usize {
         log_bytes(self.ready.len(), self.bytes)
     }
@@ -60,6 +69,7 @@ impl Queue {
 struct Work {
     ticket: Ticket,
     request: Arc<Request>,
+    weight: usize,
     pasts: Vec<Past>,
     expires: Time,
 }
@@ -97,21 +107,19 @@ impl Office {
     pub fn admit(&mut self, ticket: Ticket, request: Arc<Request>, cx: &mut Context) {
         let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
         // Deleting every key, as one request or one lease's end may, must fit into an entry.
-        let too_many_keys =
-            self.tip.as_ref().is_some_and(|tip| tip.deletion_bytes() > MAX_PAYLOAD_BYTES as u64 / 2);
+        let store = self.tip.as_ref().or(cx.applier.state().map(|state| &state.store));
+        let too_many_keys = store.is_some_and(|store| store.deletion_bytes() > MAX_PAYLOAD_BYTES as u64 / 2);
         if may_grow && (cx.replica.is_full() || too_many_keys) {
             return cx.post.answer(ticket, Answer::Done(Err(Error::NoSpace)));
         }
-        if self.queue.ready.len() + self.queue.parked.len() + self.owed.len() >= MAX_CALLS
-            || self.queue.bytes >= MAX_BYTES
-        {
+        if self.queue.len() + self.owed.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES {
             return cx.post.answer(ticket, Answer::Done(Err(Error::Overloaded)));
         }
         self.lone_client &= self.owed.is_empty() && self.queue.ready.is_empty();
         let queued = self.queue.log_bytes();
-        self.queue.bytes += weigh(&request);
-        let expires = cx.now + cx.config.request_timeout;
-        self.queue.ready.push_back(Work { ticket, request, pasts: Vec::new(), expires });
+        let (weight, expires) = (weigh(&request), cx.now + cx.config.request_timeout);
+        self.queue.bytes += weight;
+        self.queue.ready.push_back(Work { ticket, request, weight, pasts: Vec::new(), expires });
         self.cadence.queue_grew(cx.now, queued, self.queue.log_bytes());
     }
 
@@ -144,7 +152,7 @@ impl Office {
             self.unblock();
         }
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.expires <= cx.now) {
-            self.queue.bytes -= weigh(&work.request);
+            self.queue.bytes -= work.weight;
         }
         let held_back = !self.queue.ready.is_empty() && cx.now < self.batch_due(cx);
         if cx.now >= self.batch_due(cx) && !self.make_batch(cx) {
@@ -199,7 +207,7 @@ impl Office {
             return;
         };
         while self.effects.pop_front_if(|(index, _)| *index <= state.at.index).is_some() {}
-        if self.tip.is_none() && state.at.index >= self.proposed {
+        if self.tip.is_none() && self.queue.aside.is_none() && state.at.index >= self.proposed {
             self.tip = Some(state.store.clone());
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
@@ -217,7 +225,7 @@ impl Office {
         if has_writes && (self.lone_client || cx.now < spared_until) {
             return spared_until;
         }
-        let has_chores = cx.replica.era().is_news_to(tip) || batch::trim_point(tip, cx).is_some();
+        let has_chores = cx.replica.era().is_news_to(tip) || drafting::trim_point(tip, cx).is_some();
         let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
         let under_way = self.proposed > cx.replica.commit().index;
         wanted.max(if under_way {
