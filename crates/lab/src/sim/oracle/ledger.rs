@@ -171,6 +171,8 @@ impl Ledger {
             }
         }
         pieces.sort_by_key(|&(start, _)| start);
+        // A segment that was filled and then written in one step is here twice, which would part an entry that spans it.
+        pieces.dedup();
         pieces.dedup_by(|(start, more), (first, bytes)| {
             (*start == *first + bytes.len() as u64).then(|| bytes.append(more)).is_some()
         });
