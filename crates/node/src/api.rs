@@ -42,6 +42,15 @@ pub enum Request {
 }
 
 impl Request {
+    /// What it counts for against the bytes that may wait on a node.
+    pub(crate) fn weight(&self) -> usize {
+        match self {
+            Request::Kv { command, .. } => command.bytes(),
+            Request::Append { record, .. } => record.len(),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn first_key(&self) -> Option<&[u8]> {
         if let Request::Kv { command, .. } = self { command.first_key() } else { None }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Seeds the checksum, so that a node which speaks another version is not misunderstood.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Packet {
@@ -24,13 +24,15 @@ pub enum Packet {
         cluster: u64,
         /// An index or a revision means nothing in another era.
         era: Reign,
+        /// The rest of the message, which is not copied out of it.
+        #[serde(skip)]
         parcel: Bytes,
     },
 }
 
 /// What a message between two nodes says, for a trace.
 pub fn describe_message(message: &[u8]) -> String {
-    match Packet::decode(message) {
+    match Packet::decode(&Bytes::copy_from_slice(message)) {
         Some(Packet::Consensus { message, .. }) => format!("{message:?}"),
         Some(Packet::Parcel { parcel, .. }) => format!("Parcel of {} bytes", parcel.len()),
         Some(packet) => format!("{packet:?}"),
@@ -53,12 +55,20 @@ impl Packet {
         };
         let mut bytes =
             postcard::to_extend(self, Vec::with_capacity(cargo + 320)).expect("our own types encode");
+        if let Packet::Parcel { parcel, .. } = self {
+            bytes.extend_from_slice(parcel);
+        }
         bytes.extend_from_slice(&message_checksum(&bytes));
         bytes.into()
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Packet> {
+    pub fn decode(bytes: &Bytes) -> Option<Packet> {
         let (body, checksum) = bytes.split_last_chunk()?;
-        (message_checksum(body) == *checksum).then(|| postcard::from_bytes(body).ok())?
+        let body = (message_checksum(body) == *checksum).then_some(body)?;
+        let (mut packet, rest) = postcard::take_from_bytes(body).ok()?;
+        if let Packet::Parcel { parcel, .. } = &mut packet {
+            *parcel = bytes.slice_ref(rest);
+        }
+        Some(packet)
     }
 }

@@ -6,13 +6,13 @@
 
 use super::Context;
 use super::office::{Drafting, Office, Owed};
+use super::order::Order;
 use super::post::{Answer, Ticket};
 use super::state::Fate;
-use crate::api::{Error, Request};
+use crate::api::Error;
 use caulk_consensus::{Identity, Reign, Time};
 use caulk_kv::Effects;
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 /// How many of its own past reigns a node still answers for.
 const REIGNS_KEPT: usize = 16;
@@ -32,10 +32,10 @@ struct Former {
 }
 
 impl Leader {
-    pub fn handle_write(&mut self, ticket: Ticket, reign: Reign, request: Arc<Request>, cx: &mut Context) {
+    pub fn handle_write(&mut self, ticket: Ticket, reign: Reign, order: Order, cx: &mut Context) {
         self.follow_reign(cx);
         match &mut self.office {
-            Some(office) if office.reign == reign => office.admit(ticket, request, cx),
+            Some(office) if office.reign == reign => office.admit(ticket, order, cx),
             _ if self.former.iter().any(|former| former.reign == reign) => {
                 cx.post.answer(ticket, Answer::NotExecuted)
             }

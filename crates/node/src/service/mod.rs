@@ -12,6 +12,7 @@ mod history;
 mod leader;
 mod lease_clock;
 mod office;
+mod order;
 mod outbox;
 mod pasts;
 mod post;
@@ -238,8 +239,8 @@ impl Actors<'_> {
             Letter::Question { ticket, question: Question::Read(request), .. } => {
                 self.calls.admit(Caller::Peer(ticket), request, cx);
             }
-            Letter::Question { ticket, reign, question: Question::Write(request) } => {
-                self.leader.handle_write(ticket, reign, request, cx);
+            Letter::Question { ticket, reign, question: Question::Write(order) } => {
+                self.leader.handle_write(ticket, reign, order, cx);
             }
             Letter::Question { ticket, question: Question::Commit, .. } => {
                 self.leader.handle_commit_question(ticket, cx)

@@ -5,6 +5,7 @@
 //! is not executed by *another* process follows from its being addressed to a reign. A node writes to itself by
 //! the same route, less the encoding.
 
+use super::order::Order;
 use crate::api::{Error, Receipt, Reply, Request, Verdict};
 use crate::config::Config;
 use crate::replica::Replica;
@@ -36,7 +37,7 @@ pub(super) enum Question {
     /// How far is the log committed? Raft's read index.
     Commit,
     Read(Arc<Request>),
-    Write(Arc<Request>),
+    Write(Order),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -137,7 +138,7 @@ impl Post {
     }
 
     /// The letters of a parcel that are new, and meant for this process.
-    pub fn open(&mut self, from: Member, parcel: &[u8], now: Time) -> Vec<Letter> {
+    pub fn open(&mut self, from: Member, parcel: &Bytes, now: Time) -> Vec<Letter> {
         let Ok((Label { process, number }, mut rest)) = postcard::take_from_bytes(parcel) else {
             return Vec::new();
         };
@@ -150,8 +151,11 @@ impl Post {
             return Vec::new();
         }
         let letters = std::iter::from_fn(|| {
-            let letter;
+            let mut letter;
             (letter, rest) = postcard::take_from_bytes(rest).ok()?;
+            if let Letter::Question { question: Question::Write(order), .. } = &mut letter {
+                rest = order.unpack(parcel, rest)?;
+            }
             Some(letter)
         });
         let is_ours = |letter: &Letter| match letter {
@@ -171,6 +175,9 @@ impl Post {
                 for letter in letters.by_ref() {
                     let before = parcel.len();
                     encode(&letter, &mut parcel);
+                    if let Letter::Question { question: Question::Write(order), .. } = &letter {
+                        order.pack(&mut parcel);
+                    }
                     if let Letter::Answer { ticket, .. } = letter
                         && parcel.len() - before > MAX_ANSWER_BYTES
                     {

@@ -8,6 +8,7 @@ mod reads;
 pub(super) use reads::ReadResult;
 
 use super::Context;
+use super::order::Order;
 use super::post::{Answer, Question, Served, Ticket};
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
@@ -83,15 +84,6 @@ enum Stage {
     MovingLeader(Member),
 }
 
-/// What a request counts for against [`MAX_BYTES`].
-pub(super) fn weigh(request: &Request) -> usize {
-    match request {
-        Request::Kv { command, .. } => command.bytes(),
-        Request::Append { record, .. } => record.len(),
-        _ => 0,
-    }
-}
-
 impl Call {
     fn is_write(&self) -> bool {
         match &*self.request {
@@ -139,7 +131,7 @@ impl Calls {
         if let Some(error) = invalid.or(overloaded.then_some(Error::Overloaded)) {
             return caller.answer(Err(error), cx);
         }
-        let bytes = weigh(&request);
+        let bytes = request.weight();
         let (request, then_append) = match &*request {
             Request::Append { record, after: Some(after) } => {
                 (Request::Check(*after).into(), Some(record.clone()))
@@ -308,7 +300,7 @@ impl Calls {
                 cx.replica.hand_over(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
             }
-            _ if call.is_write() => self.forward(number, Question::Write, cx),
+            _ if call.is_write() => self.forward(number, |request| Question::Write(Order::new(request)), cx),
             _ => self.route_read(number, leading, cx),
         }
     }

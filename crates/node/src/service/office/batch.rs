@@ -25,7 +25,7 @@ impl Office {
         let mut drafting = Drafting::new(draft, tip, clock, take(&mut self.queue.ready), cx);
         if drafting.ready.len() >= cx.config.commands_aside {
             self.queue.aside =
-                Some((drafting.ready.len(), drafting.ready.iter().map(|work| work.weight).sum()));
+                Some((drafting.ready.len(), drafting.ready.iter().map(|work| work.order.weight()).sum()));
             cx.out.spawn("batch", Priority::Batch, move |_| {
                 drafting.fill(|_, _| false, |_, _| None);
                 Finished::Batch(Box::new(drafting))
@@ -34,7 +34,7 @@ impl Office {
         }
         let now = cx.now;
         let ends_before = |drafted, work: &Work| {
-            let next = log_bytes(1, work.weight);
+            let next = log_bytes(1, work.order.weight());
             rest -= next;
             self.cadence.ends_before(now, drafted, next, rest + next)
         };

@@ -76,10 +76,10 @@ impl Drafting {
         mut ends_before: impl FnMut(usize, &Work) -> bool,
         mut find_past: impl FnMut(&Keys, Revision) -> Option<Past>,
     ) {
-        while let Some(work) = self.ready.pop_front_if(|work| !ends_before(self.draft.bytes(), work)) {
+        while let Some(mut work) = self.ready.pop_front_if(|work| !ends_before(self.draft.bytes(), work)) {
             if self.results.len().is_multiple_of(Store::LOOK_AHEAD) {
-                let coming = std::iter::once(&work).chain(&self.ready).take(Store::LOOK_AHEAD);
-                self.tip.prefetch(coming.filter_map(|work| work.request.first_key()));
+                let coming = std::iter::once(&mut work).chain(&mut self.ready).take(Store::LOOK_AHEAD);
+                self.tip.prefetch(coming.filter_map(|work| work.order.request()?.first_key()));
             }
             self.execute(work, &mut find_past);
             if self.draft.bytes() >= self.full_bytes || self.results.len() >= MAX_COMMANDS {
@@ -147,9 +147,9 @@ impl Drafting {
 
     fn execute(&mut self, mut work: Work, mut find_past: impl FnMut(&Keys, Revision) -> Option<Past>) {
         let (result, wrote) = loop {
-            let command = match &*work.request {
-                Request::Kv { command, .. } => command,
-                Request::Append { record, .. } => {
+            let command = match work.order.request() {
+                Some(Request::Kv { command, .. }) => command,
+                Some(Request::Append { record, .. }) => {
                     let effects = self.tip.append(record.clone(), self.moment());
                     let index = self.push(effects);
                     break (Ok(Served::Appended(Receipt { index, hash: Hash::default() })), Some(index));
@@ -167,7 +167,7 @@ impl Drafting {
                 },
             }
         };
-        self.weight += work.weight;
+        self.weight += work.order.weight();
         self.results.push((work.ticket, result, wrote));
     }
 }

@@ -10,16 +10,16 @@ mod drafting;
 pub(super) use drafting::Drafting;
 
 use super::Context;
-use super::calls::{MAX_BYTES, MAX_CALLS, weigh};
+use super::calls::{MAX_BYTES, MAX_CALLS};
 use super::lease_clock::LeaseClock;
+use super::order::Order;
 use super::post::{Answer, Served, Ticket};
-use crate::api::{Error, Request};
+use crate::api::Error;
 use cadence::{Cadence, log_bytes};
 use caulk_consensus::{Identity, Index, Reign, Time};
 use caulk_kv::{Effects, Past, Store};
 use caulk_storage::MAX_PAYLOAD_BYTES;
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 const SLICES_PER_BATCH: u64 = 2;
 
@@ -68,8 +68,7 @@ impl Queue {
 
 struct Work {
     ticket: Ticket,
-    request: Arc<Request>,
-    weight: usize,
+    order: Order,
     pasts: Vec<Past>,
     expires: Time,
 }
@@ -104,12 +103,11 @@ impl Office {
         }
     }
 
-    pub fn admit(&mut self, ticket: Ticket, request: Arc<Request>, cx: &mut Context) {
-        let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
+    pub fn admit(&mut self, ticket: Ticket, order: Order, cx: &mut Context) {
         // Deleting every key, as one request or one lease's end may, must fit into an entry.
         let store = self.tip.as_ref().or(cx.applier.state().map(|state| &state.store));
         let too_many_keys = store.is_some_and(|store| store.deletion_bytes() > MAX_PAYLOAD_BYTES as u64 / 2);
-        if may_grow && (cx.replica.is_full() || too_many_keys) {
+        if order.may_grow && (cx.replica.is_full() || too_many_keys) {
             return cx.post.answer(ticket, Answer::Done(Err(Error::NoSpace)));
         }
         if self.queue.len() + self.owed.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES {
@@ -117,9 +115,9 @@ impl Office {
         }
         self.lone_client &= self.owed.is_empty() && self.queue.ready.is_empty();
         let queued = self.queue.log_bytes();
-        let (weight, expires) = (weigh(&request), cx.now + cx.config.request_timeout);
-        self.queue.bytes += weight;
-        self.queue.ready.push_back(Work { ticket, request, weight, pasts: Vec::new(), expires });
+        self.queue.bytes += order.weight();
+        let expires = cx.now + cx.config.request_timeout;
+        self.queue.ready.push_back(Work { ticket, order, pasts: Vec::new(), expires });
         self.cadence.queue_grew(cx.now, queued, self.queue.log_bytes());
     }
 
@@ -152,7 +150,7 @@ impl Office {
             self.unblock();
         }
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.expires <= cx.now) {
-            self.queue.bytes -= work.weight;
+            self.queue.bytes -= work.order.weight();
         }
         let held_back = !self.queue.ready.is_empty() && cx.now < self.batch_due(cx);
         if cx.now >= self.batch_due(cx) && !self.make_batch(cx) {
