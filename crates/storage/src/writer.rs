@@ -155,9 +155,11 @@ impl Writer {
     }
 
     /// The next segment, if it is time to prepare it: a little before room is short, so that there is no hurry.
-    pub fn spare_wanted(&mut self) -> Option<Spare> {
+    /// If it is wanted `early`, that is as soon as the last one is in use.
+    pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
         let room = self.room();
-        (room < self.segment_bytes * 5 / 8).then(|| self.spare_for(self.end + room))
+        let short = if early { self.segment_bytes } else { self.segment_bytes * 5 / 8 };
+        (room < short).then(|| self.spare_for(self.end + room))
     }
 
     /// It does not if a segment had to be made in a hurry meanwhile, or the log was cut.

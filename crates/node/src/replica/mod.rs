@@ -99,6 +99,8 @@ struct Open {
     room: Room,
     /// Tells the job that prepares a segment whether to hurry.
     room_bytes: Arc<AtomicU64>,
+    /// When the last such job began.
+    prepared_at: Option<Time>,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
@@ -344,6 +346,7 @@ impl Open {
             opening: context.rng.draw(),
             room: Room::Enough,
             room_bytes: Arc::default(),
+            prepared_at: None,
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, boot.checked_from),
             damaged_after,

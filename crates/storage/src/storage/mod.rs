@@ -101,8 +101,8 @@ impl Storage {
         self.log.end()..self.log.segments.end()
     }
 
-    pub fn spare_wanted(&mut self) -> Option<Spare> {
-        self.log.spare_wanted()
+    pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
+        self.log.spare_wanted(early)
     }
 
     pub fn room(&self) -> u64 {

@@ -8,6 +8,10 @@ use caulk_consensus::{Offset, Time};
 use caulk_storage::Failure;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// A log that takes a segment in less than this leaves no time to prepare the next one gently.
+const BRISK: Duration = Duration::from_millis(800);
 
 /// Whether the log can go on growing. A full disk is noticed half a segment before it matters.
 #[derive(Clone, Copy)]
@@ -38,14 +42,16 @@ impl Open {
         if !due {
             return;
         }
-        let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted());
+        let brisk = self.prepared_at.is_some_and(|at| context.now() < at + BRISK);
+        let wanted = self.consensus.log().is_anchored().then(|| self.storage.spare_wanted(brisk));
         let Some(spare) = wanted.flatten() else { return self.room = Room::Enough };
         self.room = Room::Preparing { full: !self.room.is_left() };
+        self.prepared_at = Some(context.now());
         let (room, mut unfilled) = (self.room_bytes.clone(), context.config.segment_bytes);
         self.start(context, "prepare", Priority::Client, move |pace| {
             Outcome::Prepared(spare.prepare(&mut |bytes| {
                 // At full speed, the fill is written at least twice as fast as the log.
-                pay(pace, bytes, 2 * room.load(Relaxed) < unfilled);
+                pay(pace, bytes, brisk || 2 * room.load(Relaxed) < unfilled);
                 unfilled = unfilled.saturating_sub(bytes);
             }))
         });
