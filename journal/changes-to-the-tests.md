@@ -27,8 +27,8 @@ someone who did not write the change checks it. These are the changes that could
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | **Undone** |
 | A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Sound, by a second reader: it only ends a run in which that loss was already excused |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
-| The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone**, but for the next row. It hid an endless election, and [more faults](simulator.md#slow-jobs) |
-| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | The clients then write all that a pin may keep within the six or so jobs of the shortest transfer, and R9 has the source let go. We have not shown that no system could be quick enough | Stricter than what it replaced, and still a gap: those seeds never meet slow jobs once the faults stop |
+| The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone.** It hid an endless election, and [more faults](simulator.md#slow-jobs) |
+| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](simulator.md#racing-the-trim) | **Undone.** Not yet checked |
 | The scrubber's jobs are no later than others | It was not wrong | **Undone.** It hid a pass that never ended |
 | A node doubts an entry that its own tear has left looking like damage | The tightening above overlooked that node. In a lone member, six bytes of fill were left in a header; one or two cannot be told from flipped bits | Sound: the entry must show no word of fill, and a majority must doubt |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
@@ -68,3 +68,5 @@ someone who did not write the change checks it. These are the changes that could
 | A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
 | The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
 | Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Not yet checked |
+| The oracle looks for new entries when a node lengthens a segment | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Not yet checked |
+| The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Not yet checked |

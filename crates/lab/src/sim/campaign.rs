@@ -49,6 +49,7 @@ pub struct Report {
     pub refusals: BTreeMap<&'static str, Cases>,
     pub failures: Vec<Failure>,
     pub slowest_recovery_s: f64,
+    pub slowest_seed: u64,
     pub tally: BTreeMap<&'static str, u64>,
     pub seconds: f64,
 }
@@ -106,7 +107,9 @@ impl Report {
         let seed = self.first_seed.wrapping_add(self.seeds);
         self.seeds += 1;
         self.crashes += run.tally.get("crashes");
-        self.slowest_recovery_s = self.slowest_recovery_s.max(run.slowest_recovery.as_secs_f64());
+        if run.slowest_recovery.as_secs_f64() > self.slowest_recovery_s {
+            (self.slowest_recovery_s, self.slowest_seed) = (run.slowest_recovery.as_secs_f64(), seed);
+        }
         run.tally.0.into_iter().for_each(|(what, count)| *self.tally.entry(what).or_default() += count);
         let count = |cases: &mut BTreeMap<_, Cases>, why| {
             cases.entry(why).or_insert(Cases { count: 0, first_seed: seed }).count += 1;
@@ -146,7 +149,8 @@ impl fmt::Display for Report {
                 writeln!(f, "{count:>12} {heading}: {why} (first in seed {first_seed})")?;
             }
         }
-        writeln!(f, "The slowest recovery took {:.1} simulated seconds.", self.slowest_recovery_s)?;
+        let Report { slowest_recovery_s: seconds, slowest_seed: seed, .. } = self;
+        writeln!(f, "The slowest recovery took {seconds:.1} simulated seconds, in seed {seed}.")?;
         if let Some(Failure { seed, .. }) = self.failures.first() {
             writeln!(f, "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 --trace")?;
         }

@@ -34,7 +34,11 @@ pub struct HostState {
     pub ghosts: Vec<(String, Box<dyn File>)>,
     /// The next sync of a file whose name begins so fails.
     pub bad_file: Option<String>,
+    /// So does the next renaming of one whose name begins so.
+    pub stuck_file: Option<String>,
     pub fuse: Option<u32>,
+    /// How many blocks land of a write that the fuse cuts short, unless chance decides.
+    pub blocks_landed: Option<u64>,
     /// Lights the fuse at a write to a block that was just read: a repair that shares it with other entries.
     pub trap: bool,
     last_read: Option<(u64, u64)>,
@@ -50,6 +54,8 @@ pub struct HostState {
 #[derive(Default)]
 pub struct Activity {
     pub renamed: bool,
+    /// A segment was made longer, with zeros.
+    pub lengthened: bool,
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
     pub sync_failed: bool,
@@ -71,7 +77,9 @@ impl Host {
             unreadable: Vec::new(),
             ghosts: Vec::new(),
             bad_file: None,
+            stuck_file: None,
             fuse: None,
+            blocks_landed: None,
             trap: false,
             last_read: None,
             blown: false,
@@ -138,7 +146,7 @@ impl HostState {
         if !call.is_read() && !self.survives() {
             let is_write = matches!(call, Call::Write { .. });
             return if is_write {
-                Fate::Botched(self.rng.u64(..))
+                Fate::Botched(self.blocks_landed.take().unwrap_or_else(|| self.rng.u64(..)))
             } else {
                 Fate::Refused(io::ErrorKind::Other)
             };
@@ -167,6 +175,11 @@ impl HostState {
         {
             return Fate::Refused(io::ErrorKind::Other);
         }
+        if let Call::Rename(name, _) = call
+            && self.stuck_file.take_if(|prefix| name.starts_with(&**prefix)).is_some()
+        {
+            return Fate::Refused(io::ErrorKind::Other);
+        }
         self.faults.fate(call, disk, &mut self.rng)
     }
 }
@@ -187,6 +200,8 @@ impl Gremlin for Host {
         let was_alive = !state.blown;
         let fate = state.decide(call, &self.disk);
         state.activity.renamed |= matches!(call, Call::Rename(..));
+        state.activity.lengthened |=
+            matches!(call, Call::Resize { inode, growth: 1.. } if is_named(&self.disk, inode, "log-"));
         state.activity.sync_failed |= call.is_sync() && matches!(fate, Fate::Botched(_) | Fate::Refused(_));
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call

@@ -20,9 +20,6 @@ impl World {
         self.calm();
         self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
         self.setup.hazards.spare_last_copy = false;
-        if self.pins_lapse_within_a_transfer() {
-            self.setup.timing.job = self.setup.timing.job.min(millis(1));
-        }
         let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
         self.run_for(stalls.fold(self.now, Duration::max) - self.now)?;
         if self.rng.percent(50) {
@@ -183,12 +180,6 @@ impl World {
         Ok(())
     }
 
-    /// Whether the clients write all that a pin may keep (R9) in the few jobs that the shortest transfer takes.
-    fn pins_lapse_within_a_transfer(&self) -> bool {
-        let (config, timing) = (&self.setup.config, self.setup.timing);
-        config.pin_bytes <= 8 << 10 && config.retain_bytes <= 32 << 10 && self.setup.load.pause < timing.job
-    }
-
     /// Whether the log is trimmed much faster than a pin fills up, and a slow link still carries the load.
     fn has_room_for_pins(&self) -> bool {
         let config = &self.setup.config;
@@ -275,6 +266,7 @@ impl World {
         while self.now < start + RESUME_WITHIN {
             let has_written = self.clients.newest_acknowledged_write() >= Some(start);
             if has_written && goal(self) {
+                note!(self, Story, "== that took {:?}", self.now - start);
                 self.slowest_recovery = self.slowest_recovery.max(self.now - start);
                 return Ok(true);
             }

@@ -145,8 +145,7 @@ impl Oracle {
         disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
         // Zeros or a misplaced block can happen to complete an entry that was torn.
         if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _)) = cause {
-            let extent = platter::extent(self.host(member));
-            self.ledger.read_entries(extent.start, &platter::read_log(self.host(member), extent));
+            self.look_for_new_entries(member);
         }
         let is_silent =
             matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::Injury(Injury::OlderCopy));
@@ -210,6 +209,19 @@ impl Oracle {
             self.look_at_unmarked_log(member);
         }
         self.reconsider(member);
+    }
+
+    pub(super) fn look_for_new_entries(&mut self, member: Member) {
+        let extent = platter::extent(self.host(member));
+        self.ledger.read_entries(extent.start, &platter::read_log(self.host(member), extent));
+    }
+
+    /// A boot that completes a torn repair covers the fill that showed through it, which may have been the last.
+    pub(super) fn look_after_boot(&mut self, member: Member) {
+        let Some(before) = self.nodes[member].intact_at_start.take() else { return };
+        if self.survey(member).len() > before && !self.shows_its_end(member) {
+            self.nodes[member].end_hidden = true;
+        }
     }
 
     /// With no mark, fill before an intact entry may as well be a finished write that was dropped.

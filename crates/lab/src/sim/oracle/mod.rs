@@ -77,6 +77,8 @@ struct Known {
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
     injured_while_running: bool,
+    /// How many entries its injured disk held before the boot that is under way.
+    intact_at_start: Option<usize>,
     /// Since it last served, a fault has hidden where its log ended.
     end_hidden: bool,
     /// When that was last so. A disk that goes back in time brings it back.
@@ -179,6 +181,7 @@ impl Oracle {
         // With no metadata it begins to recover, even if it dies before it is seen to.
         known.recovering |= known.unproven || copies == Some(0);
         known.fell_back |= copies == Some(1);
+        self.nodes[member].intact_at_start = known.injured.then(|| self.survey(member).len());
         self.look_for_metadata(member);
     }
 
@@ -216,6 +219,10 @@ impl Oracle {
         if activity.renamed || !activity.writes.is_empty() {
             self.ledger.read_writes(&self.hosts[member.position()], &activity.writes);
         }
+        if activity.lengthened {
+            self.look_for_new_entries(member);
+        }
+        self.look_after_boot(member);
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
             self.nodes[member].misread = true;

@@ -41,7 +41,8 @@ impl Story {
     /// own, and nobody waits for the answer.
     pub fn put(&mut self, args: &Args, nodes: Members) -> Result {
         let (mut output, mut sent) = (String::new(), Vec::new());
-        let padding = ".".repeat(if args.has("large") { 1200 } else { 0 });
+        let filler = if args.has("zeros") { "\0" } else { "." };
+        let padding = filler.repeat(if args.has("large") { 1200 } else { 0 });
         for (key, value) in args.pairs() {
             let value = signed(self.world.clients.next_id(), format!("{value}{padding}").as_bytes());
             self.values.insert(key.into(), value.clone());

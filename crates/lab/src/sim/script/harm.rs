@@ -39,6 +39,10 @@ impl Story {
         match args.0.name.as_str() {
             "crash" => world.strike(member, Blow::Crash)?,
             "crash-after-next-write" => world.light_fuse(member, 1, Blow::Crash),
+            "crash-in-next-write" => {
+                world[member].host.state().blocks_landed = args.number("blocks")?;
+                world.light_fuse(member, 0, Blow::Crash);
+            }
             "power-loss-after" => {
                 let calls = args.number("calls")?.ok_or("how many calls to the disk?")? as u32;
                 world.light_fuse(member, calls, Blow::PowerLoss { forget, remains: Remains::All });
@@ -72,6 +76,7 @@ impl Story {
             "sync-fails" => {
                 world[member].host.state().bad_file = Some(args.get("file").ok_or("of which file?")?.into())
             }
+            "rename-fails" => world[member].host.state().stuck_file = args.get("file").map(String::from),
             "syncs-fail" => world.steer(member, |faults| Faults { sync_errors: 1.0, ..faults }),
             name => return Err(format!("no such command: {name}").into()),
         }
@@ -97,7 +102,7 @@ impl Story {
         }
         let offset = match self.entry(args)? {
             (entry, _) if args.has("header") => entry.start(),
-            (entry, _) if args.has("after") => entry.identity.end,
+            (entry, _) if args.has("after") => entry.identity.end + args.number("by")?.unwrap_or(0),
             (entry, within) => entry.start() + within,
         };
         Ok(vec![self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?])

@@ -55,8 +55,9 @@ impl Story {
         Ok(self.world.oracle.find(value).ok_or("that was never written")?)
     }
 
-    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`.
+    /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` the entry `at`.
     pub fn until(&mut self, args: &Args) -> Result<()> {
+        let index = if args.has("trims") { self.entry(args)?.0.identity.index.0 } else { 0 };
         let world = &mut self.world;
         let (nodes, end) = (args.nodes(world.setup.everyone()), world.now + PATIENCE);
         while world.now < end {
@@ -68,6 +69,9 @@ impl Story {
                 }
                 None if args.has("held") => {
                     world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty())
+                }
+                None if args.has("trims") => {
+                    world.status(member).is_some_and(|status| status.first_index > index)
                 }
                 None => args.has("down") && world.status(member).is_none(),
             };
