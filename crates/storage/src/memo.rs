@@ -15,6 +15,8 @@ pub struct MemoFile {
     /// change of disk.
     pub previous_run: Option<u64>,
     pub kept: Remembrance,
+    /// A sync has failed. Only the head is left, and otherwise this counts as no memo.
+    pub revoked: bool,
 }
 
 impl MemoFile {
@@ -25,6 +27,15 @@ impl MemoFile {
     /// No memo is always safe, and an old one never is.
     pub fn store(&self, memory: &mut dyn Memory) -> io::Result<()> {
         memory.store(&envelope::seal(Purpose::Memo, self, 1)).or_else(|_| memory.delete())
+    }
+
+    /// Deletes the memo, but for its head: a failed sync can garble the log's end, and nothing there was acknowledged.
+    pub fn revoke(memory: &mut dyn Memory, member: &str) -> io::Result<()> {
+        let file = MemoFile::load(memory, member);
+        memory.delete()?;
+        let Some(file) = file else { return Ok(()) };
+        let head = file.kept.memo.map(|memo| Head::of(memo.chain.end())).or(file.kept.head);
+        MemoFile { kept: Remembrance { head, ..Remembrance::default() }, revoked: true, ..file }.store(memory)
     }
 
     /// What this says of a disk whose metadata has `run`.

@@ -12,6 +12,8 @@ pub struct Findings {
     /// Entries that were thought to be held, and are not intact.
     pub holes: Vec<Run>,
     pub smudges: Vec<Smudge>,
+    /// The highest trim point that any entry which was read names.
+    pub trim: Identity,
 }
 
 /// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
@@ -39,6 +41,11 @@ impl Findings {
     pub fn is_empty(&self) -> bool {
         self.holes.is_empty() && self.smudges.is_empty()
     }
+
+    fn note_trim(&mut self, cursor: &mut Cursor, Intact { header, .. }: &Intact) {
+        self.trim =
+            header.trim(cursor.entry(header)).filter(|to| to.end > self.trim.end).unwrap_or(self.trim);
+    }
 }
 
 /// Checks the entries of `run` that touch `span`. A hole is followed to its ends, in or out of the span.
@@ -57,6 +64,7 @@ pub fn check(segments: &Segments, run: &Run, span: Range<Offset>, findings: &mut
         };
         findings.holes.extend(Run::between(after, entry.parent));
         findings.smudges.extend(Smudge::of(&mut cursor, &entry));
+        findings.note_trim(&mut cursor, &entry);
         after = entry.header.identity;
     }
 }
@@ -81,8 +89,6 @@ pub struct Scan {
     pub tail: Tail,
     /// The highest corrupt entry that the search met. Fill may lie before it, so that the tail stops short of it.
     pub corrupt: Head,
-    /// The highest trim point that any entry found names.
-    pub trim: Identity,
     /// No byte from here on was seen to be anything but fill.
     pub written_to: Offset,
     /// Where the search first gave up on a segment, if it did.
@@ -111,7 +117,6 @@ pub fn scan(
         findings: Findings::default(),
         tail: Tail { head: Head::default(), rows: Vec::new() },
         corrupt: Head::default(),
-        trim: Identity::GENESIS,
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
         checked_from: 0,
@@ -204,11 +209,7 @@ impl Scan {
     fn collect(&mut self, cursor: &mut Cursor, entry: &Intact) -> Offset {
         let identity = entry.header.identity;
         self.written_to = self.written_to.max(identity.end);
-        if let Some(trim) =
-            entry.header.trim(cursor.entry(&entry.header)).filter(|trim| trim.end > self.trim.end)
-        {
-            self.trim = trim;
-        }
+        self.findings.note_trim(cursor, entry);
         match Smudge::of(cursor, entry) {
             Some(smudge) if smudge.hides_an_entry(cursor) => {
                 self.leftovers.insert(smudge.entry);

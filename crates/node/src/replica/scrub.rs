@@ -27,8 +27,9 @@ const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 const PASSES_PER_FILL_CHECK: u64 = 16;
 /// How often the metadata and the list of files are checked.
 const SLICES_PER_ROLL_CALL: u64 = 32;
-/// In the first pass, so that it ends soon even where each job is slow to start.
+/// The first pass takes few jobs, however long the log, so that it ends soon even where each is slow to start.
 const SLICES_PER_JOB: u64 = 32;
+const JOBS_PER_LOG: u64 = 16;
 
 /// Within its bounds, a pause is this part of the time for which the disk has been calm.
 struct Pause {
@@ -149,7 +150,9 @@ impl Open {
         if scrubber.due_at <= now && !context.loaded && now < scrubber.calm_since + WAIT_FOR_STATE {
             scrubber.due_at = now + context.config.heartbeat_interval;
         }
-        let slices = if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB };
+        let held = self.consensus.log().holdings().bytes() / context.config.slice_bytes;
+        let slices =
+            if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB.max(held / JOBS_PER_LOG) };
         let slice = (self.scrubber.due_at <= now).then(|| self.next_slice(context, slices))??;
         (self.scrubber.due_at, self.scrubber.began_at) = (Time::MAX, now);
         Some(slice)

@@ -58,9 +58,10 @@ impl Storage {
             return Ok(None);
         };
         let memo = memo.filter(|memo| memo.cluster == cluster);
+        let member = settings.member.clone();
         let opened =
             Storage::boot(Segments::new(disk, cluster, &files), memory, settings, seed, &files, copies, memo);
-        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory))?))
+        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &member))?))
     }
 
     fn boot(
@@ -79,6 +80,7 @@ impl Storage {
         let copied = newest.is_some_and(|copy| copy.copied);
         // A copy has its original's run id, and a disk that ran elsewhere may have forgotten the one that it got there.
         let left_head = memo.as_ref().filter(|_| !copied && !moved).and_then(|memo| memo.head_of(last_run));
+        let memo = memo.filter(|memo| !memo.revoked);
         let stays = memo.as_ref().map(|memo| memo.kept.stays.clone());
         let remembered = memo.map_or(Remembered::Nothing, |memo| memo.about(last_run));
         let record = newest.map(|copy| &copy.metadata.record);
@@ -106,7 +108,7 @@ impl Storage {
             // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
             head: left_head.map_or(head, |left| head.min(left)),
             searched_to: scan.searched_to,
-            trim: scan.trim,
+            trim: scan.findings.trim,
             checkpoints,
             unnamed,
             stays,
@@ -150,7 +152,14 @@ impl Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
             metadata: metadata::Writer::new(metadata, copies, has_moved(copies, memory), settings.may_lie),
             checkpoints: Checkpoints::new(disk, cluster),
-            memo_file: MemoFile { cluster, member, run, previous_run: None, kept: Default::default() },
+            memo_file: MemoFile {
+                cluster,
+                member,
+                run,
+                previous_run: None,
+                kept: Default::default(),
+                revoked: false,
+            },
             condemned: names.filter(|name| name.starts_with(TEMPORARY)).collect(),
             bytes_set_aside: 0,
             deletable_to: 0,

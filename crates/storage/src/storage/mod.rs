@@ -168,7 +168,19 @@ impl Storage {
                 self.delete_log()?;
             }
             Write::DeleteLog(end) => self.deletable_to = end,
-            Write::DeleteCheckpoint(at) => self.condemned.extend(self.log.condemn(&checkpoint::name_at(at))),
+            Write::DeleteCheckpoint(at) => self.delete_checkpoint(&checkpoint::name_at(at))?,
+        }
+        Ok(())
+    }
+
+    /// Only a boot looks for checkpoints that consensus has forgotten, so one that is stuck fails the disk.
+    fn delete_checkpoint(&mut self, name: &str) -> Result<(), Failure> {
+        match self.log.condemn(name) {
+            Some(condemned) => self.condemned.push(condemned),
+            None => match self.log.segments.disk.remove(name) {
+                Err(error) if error.kind() != std::io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            },
         }
         Ok(())
     }
@@ -185,14 +197,15 @@ impl Storage {
 
     /// The disk has failed, and this is the last use of it until it is opened again.
     pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
-        forget_on_failed_sync(failure, memory)
+        forget_on_failed_sync(failure, memory, &self.settings.member)
     }
 }
 
 /// R6: a failed sync is as bad as a power loss, so the memo must not vouch for the disk.
-fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory) -> Failure {
+fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory, member: &str) -> Failure {
     if let Failure::Sync(_) = failure {
-        memory.delete().expect("a memo that cannot be deleted would vouch for a failed disk");
+        MemoFile::revoke(memory, member)
+            .expect("a memo that cannot be deleted would vouch for a failed disk");
     }
     failure
 }
