@@ -52,6 +52,18 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | Each heartbeat paused a follower again, for ever | `a_heartbeat_does_not_pause_a_follower` |
 | A node that completed its target in mid-survey went on waiting | `a_target_is_completed_in_mid_survey` |
 | A newcomer could not knock at a leader that had itself moved | `a_newcomer_reaches_a_leader_that_has_moved` |
+| A failed read raised a head, which was saved | `a_failed_read_raises_no_head_for_good` |
+| A disk with no metadata was searched only up to a long gap, and the head that this gave was saved | `no_metadata_and_a_long_gap` |
+| A node that had jumped waited for a checkpoint that only a peer with no target had | `a_checkpoint_from_a_peer_with_no_target` |
+| A loss was reported below a trim that only a wiped node had acted on | `a_trim_that_only_a_wiped_node_knew_of` |
+| A failed sync garbled a lone member's tail, and took with it the memo that bounded it | `a_failed_sync_leaves_the_head` |
+| A lone member took a stale memo for the end of its log, and history was rewritten | `a_lone_member_takes_no_stale_memo` |
+| A checkpoint that could not be renamed stayed on the disk | `a_checkpoint_that_cannot_be_renamed` |
+| A transfer began again for ever | `a_transfer_outlasts_its_pin` |
+| A peer that had once been late was not asked again, for up to 80 s | `a_peer_that_was_silent_is_asked_again` |
+| A ruling kept a dead branch, where the fork had been trimmed | `no_branch_that_may_be_dead` |
+| (Writing that script) A node that served far behind counted as a way to rebuild the state, so no loss was ever reported | `an_old_state_stands_for_no_checkpoint` |
+| (The oracle) It missed what a boot had completed | `lengthening_completes_an_entry`, `a_replayed_repair_covers_the_last_fill` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
 
 Each row has a script that was seen to fail with its fix taken out again. `read_errors_that_pass` is not that one: it tells the story, and
@@ -72,6 +84,25 @@ failed none, late jobs 15, and the scrubber's own lateness 273. We had blamed th
   that they outlasted their time limit and were fetched twice, but did not count the bytes. With at most 2 MB it took 118 s.
 - The scrubber's first pass read one slice for each job. It now reads 32, and draws on the budget for each.
 - That alone left 367 failures in 6,000 seeds: the pass went on to each newer checkpoint, for ever. It now goes from the newest back.
+
+## Racing the trim
+
+The slowest recovery of a long run took 29 s of the 30 allowed, and one seed took longer. Six of the eight slowest were transfers that
+trimming kept overtaking. To see enough of those we forced every seed into that corner: jobs up to 250 ms late, a pin of 8 kB in most,
+little log kept, and no help in the fair phase.
+
+| Change, each on top of the last | Seeds | Over 10 s | Over 20 s | Over 30 s |
+|---|---:|---:|---:|---:|
+| None | 1,500 | 67 | 15 | 5 |
+| A pin keeps its checkpoint even when it must let go of the log | 1,500 | 47 | 1 | 0 |
+| A pin from before a source's first entry keeps all that it has, not nothing | 3,000 | 78 | 2 | 0 |
+| An overtaken repair takes its longest stride at once | 3,000 | 30 | 0 | 0 |
+| A refusal is forgotten when a survey belies it, or the peers have trimmed | 6,000 | 53 | 3 | 1 |
+| An overtaken repair fetches the log first, and takes the checkpoint that comes with the news | 9,000 | 89 | 0 | 0 |
+
+Putting off the jump while another peer might still have the log gained nothing (84 of 3,000 over 10 s), and was dropped. We first dropped the
+log's precedence too, since it moved no average; the one seed in 6,000 showed the checkpoint taking both peers every time.
+In the slowest that we then read, the time went on jobs that the simulator makes ten times as late.
 
 ## Wrong guesses
 

@@ -18,6 +18,7 @@ pub struct Fetcher {
     /// The first time limit for a reply, and how long a refusal is remembered.
     patience: Duration,
     stride: Stride,
+    is_hurried: bool,
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +39,7 @@ struct Request {
 
 impl Fetcher {
     pub fn new(patience: Duration) -> Fetcher {
-        Fetcher { sources: PerMember::default(), patience, stride: Stride::default() }
+        Fetcher { sources: PerMember::default(), patience, stride: Stride::default(), is_hurried: false }
     }
 
     /// How many slices to ask for at once.
@@ -49,6 +50,19 @@ impl Fetcher {
     /// A reply has brought something. A repair that crawls asks for more at once.
     pub fn count_progress(&mut self, now: Time) {
         self.stride.count_step(now, self.patience * 2);
+    }
+
+    /// Trimming is gaining on this repair, which cannot wait to find out that it crawls.
+    pub fn hurry(&mut self) {
+        (self.stride, self.is_hurried) = (Stride::LONGEST, true);
+        // The peers have moved on, and may have a newer checkpoint to offer.
+        Members::all(MAX_MEMBERS)
+            .iter()
+            .for_each(|peer| self.reconsider(peer, |want| *want == Want::AnyCheckpoint));
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
     }
 
     pub fn is_busy(&self, peer: Member) -> bool {
@@ -116,6 +130,11 @@ impl Fetcher {
 
     pub fn forget_refusals(&mut self, peers: Members) {
         peers.iter().for_each(|peer| self.sources[peer].refusals.clear());
+    }
+
+    /// `peer` has said what it `has` now. A late reply counts as a refusal, and may be remembered for over a minute.
+    pub fn reconsider(&mut self, peer: Member, has: impl Fn(&Want) -> bool) {
+        self.sources[peer].refusals.retain(|(want, _)| !has(want));
     }
 
     /// There is nothing left to fetch.

@@ -165,6 +165,28 @@ impl<'a> Remains<'a> {
                 [before_it.or(leading_to_it), named.overlap(run)]
             };
             self.runs = self.runs.iter().flat_map(living).flatten().collect();
+            if named.start().end > end.end && named.start().reign != end.reign {
+                self.drop_what_may_be_dead();
+            }
+        }
+    }
+
+    /// Nobody can name the stretch in which a later reign took over. If commits are lost beyond that anyway, only
+    /// what is known to be committed is kept before it.
+    fn drop_what_may_be_dead(&mut self) {
+        let (base, _) = self.best_base();
+        let chain = self.chain_from(base);
+        let commits =
+            || self.testimonies.iter().map(|t| t.answer.commit).filter(|&commit| self.admits(commit));
+        if commits().any(|commit| commit.rank() > chain.end().rank()) {
+            let known = commits().filter(|&commit| chain.contains(commit)).max_by_key(|commit| commit.end);
+            let known = known.unwrap_or(base);
+            let living =
+                |run: &Run| match run.last.end <= known.end || run.reign().term > chain.end().reign.term {
+                    true => Some(*run),
+                    false => Run::between(run.after, known).filter(|_| run.contains(known)),
+                };
+            self.runs = self.runs.iter().filter_map(living).collect();
         }
     }
 

@@ -21,6 +21,8 @@ pub struct Stride {
 }
 
 impl Stride {
+    pub const LONGEST: Stride = Stride { doublings: MOST_SLICES.ilog2(), lap: None };
+
     pub fn slices(&self, slice_bytes: u64) -> u64 {
         (MOST_BYTES / slice_bytes).clamp(1, 1 << self.doublings)
     }

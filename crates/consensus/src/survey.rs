@@ -30,6 +30,8 @@ pub struct Answer {
     /// Its state is in memory, so it can write a checkpoint afresh.
     pub loaded: bool,
     pub trim: Identity,
+    /// The highest trim point that an entry on its disk named at boot. That entry may not be committed.
+    pub proposed_trim: Identity,
     pub commit: Identity,
     pub seats: Moves,
     pub stays: Stays,
@@ -164,8 +166,9 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
         }
         Some(Chain::piece_together(base, runs())).filter(|chain| chain.end() == end && chain.contains(trim))
     };
-    match bases.iter().find_map(from_base).or_else(|| all().any(|answer| answer.loaded).then(|| best.clone()))
-    {
+    // A serving node's state comes from a base that is among those, and it may be far behind.
+    let in_memory = all().any(|answer| answer.loaded && answer.serving.is_none());
+    match bases.iter().find_map(from_base).or_else(|| in_memory.then(|| best.clone())) {
         Some(chain) => Verdict::Target { chain, grounds: Grounds::Everyone },
         None => Verdict::Lost(Loss {
             first: Index(1),
@@ -180,9 +183,17 @@ fn who(answers: &PerMember<Option<Answer>>, test: impl Fn(&Answer) -> bool) -> M
     Members::all(MAX_MEMBERS).filter(|member| answers[member].as_ref().is_some_and(&test))
 }
 
+/// R9. A wiped node may have been the only one to hear that a trim was committed, and have deleted the last copy
+/// of an entry for it. So if the log breaks off before a proposed trim point, that one counts.
 pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
-    let trims = answers.0.iter().flatten().map(|answer| answer.trim);
-    trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS)
+    let all = || answers.0.iter().flatten();
+    let highest = |of: fn(&Answer) -> Identity| all().map(of).max_by_key(|trim| trim.end).unwrap_or_default();
+    let (known, proposed) = (highest(|answer| answer.trim), highest(|answer| answer.proposed_trim));
+    let may_be_forgotten =
+        all().any(|answer| answer.floor == Rank::default() && answer.head > Head::of(proposed));
+    let is_reached =
+        || Chain::piece_together(known, all().flat_map(Answer::intact).copied()).contains(proposed);
+    if proposed.end > known.end && may_be_forgotten && !is_reached() { proposed } else { known }
 }
 
 /// A node that lacks the manifest cannot tell which chunks it has. With a target it fetches the manifest, and

@@ -51,6 +51,7 @@ impl Consensus {
             standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
             refilling: record.refilling,
             term_may_be_old: found.term_may_be_old && memo.is_none(),
+            proposed_trim: found.trim,
             log: Log::new(
                 record.to_mark,
                 found.holdings,

@@ -104,6 +104,7 @@ impl Consensus {
         if self.adopt(committed.clone(), trim) {
             self.out.tell(Event::Jumped { from, to });
             self.learn_commit(to);
+            self.repair.fetcher.hurry();
         }
     }
 

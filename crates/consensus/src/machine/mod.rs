@@ -59,6 +59,8 @@ pub struct Consensus {
     refilling: Head,
     /// See [`crate::Record::term_may_be_old`].
     term_may_be_old: bool,
+    /// See [`crate::Found::trim`].
+    proposed_trim: Identity,
     role: Role,
     rounds: Rounds,
     /// Set from the first survey until the node serves again. Meanwhile it acknowledges nothing.

@@ -110,6 +110,7 @@ impl Consensus {
 
     pub(super) fn answer(&self) -> Answer {
         let (floor, head) = self.mark_and_head();
+        let is_admitted = |&entry: &Identity| self.ruling.as_ref().is_none_or(|ruling| ruling.admits(entry));
         Answer {
             serving: self.is_serving().then(|| self.log.chain().clone()),
             mending: self.is_mending(),
@@ -123,6 +124,7 @@ impl Consensus {
             checkpoints: self.log.checkpoints().to_vec(),
             loaded: self.fitness.loaded,
             trim: self.log.trim(),
+            proposed_trim: Some(self.proposed_trim).filter(is_admitted).unwrap_or_default(),
             commit: self.log.commit(),
             seats: self.seats.all(self.config.everyone()),
             stays: self.stays.clone(),
@@ -201,6 +203,7 @@ impl Consensus {
         let round = self.rounds.round();
         self.raise_seats(answer.seats.clone());
         self.recognise(&answer.checkpoints);
+        self.reconsider_refusals(from, &answer);
         if answer.serving.is_none() && self.is_proven() {
             self.consider_checkpoints(term, &answer.checkpoints);
         }

@@ -183,11 +183,13 @@ impl Consensus {
             .collect();
         let followers =
             self.leadership().into_iter().flat_map(|leadership| leadership.needs(self.alive(leadership)));
-        let pinned = pins.iter().map(|pin| pin.log_after).chain(followers);
+        // A peer that needs more than is left here can use all of that, and may get the rest from another.
+        let first = self.log.chain().start();
+        let pinned = pins.iter().map(|pin| if pin.log_after.end < first.end { first } else { pin.log_after });
+        let pinned = pinned.chain(followers);
         let held = pinned.filter(|&entry| in_bounds(&entry) && self.log.chain().contains(entry));
         let start = held.chain([free]).min_by_key(|entry| entry.end).unwrap_or(free);
-        let pinned_checkpoints: Vec<Identity> =
-            pins.iter().filter_map(|pin| pin.checkpoint).filter(in_bounds).collect();
+        let pinned_checkpoints: Vec<Identity> = pins.iter().filter_map(|pin| pin.checkpoint).collect();
 
         if start.end > self.retention.deleted.end {
             self.log.forget_up_to(start);

@@ -21,6 +21,7 @@ fn holding(intact: &[u64]) -> Answer {
         checkpoints: Vec::new(),
         loaded: false,
         trim: e(0),
+        proposed_trim: e(0),
         commit: e(0),
         seats: Vec::new(),
     }

@@ -159,7 +159,9 @@ impl Consensus {
         let new = |at: &&Identity| {
             self.log.stage(**at).is_none() && at.end >= start.end && offer.chain.contains(**at)
         };
-        let needs_one = self.log.rebuild_from().is_none() && !self.has_hope();
+        // No checkpoint of its own will do once the log between that and the peer's is gone.
+        let is_cut_off = offer.chain.start().end > self.log.end().end;
+        let needs_one = is_cut_off || self.log.rebuild_from().is_none() && !self.has_hope();
         let checkpoint = offer.checkpoints.iter().rev().find(new).copied().filter(|_| needs_one);
         let trim =
             Some(offer.trim).filter(|trim| trim.end > self.log.trim().end && offer.chain.contains(*trim));
@@ -171,6 +173,9 @@ impl Consensus {
         self.raise_term_quietly(term);
         if [checkpoint, trim].into_iter().flatten().any(|entry| !self.log.chain().contains(entry)) {
             self.jump(&offer.chain, offer.trim);
+        }
+        if trim.is_some() {
+            self.repair.fetcher.hurry();
         }
         self.learn_trim(offer.trim);
         if let Some(at) = checkpoint.filter(|&at| self.log.chain().contains(at)) {

@@ -9,6 +9,7 @@ mod wants;
 use super::Consensus;
 use crate::fetch::Fetcher;
 use crate::message::{Note, Offer};
+use crate::survey::{Answer, lacking_everywhere};
 use crate::unreadable::Unreadable;
 use crate::{Config, Event, Goods, Identity, Index, Member, Offset, Pieces, Stage, Task, Term, Time, Want};
 use std::time::Duration;
@@ -181,6 +182,19 @@ impl Consensus {
         self.repair.fetcher.count_progress(self.now);
         self.repair.progress_at = self.now;
         self.retention.mark_is_stale(self.now);
+    }
+
+    /// Whatever a peer's answer to a survey shows that it has, it is asked for again.
+    pub(super) fn reconsider_refusals(&mut self, peer: Member, answer: &Answer) {
+        let checkpoints = || answer.checkpoints.iter();
+        let is_new = |at: Identity| self.log.stage(at).is_none() && at.end >= self.log.chain().start().end;
+        self.repair.fetcher.reconsider(peer, |want| match want {
+            Want::Entries { reign, span } => {
+                answer.intact().any(|run| run.reign() == *reign && run.touches(span))
+            }
+            Want::Pieces { at, pieces } => !lacking_everywhere(checkpoints(), *at).contains(pieces.start),
+            Want::AnyCheckpoint => checkpoints().any(|held| held.is_whole() && is_new(held.at)),
+        });
     }
 
     pub(super) fn on_refused(&mut self, from: Member, term: Term, want: &Want, offer: Option<Offer>) {

@@ -16,7 +16,7 @@ impl Consensus {
         self.log.holes().iter().map(Run::bytes).sum::<u64>() + pieces.sum::<u64>() * self.piece_bytes()
     }
 
-    /// What to fetch next: first the state, then the log.
+    /// What to fetch next: first the state, then the log, unless trimming is gaining on it.
     pub(super) fn wants(&self) -> Vec<Want> {
         let (config, mut wants) = (&self.config, Vec::new());
         let stride = self.repair.fetcher.stride(config.slice_bytes);
@@ -44,6 +44,16 @@ impl Consensus {
             holes.iter().partition(|hole| hole.last.end <= self.log.trim().end);
         for holes in [below_trim, owed] {
             wants.extend(slice_up(&holes, stride * config.slice_bytes, stride > 1));
+        }
+        // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
+        if self.repair.fetcher.is_hurried() {
+            let base = self.bases().last().unwrap_or_default();
+            wants.sort_by_key(|want| match want {
+                Want::AnyCheckpoint => 0,
+                Want::Entries { span, .. } if span.end > base.end => 1,
+                Want::Pieces { .. } => 2,
+                Want::Entries { .. } => 3,
+            });
         }
         wants
     }
