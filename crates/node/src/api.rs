@@ -1,6 +1,7 @@
 //! What goes into a node and what comes out.
 
 use crate::job::Job;
+use crate::packet::Outgoing;
 use bytes::Bytes;
 use caulk_consensus::{Hash, Index, Member};
 use caulk_kv as kv;
@@ -157,7 +158,7 @@ pub enum Output {
     /// A message may be lost, late or repeated. `bulk` ones should not hold up the others.
     Send {
         to: Member,
-        message: Bytes,
+        message: Outgoing,
         bulk: bool,
     },
     /// From now on, `member` is reached at `address` and not where the configuration says.

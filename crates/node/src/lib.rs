@@ -10,6 +10,7 @@ mod api;
 mod config;
 mod job;
 mod node;
+mod packet;
 mod replica;
 mod service;
 mod status;
@@ -21,8 +22,6 @@ pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use job::{Done, Job, Pace, Priority};
 pub use node::Node;
-pub use replica::{
-    OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, describe_message, message_checksum,
-    restore,
-};
+pub use packet::{Outgoing, describe_message, message_checksum};
+pub use replica::{OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, restore};
 pub use status::*;

@@ -116,8 +116,8 @@ fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: 
 
 fn runtime(threads: usize) -> std::io::Result<Runtime> {
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    // A few more than the jobs need, for looking up names and for encoding large answers.
-    builder.worker_threads(threads).max_blocking_threads(Jobs::MAX_THREADS + 24).thread_name("job");
+    // A few more than the jobs need: for looking up names, encoding large answers, and sending much to a peer.
+    builder.worker_threads(threads).max_blocking_threads(Jobs::MAX_THREADS + 32).thread_name("job");
     builder.event_interval(TASKS_PER_TURN).enable_all().build()
 }
 

@@ -1,9 +1,9 @@
 //! R7: an empty directory never founds a cluster. It either learns that it is a wiped member of one, or
 //! waits for `caulk init`.
 
-use super::packet::Packet;
 use super::{Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
+use crate::packet::Packet;
 use caulk_consensus::{Member, Members, PerMember, Time};
 use caulk_storage::ClusterId;
 
@@ -75,7 +75,7 @@ impl Replica {
                 Some(open.storage.cluster())
             }
         };
-        self.context.send(from, &Packet::Welcome(cluster));
+        self.context.send(from, Packet::Welcome(cluster));
     }
 
     pub(super) fn on_welcome(&mut self, from: Member, cluster: Option<ClusterId>) {
@@ -99,8 +99,8 @@ impl Replica {
             _ = self.open_disk(Occasion::Wiped(cluster));
         } else if blank.ask_at <= now {
             blank.ask_at = now + config.heartbeat_interval * 2;
-            let hello = Packet::Hello { address: config.address.clone() };
-            peers.iter().for_each(|peer| self.context.send(peer, &hello));
+            let address = config.address.clone();
+            peers.iter().for_each(|peer| self.context.send(peer, Packet::Hello { address: address.clone() }));
         }
     }
 }

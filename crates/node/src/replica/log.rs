@@ -1,8 +1,8 @@
 //! The log as the service sees it. All of this works in every state: blank, recovering, or with a failed disk.
 
-use super::packet::Packet;
 use super::{Context, Era, Life, Open, Replica};
 use crate::api::Chunks;
+use crate::packet::Packet;
 use bytes::Bytes;
 use caulk_consensus::{Batch, Condition, Consensus, Identity, Log, Member, Reign, Time};
 use caulk_storage::{Draft, Failure, Reader, Suspect};
@@ -35,7 +35,7 @@ impl Replica {
         }
         self.context.send(
             to,
-            &Packet::Parcel { cluster: open.storage.cluster().public(), era: open.consensus.era(), parcel },
+            Packet::Parcel { cluster: open.storage.cluster().public(), era: open.consensus.era(), parcel },
         );
     }
 

@@ -6,7 +6,6 @@
 
 mod founding;
 mod log;
-mod packet;
 mod recover;
 mod report;
 mod restore;
@@ -19,6 +18,7 @@ pub use restore::{RestoreError, restore};
 use crate::api::{Level, Output};
 use crate::config::{Config, Machine};
 use crate::job::Pace;
+use crate::packet::{Outgoing, Packet};
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
@@ -27,8 +27,6 @@ use caulk_consensus::{
 };
 use caulk_storage::{self as storage, Boot, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
-use packet::Packet;
-pub use packet::{describe_message, message_checksum};
 use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -302,9 +300,9 @@ impl Context {
         self.machine.clock.now()
     }
 
-    fn send(&mut self, to: Member, packet: &Packet) {
-        let bulk = matches!(packet, Packet::Consensus { message, .. } if message.is_bulk());
-        self.output.push_back(Output::Send { to, message: packet.encode(), bulk });
+    fn send(&mut self, to: Member, packet: Packet) {
+        let bulk = matches!(&packet, Packet::Consensus { message, .. } if message.is_bulk());
+        self.output.push_back(Output::Send { to, message: Outgoing::new(packet), bulk });
     }
 
     fn notice(&mut self, level: Level, text: String) {
@@ -429,7 +427,7 @@ impl Open {
     fn send(&self, context: &mut Context, to: Member, message: Message) {
         context.send(
             to,
-            &Packet::Consensus { cluster: self.storage.cluster().public(), message: Box::new(message) },
+            Packet::Consensus { cluster: self.storage.cluster().public(), message: Box::new(message) },
         );
     }
 }

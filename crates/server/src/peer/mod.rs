@@ -19,7 +19,7 @@ use crate::meters::PeerMeters;
 use crate::net::Port;
 use crate::settings::Url;
 use bytes::Bytes;
-use caulk_node::{Member, State, Status};
+use caulk_node::{Member, Outgoing, State, Status};
 use handshake::Lane;
 use outbound::Outbound;
 use std::cell::{Cell, RefCell};
@@ -93,7 +93,7 @@ impl Links {
     }
 
     /// What is sent before this thread's tasks next run leaves in one write.
-    pub fn send(&self, to: Member, message: Bytes, bulk: bool) {
+    pub fn send(&self, to: Member, message: Outgoing, bulk: bool) {
         if !self.peer(to).lane(if bulk { Lane::Bulk } else { Lane::Prompt }).push(message) {
             self.meters(to).sent_failures.add(1);
         }

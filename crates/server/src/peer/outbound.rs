@@ -3,27 +3,30 @@
 use super::handshake::Lane;
 use super::{Links, PATIENCE, frame};
 use crate::net::{self, Stream};
-use bytes::Bytes;
-use caulk_node::Member;
+use caulk_node::{Member, Outgoing};
 use std::cell::{Cell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
-use tokio::io::AsyncReadExt;
-use tokio::sync::Notify;
+use tokio::io::{AsyncReadExt, WriteHalf};
+use tokio::sync::{Notify, oneshot};
 
 /// A queue that holds this much drops what comes next. The node's own flow control stays well below it.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// What a queued message costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 64;
+/// To copy, hash and write this much takes longer than to wake another thread for it.
+const ASIDE_BYTES: usize = 128 << 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// It can be this long because a peer that returns calls first, and is called back at once.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+type Writer = WriteHalf<Box<dyn Stream>>;
+
 /// One lane to one peer.
 #[derive(Default)]
 pub(super) struct Outbound {
-    queue: RefCell<Vec<Bytes>>,
+    queue: RefCell<Vec<Outgoing>>,
     queued_bytes: Cell<usize>,
     queued: Notify,
     /// The process at the other end, while there is a connection.
@@ -35,11 +38,11 @@ pub(super) struct Outbound {
 
 impl Outbound {
     /// Messages wait for the next attempt to connect, so that the answer to a peer's first words is not lost.
-    pub fn push(&self, message: Bytes) -> bool {
+    pub fn push(&self, message: Outgoing) -> bool {
         if self.queued_bytes.get() >= MAX_QUEUED_BYTES {
             return false;
         }
-        self.queued_bytes.update(|bytes| bytes + message.len() + OVERHEAD_BYTES);
+        self.queued_bytes.update(|bytes| bytes + message.size() + OVERHEAD_BYTES);
         self.queue.borrow_mut().push(message);
         self.queued.notify_one();
         true
@@ -69,7 +72,7 @@ impl Outbound {
         }
     }
 
-    fn take(&self) -> Vec<Bytes> {
+    fn take(&self) -> Vec<Outgoing> {
         self.queued_bytes.set(0);
         self.queue.take()
     }
@@ -112,11 +115,21 @@ async fn converse(links: &Links, to: Member, lane: Lane) -> io::Error {
         loop {
             outbound.has_messages().await;
             let messages = outbound.take();
-            if let Err(error) = frame::write(&mut writer, &messages).await {
-                links.meters(to).sent_failures.add(messages.len() as u64);
-                return error;
-            }
-            links.meters(to).sent_bytes.add(messages.iter().map(|message| message.len() as u64).sum());
+            let (count, size) = (messages.len() as u64, messages.iter().map(Outgoing::size).sum::<usize>());
+            let sent = if size < ASIDE_BYTES {
+                send(writer, messages).await
+            } else {
+                send_aside(writer, messages).await
+            };
+            let bytes;
+            (writer, bytes) = match sent {
+                Ok(sent) => sent,
+                Err(error) => {
+                    links.meters(to).sent_failures.add(count);
+                    return error;
+                }
+            };
+            links.meters(to).sent_bytes.add(bytes);
         }
     };
     tokio::select! {
@@ -125,6 +138,27 @@ async fn converse(links: &Links, to: Member, lane: Lane) -> io::Error {
         _ = reader.read_u8() => io::ErrorKind::ConnectionReset.into(),
         error = sending => error,
     }
+}
+
+/// Gives the writer back, with the number of bytes sent.
+async fn send(mut writer: Writer, messages: Vec<Outgoing>) -> io::Result<(Writer, u64)> {
+    let messages: Vec<_> = messages.into_iter().map(Outgoing::into_bytes).collect();
+    frame::write(&mut writer, &messages).await?;
+    Ok((writer, messages.iter().map(|message| message.len() as u64).sum()))
+}
+
+/// The same on another thread, which gives up if this is dropped. A busy leader sends each batch four times.
+async fn send_aside(writer: Writer, messages: Vec<Outgoing>) -> io::Result<(Writer, u64)> {
+    let (mut done, sent) = oneshot::channel();
+    tokio::task::spawn_blocking(move || {
+        tokio::runtime::Handle::current().block_on(async {
+            tokio::select! {
+                result = send(writer, messages) => drop(done.send(result)),
+                () = done.closed() => {}
+            }
+        })
+    });
+    sent.await.map_err(io::Error::other)?
 }
 
 async fn dial(links: &Links, to: Member, lane: Lane) -> io::Result<Box<dyn Stream>> {

@@ -86,8 +86,8 @@ fn both_lanes_carry_messages_and_a_greeting_carries_client_urls() {
     let network = Network::new();
     let (mut a, mut b) = linked(&network);
     for bulk in [false, true] {
-        a.links.send(Member::new(B), "one".into(), bulk);
-        a.links.send(Member::new(B), "two".into(), bulk);
+        a.links.send(Member::new(B), Bytes::from("one").into(), bulk);
+        a.links.send(Member::new(B), Bytes::from("two").into(), bulk);
         assert_eq!([b.next(&mut a), b.next(&mut a)], [message(A, "one"), message(A, "two")]);
     }
     assert_eq!(b.links.handle.members()[A].client_urls, ["http://a:1"]);
@@ -98,8 +98,8 @@ fn a_heartbeat_overtakes_bulk_and_a_full_queue_drops() {
     let network = Network::new();
     let (mut a, mut b) = linked(&network);
     let slice = Bytes::from(vec![0; 1 << 20]);
-    (0..40).for_each(|_| a.links.send(Member::new(B), slice.clone(), true));
-    a.links.send(Member::new(B), "heartbeat".into(), false);
+    (0..40).for_each(|_| a.links.send(Member::new(B), slice.clone().into(), true));
+    a.links.send(Member::new(B), Bytes::from("heartbeat").into(), false);
     assert!(b.next(&mut a) == message(A, "heartbeat"));
     assert_eq!(a.links.meters(Member::new(B)).sent_failures.get(), 8);
 }
@@ -108,7 +108,7 @@ fn a_heartbeat_overtakes_bulk_and_a_full_queue_drops() {
 fn a_death_is_the_last_that_is_heard_of_a_peer_and_its_successor_is_linked() {
     let network = Network::new();
     let (mut a, mut b) = linked(&network);
-    b.links.send(Member::new(A), "last words".into(), false);
+    b.links.send(Member::new(A), Bytes::from("last words").into(), false);
     b.run_briefly();
     drop(b);
     while a.links.peers[B].heard_on.get() > 0 || a.links.peers[B].prompt.is_connected() {
@@ -127,7 +127,7 @@ fn a_peer_that_closed_nothing_is_dialled_again_when_its_successor_calls() {
     let (mut a, _without_power) = linked(&network);
     let mut b = network.start(B, "");
     assert_eq!(b.next(&mut a), link(A, true));
-    a.links.send(Member::new(B), "welcome back".into(), false);
+    a.links.send(Member::new(B), Bytes::from("welcome back").into(), false);
     assert_eq!(b.next(&mut a), message(A, "welcome back"));
 }
 
@@ -137,7 +137,7 @@ fn a_member_that_moved_is_dialled_at_its_new_address() {
     let mut a = network.start(A, "");
     let _old_port = std::mem::replace(&mut network.0[B], Port::bind(&Url::loopback(0), false).unwrap());
     let mut b = network.start(B, "");
-    b.links.send(Member::new(A), "I have moved".into(), false);
+    b.links.send(Member::new(A), Bytes::from("I have moved").into(), false);
     assert_eq!(a.next(&mut b), message(B, "I have moved"));
     a.links.relocate(Member::new(B), &network.0[B].url().to_string());
     assert_eq!(a.next(&mut b), link(B, true));
@@ -150,7 +150,7 @@ fn a_node_with_other_settings_is_refused() {
     {
         let network = Network::new();
         let (mut a, mut b) = (network.start(A, ""), network.start(B, flags));
-        a.links.send(Member::new(B), "for b".into(), false);
+        a.links.send(Member::new(B), Bytes::from("for b").into(), false);
         run_until(&mut a, &mut b, |_, b| b.refused() > 1);
         assert!(b.events.is_empty() && !a.links.peers[B].up.get(), "{flags}");
     }
@@ -171,6 +171,6 @@ fn garbage_on_the_port_changes_nothing() {
         }
     });
     assert_eq!(a.refused(), 4);
-    b.links.send(Member::new(A), "still here".into(), false);
+    b.links.send(Member::new(A), Bytes::from("still here").into(), false);
     assert_eq!(a.next(&mut b), message(B, "still here"));
 }

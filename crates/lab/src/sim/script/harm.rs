@@ -133,7 +133,7 @@ impl Story {
         node.step();
         while let Some(output) = node.poll_output() {
             if let Output::Send { to, message, .. } = output {
-                world.deliver(to, Input::Message(Packet { from, to, message }));
+                world.deliver(to, Input::Message(Packet { from, to, message: message.into_bytes() }));
             }
         }
         Ok(())

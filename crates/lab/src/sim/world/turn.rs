@@ -154,7 +154,7 @@ impl World {
             }
             Output::Watch { .. } if self.aftermath.is_some() => {}
             Output::Send { to, message, .. } => {
-                let packet = Packet { from: member, to, message };
+                let packet = Packet { from: member, to, message: message.into_bytes() };
                 for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
                     self.schedule(arrival, Event::Packet(packet.clone()));
                 }

@@ -30,6 +30,42 @@ pub enum Packet {
     },
 }
 
+/// A message for a peer. Entries are copied into it only by `into_bytes`, which any thread may call.
+pub struct Outgoing(Form);
+
+enum Form {
+    Encoded(Bytes),
+    Laden(Packet),
+}
+
+impl Outgoing {
+    pub(crate) fn new(packet: Packet) -> Outgoing {
+        let is_laden = matches!(&packet, Packet::Consensus { message, .. } if message.batch().is_some());
+        Outgoing(if is_laden { Form::Laden(packet) } else { Form::Encoded(packet.encode()) })
+    }
+
+    /// About how long it will be.
+    pub fn size(&self) -> usize {
+        match &self.0 {
+            Form::Encoded(bytes) => bytes.len(),
+            Form::Laden(packet) => packet.size(),
+        }
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        match self.0 {
+            Form::Encoded(bytes) => bytes,
+            Form::Laden(packet) => packet.encode(),
+        }
+    }
+}
+
+impl From<Bytes> for Outgoing {
+    fn from(bytes: Bytes) -> Outgoing {
+        Outgoing(Form::Encoded(bytes))
+    }
+}
+
 /// What a message between two nodes says, for a trace.
 pub fn describe_message(message: &[u8]) -> String {
     match Packet::decode(&Bytes::copy_from_slice(message)) {
@@ -46,15 +82,19 @@ pub fn message_checksum(body: &[u8]) -> [u8; 8] {
 }
 
 impl Packet {
-    /// TCP's own checksum is too weak for a vote or an acknowledgement to rest on.
-    pub fn encode(&self) -> Bytes {
+    fn size(&self) -> usize {
         let cargo = match self {
             Packet::Consensus { message, .. } => message.batch().map_or(0, |batch| batch.bytes.len()),
             Packet::Parcel { parcel, .. } => parcel.len(),
             Packet::Hello { .. } | Packet::Welcome(_) => 0,
         };
+        cargo + 320
+    }
+
+    /// TCP's own checksum is too weak for a vote or an acknowledgement to rest on.
+    fn encode(&self) -> Bytes {
         let mut bytes =
-            postcard::to_extend(self, Vec::with_capacity(cargo + 320)).expect("our own types encode");
+            postcard::to_extend(self, Vec::with_capacity(self.size())).expect("our own types encode");
         if let Packet::Parcel { parcel, .. } = self {
             bytes.extend_from_slice(parcel);
         }
