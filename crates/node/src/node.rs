@@ -80,6 +80,11 @@ impl Node {
         self.service.step(&mut self.replica);
     }
 
+    /// Whether the next step will sync, as after one that has made a batch.
+    pub fn has_writes(&self) -> bool {
+        self.replica.has_writes()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.replica.poll_output().or_else(|| self.service.poll_output())
     }

@@ -24,6 +24,8 @@ use tokio::task::{LocalSet, yield_now};
 const VERIFY_PATIENCE: Duration = Duration::from_millis(500);
 /// The node steps at least this often, so that a longer silence shows that it is stuck.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+/// After a longer step, the node must hear its peers before it looks at the time again.
+const BRIEF_STEP: Duration = Duration::from_millis(1);
 
 /// All that the node's thread starts from.
 pub(crate) struct Launch {
@@ -107,9 +109,14 @@ impl Driver {
         }
         self.inputs = inputs;
         // A batch that was just begun aside is to be made during the step, not after it.
-        self.carry_out_all();
+        let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
         self.node.step();
-        self.carry_out_all();
+        has_sent |= self.carry_out_all();
+        // A new batch is synced at once, unless the sockets need a turn first.
+        if !has_sent && self.node.has_writes() && began.elapsed() < BRIEF_STEP {
+            self.node.step();
+            self.carry_out_all();
+        }
         // In this order, so that no client is answered by a node whose status does not yet show why.
         self.publish_status();
         self.handle.0.outbox.post_all(&mut self.deliveries);
@@ -154,11 +161,15 @@ impl Driver {
         }
     }
 
-    fn carry_out_all(&mut self) {
+    /// Returns whether there was any output.
+    fn carry_out_all(&mut self) -> bool {
+        let mut any = false;
         while let Some(output) = self.node.poll_output() {
             let delivery = self.carry_out(output);
             self.deliveries.extend(delivery);
+            any = true;
         }
+        any
     }
 
     /// Returns what is for a client.

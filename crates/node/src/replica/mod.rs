@@ -196,6 +196,14 @@ impl Replica {
         _ = self.open_disk(Occasion::SecondLook(loss));
     }
 
+    pub fn has_writes(&self) -> bool {
+        self.consensus().is_some_and(Consensus::has_writes)
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.context.output.is_empty()
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.context.output.pop_front()
     }

@@ -3,6 +3,9 @@
 //! Entries that are still in memory are applied on the node's own thread. Loading a checkpoint and replaying
 //! the log from disk are jobs, one at a time and each of bounded size, so that the next can take the priority
 //! that the node has by then.
+//!
+//! No write waits for applying, since its answer comes from the leader's tip. So a few entries can be put off for a
+//! few steps, to be applied while the node would otherwise wait for its peers.
 
 use super::Finished;
 use super::outbox::Outbox;
@@ -21,6 +24,9 @@ const SLICES_PER_STEP: u64 = 4;
 const SLICES_PER_JOB: u64 = 32;
 /// About a second of changes at the usual rate.
 const SLICES_OF_RECENT_CHANGES: u64 = 8;
+/// Enough for a leader to answer one batch and send the next.
+const MOST_STEPS_PUT_OFF: u32 = 3;
+const MOST_BYTES_PUT_OFF: u64 = 64 << 10;
 
 pub(super) struct Applier {
     state: Option<State>,
@@ -37,6 +43,7 @@ pub(super) struct Applier {
     /// When a fresh checkpoint may next be offered to a replica that wants one.
     offer_at: Time,
     complained: bool,
+    steps_put_off: u32,
 }
 
 pub(super) struct Loading {
@@ -71,6 +78,7 @@ impl Applier {
             wake: Time::ZERO,
             offer_at: Time::ZERO,
             complained: false,
+            steps_put_off: 0,
         }
     }
 
@@ -94,6 +102,18 @@ impl Applier {
         self.recent.shrink_to(SLICES_OF_RECENT_CHANGES * config.slice_bytes);
     }
 
+    /// Returns true if `step` may be left out this time. Another is then due at once.
+    pub fn put_off(&mut self, replica: &Replica) -> bool {
+        let behind = self.state.as_ref().map_or(0, |state| replica.commit().end.saturating_sub(state.at.end));
+        let can_wait = self.loaded
+            && (1..MOST_BYTES_PUT_OFF).contains(&behind)
+            && self.steps_put_off < MOST_STEPS_PUT_OFF;
+        if can_wait {
+            (self.wake, self.steps_put_off) = (Time::ZERO, self.steps_put_off + 1);
+        }
+        can_wait
+    }
+
     /// `known` gives the effects of an entry that this node executed itself.
     pub fn step(
         &mut self,
@@ -102,7 +122,7 @@ impl Applier {
         out: &mut Outbox,
         known: impl FnMut(Identity) -> Option<Effects>,
     ) {
-        self.wake = Time::MAX;
+        (self.wake, self.steps_put_off) = (Time::MAX, 0);
         if self.working {
             return;
         }

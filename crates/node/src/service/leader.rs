@@ -69,6 +69,10 @@ impl Leader {
         }
     }
 
+    pub fn is_pressed(&self, cx: &Context) -> bool {
+        self.office.as_ref().is_some_and(|office| office.is_pressed(cx))
+    }
+
     pub fn step(&mut self, cx: &mut Context) {
         self.follow_reign(cx);
         if let Some(office) = &mut self.office {

@@ -153,7 +153,9 @@ impl Service {
 
     pub fn step(&mut self, replica: &mut Replica) {
         self.follow_era(replica);
-        self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
+        if !(self.is_pressed(replica) && self.applier.put_off(replica)) {
+            self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
+        }
 
         let (mut actors, mut cx) = self.enter(replica);
         actors.calls.step(&mut cx);
@@ -166,6 +168,13 @@ impl Service {
 
         self.post.flush(&self.config, replica);
         self.applier.shrink_recent(&self.config);
+        self.out.has_replied = false;
+    }
+
+    /// Whether writes wait for this step to end: for an answer, an acknowledgement or a batch to go out.
+    fn is_pressed(&mut self, replica: &mut Replica) -> bool {
+        let (actors, cx) = self.enter(replica);
+        cx.replica.has_output() || cx.out.has_replied || actors.leader.is_pressed(&cx)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -193,7 +202,8 @@ impl Service {
         status.counters.requests_failed = self.out.requests_failed;
         if let Some(state) = self.applier.state() {
             status.applied_index = state.at.index.0;
-            status.revision = state.store.revision().0;
+            // A write can be answered a moment before it is applied.
+            status.revision = state.store.revision().max(self.out.shown).0;
             status.keys = state.store.key_count();
             status.leases = state.store.lease_count();
             status.state_bytes = state.store.bytes();

@@ -14,6 +14,8 @@ pub(super) struct Outbox {
     /// The highest revision that a client has had from this node. It is never shown an older one.
     pub shown: Revision,
     pub requests_failed: u64,
+    /// A reply has been made since the last step.
+    pub has_replied: bool,
 }
 
 impl Outbox {
@@ -31,6 +33,7 @@ impl Outbox {
             Ok(_) | Err(Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted) => {}
             Err(_) => self.requests_failed += 1,
         }
+        self.has_replied = true;
         self.push(Output::Reply { id, result });
     }
 

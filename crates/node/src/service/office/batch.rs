@@ -36,7 +36,7 @@ impl Office {
         let ends_before = |drafted, work: &Work| {
             let next = log_bytes(1, work.order.weight());
             rest -= next;
-            self.cadence.ends_before(now, drafted, next, rest + next)
+            self.cadence.can_leave(now, work.arrived) && self.cadence.ends_before(drafted, next, rest + next)
         };
         drafting.fill(ends_before, |keys, revision| find_past(keys, revision, cx));
         self.propose(drafting, cx);

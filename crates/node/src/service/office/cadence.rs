@@ -14,7 +14,7 @@ use std::time::Duration;
 /// About what an entry takes beyond its keys and values. A wrong guess costs only padding.
 const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
 /// A queue of less than this waits for the commit of the last batch, for at most so many intervals.
-const SMALL_BYTES: usize = 64 << 10;
+pub(super) const SMALL_BYTES: usize = 64 << 10;
 const PATIENCE: u32 = 8;
 /// A batch of this many requests is worth its sync on any disk.
 const WORTH_A_SYNC: usize = 16;
@@ -69,11 +69,16 @@ impl Cadence {
             now >= self.earliest && from_bytes / self.block_bytes < to_bytes / self.block_bytes;
     }
 
+    /// Whether a request may be left for the next batch. One that has already waited would be among the slowest.
+    pub fn can_leave(&self, now: Time, arrived: Time) -> bool {
+        now < self.latest.min(arrived + self.interval / 2)
+    }
+
     /// Whether a batch of `drafted` bytes is to end here, because the `rest` of the queue would begin a block and
     /// not fill it. `next` is the first request of the rest.
-    pub fn ends_before(&self, now: Time, drafted: usize, next: usize, rest: usize) -> bool {
+    pub fn ends_before(&self, drafted: usize, next: usize, rest: usize) -> bool {
         let room = drafted.next_multiple_of(self.block_bytes) - drafted;
-        drafted > 0 && next > room && rest < self.block_bytes && now < self.latest
+        drafted > 0 && next > room && rest < self.block_bytes
     }
 
     pub fn proposed(&mut self, now: Time) {
@@ -111,13 +116,20 @@ mod tests {
     }
 
     #[test]
-    fn only_what_would_leave_a_block_part_empty_is_left_behind_and_never_once_it_is_late() {
+    fn only_what_would_leave_a_block_part_empty_is_left_behind() {
         let cadence = after_a_batch();
-        assert!(cadence.ends_before(at(10_700), 4000, 500, 500));
-        assert!(!cadence.ends_before(at(10_700), 3000, 500, 1500));
-        assert!(!cadence.ends_before(at(10_700), 4000, 500, 5000));
-        assert!(!cadence.ends_before(at(10_700), 0, 500, 500));
-        assert!(!cadence.ends_before(at(11_500), 4000, 500, 500));
+        assert!(cadence.ends_before(4000, 500, 500));
+        assert!(!cadence.ends_before(3000, 500, 1500));
+        assert!(!cadence.ends_before(4000, 500, 5000));
+        assert!(!cadence.ends_before(0, 500, 500));
+    }
+
+    #[test]
+    fn nothing_is_left_behind_once_it_or_the_batch_is_late() {
+        let can_leave = |now, arrived| after_a_batch().can_leave(at(now), at(arrived));
+        assert!(can_leave(11_000, 10_600));
+        assert!(!can_leave(11_000, 10_500));
+        assert!(!can_leave(11_500, 11_500));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use super::lease_clock::LeaseClock;
 use super::order::Order;
 use super::post::{Answer, Served, Ticket};
 use crate::api::Error;
-use cadence::{Cadence, log_bytes};
+use cadence::{Cadence, SMALL_BYTES, log_bytes};
 use caulk_consensus::{Identity, Index, Reign, Time};
 use caulk_kv::{Effects, Past, Store};
 use caulk_storage::MAX_PAYLOAD_BYTES;
@@ -70,7 +70,7 @@ struct Work {
     ticket: Ticket,
     order: Order,
     pasts: Vec<Past>,
-    expires: Time,
+    arrived: Time,
 }
 
 /// An answer that may not be given yet.
@@ -116,8 +116,7 @@ impl Office {
         self.lone_client &= self.owed.is_empty() && self.queue.ready.is_empty();
         let queued = self.queue.log_bytes();
         self.queue.bytes += order.weight();
-        let expires = cx.now + cx.config.request_timeout;
-        self.queue.ready.push_back(Work { ticket, order, pasts: Vec::new(), expires });
+        self.queue.ready.push_back(Work { ticket, order, pasts: Vec::new(), arrived: cx.now });
         self.cadence.queue_grew(cx.now, queued, self.queue.log_bytes());
     }
 
@@ -142,18 +141,27 @@ impl Office {
         self.wake
     }
 
+    /// Whether this step will give answers, or make a batch.
+    pub fn is_pressed(&self, cx: &Context) -> bool {
+        let commit = cx.replica.commit().index;
+        self.owed.front().is_some_and(|owed| owed.index <= commit) || cx.now >= self.batch_due(cx)
+    }
+
     pub fn step(&mut self, cx: &mut Context) {
-        self.release(cx);
+        // Answers leave when the step ends, so a small batch waits for the next step. It takes in more that way, too.
+        let gives_way = self.release(cx) && self.queue.log_bytes() < SMALL_BYTES;
         self.follow_state(cx);
         if cx.now >= self.queue.retry_at {
             self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
             self.unblock();
         }
-        while let Some(work) = self.queue.ready.pop_front_if(|work| work.expires <= cx.now) {
+        let timeout = cx.config.request_timeout;
+        while let Some(work) = self.queue.ready.pop_front_if(|work| work.arrived + timeout <= cx.now) {
             self.queue.bytes -= work.order.weight();
         }
-        let held_back = !self.queue.ready.is_empty() && cx.now < self.batch_due(cx);
-        if cx.now >= self.batch_due(cx) && !self.make_batch(cx) {
+        let starts = !gives_way && cx.now >= self.batch_due(cx);
+        let held_back = !starts && !self.queue.ready.is_empty();
+        if starts && !self.make_batch(cx) {
             // The replica takes no draft just now. What ends that will also cause a step.
             self.wake = cx.now + cx.config.heartbeat_interval;
         } else {
@@ -182,11 +190,13 @@ impl Office {
         owed
     }
 
-    fn release(&mut self, cx: &mut Context) {
+    /// Returns whether any write was answered.
+    fn release(&mut self, cx: &mut Context) -> bool {
         let (commit, confirmed) = (cx.replica.commit(), cx.replica.confirmed());
         if commit.reign != self.reign {
-            return;
+            return false;
         }
+        let owed_before = self.owed.len();
         let is_confirmed = |asked: Option<u64>| asked.is_some_and(|asked| asked <= confirmed);
         while let Some(owed) = self.owed.pop_front_if(|owed| {
             owed.index <= commit.index
@@ -197,6 +207,7 @@ impl Office {
         while let Some((ticket, _)) = self.commit_questions.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
             cx.post.answer(ticket, Answer::Commit(commit.index));
         }
+        self.owed.len() < owed_before
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
