@@ -30,12 +30,21 @@ against it, and evidence on these disks can always be lost.
 to forget it or bring an old version back, and losing it can only cause a refusal. That also took away the terms, the machine ids, a field of the metadata,
 and a wait of W for every blank node. The argument fits in four lines, which the sightings' never did.
 
-**What it costs.** Where memories differ, for instance because two peers were down while the member last recovered, three wiped disks now refuse until `caulk recover`.
-So do those of a cluster with `--fsync-window 0`. That was 5 of the first 4,000 seeds. The oracle counts them apart, and still demands recovery if every member remembers the founding;
-scripts demand it after a rack outage, after a move, and with one peer's memory gone.
+**What a second reader found.** The argument held, but the things around it did not:
+- Followers never talk, and a survey ends early, so after one reboot too few peers could confirm anything, and three wiped disks refused. Our guess was that
+  surveys and elections would spread the stays well enough; the oracle's first excuse hid that they do not. Now a proven node greets every peer.
+- A moved disk whose metadata could not be read did not know that it had moved, promised at once, forgot that, and was *proven* by its old memo.
+- The member could be run on a second directory of the same machine and then on the first again, each with a memo that agreed with its disk. A read then missed a write.
+- An older copy that was put back twice lost the memo's evidence.
+
+**What it costs.** Three wiped disks refuse, until `caulk recover`, if the members have not all had a moment to talk since one of them lost power or moved,
+or with `--fsync-window 0`. The oracle counts those apart. One seed in sixteen ends by wiping a majority in place, and otherwise demands that it recovers.
 
 **Why the simulator had missed it.** It moved disks and wiped them, but hardly ever a whole quorum's, after a move, back at the old memo. One seed in sixteen now does just that (`wandering.rs`),
 and three planted bugs show that it finds such faults.
 
-**Left.** If a ruling is made without two members, and the three who heard it are all wiped back to memos from before it, nothing is left of that ruling.
-That is the same as putting back older images of the three.
+**Left.** Two machines that take turns at one address, each with its own disk and memory, cannot be told apart: R7 knows a member by its address. Peers could refuse a stay
+that they know to have ended, but only those who heard its successor could, and a quorum's *other* members would still count it.
+
+And a ruling that was made without some members can vanish: if all who heard it are wiped, and they (or all but one) are back at memos from before it, on other machines.
+That is like putting back older images of them all.

@@ -129,7 +129,7 @@ pub struct Found {
     pub record: Option<Record>,
     /// The record's files are copies of the ones that it was written to.
     pub copied: bool,
-    /// The node has not been proven on this machine since the disk was on another.
+    /// The node has not been proven on this machine since the disk was on another, or may have been.
     pub moved: bool,
     /// See [`Record::term_may_be_old`].
     pub term_may_be_old: bool,
@@ -146,6 +146,8 @@ pub struct Found {
     pub unnamed: Vec<Index>,
     /// From the machine's memory, whichever disk that was of.
     pub stays: Option<Stays>,
+    /// What the node left there in mid-recovery on another disk. This one may be an older copy of that.
+    pub other_disks_head: Option<Head>,
 }
 
 /// For the disk, in order. Each `Save`, `Mark` and `Remember` waits for all before it to be synced.

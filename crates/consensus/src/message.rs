@@ -48,6 +48,8 @@ pub enum Request {
         recovery: RecoveryId,
         loss: Option<Loss>,
     },
+    /// Only so that each hears the other's stay (R6).
+    Greet,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -103,6 +105,7 @@ pub enum Reply {
         chain: Chain,
     },
     Answer(Box<Answer>),
+    Greeted,
 }
 
 /// `upto` and `permit` are used together, and never mixed with another reply's (R3).

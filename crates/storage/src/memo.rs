@@ -44,12 +44,8 @@ impl MemoFile {
         disk(self.kept.memo)
     }
 
-    /// The head that a node left in mid-recovery, if that was on a disk whose metadata has `run`.
-    pub fn head_of(&self, run: Option<u64>) -> Option<Head> {
-        self.kept.head.filter(|_| self.is_of(run))
-    }
-
-    fn is_of(&self, run: Option<u64>) -> bool {
+    /// Whether this was written on the disk whose metadata has `run`.
+    pub fn is_of(&self, run: Option<u64>) -> bool {
         run.is_some() && (run == Some(self.run) || run == self.previous_run)
     }
 }

@@ -16,11 +16,12 @@ impl Consensus {
         // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
         let trim = if found.record.is_some() { record.trim } else { found.trim };
         let head = head(&config, &found, &record, &remembered);
-        let saved_head = if found.record.is_some() { head_to_save(&record, &remembered) } else { head };
+        let saved_head =
+            if found.record.is_some() { head_to_save(&found, &record, &remembered) } else { head };
         // A wiped node that remembers a term is not one that `caulk init` may found afresh.
         let remembered_term = remembered.of_another_disk().map_or(Term::default(), |memo| memo.promises.term);
         let stays = match &remembered {
-            Remembered::ThisDisk(_) if own_record && !found.moved => found.stays.clone(),
+            Remembered::ThisDisk(_) if own_record => found.stays.clone(),
             _ => borrow_head(&config, &found, &remembered),
         };
 
@@ -33,8 +34,8 @@ impl Consensus {
         };
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 
-        // Until the new run id is beyond a lying disk's reach, the old machine's memo could pass for current.
-        let quiet_until = if found.moved { now + config.fsync_window } else { now };
+        // Until the new run id is synced and beyond a lying disk's reach, the old machine's memo could pass for current.
+        let quiet_until = if found.moved { Time::MAX } else { now };
         let mut node = Consensus {
             now,
             term: promises.term,
@@ -44,6 +45,7 @@ impl Consensus {
             fresh_drop: None,
             seats: promises.seats,
             stays: stays.unwrap_or_else(|| Stays::begin(&mut rng)),
+            greeting: Default::default(),
             halted: promises.halted,
             fenced_for: None,
             inventory: Default::default(),
@@ -198,18 +200,15 @@ fn borrow_head(config: &Config, found: &Found, remembered: &Remembered) -> Optio
 
 /// The highest entry that this node may have acknowledged.
 fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> Head {
-    let on_disk = found.head.max(Head::of(record.to_mark.end())).max(record.head.unwrap_or_default());
-    match remembered.of_another_disk() {
-        Some(memo) => on_disk.max(Head::of(memo.chain.end())),
-        _ if config.fsync_window.is_zero() && config.size > 1 && found.record.is_none() => Head::OPEN_ENDED,
-        _ => on_disk,
-    }
+    let on_disk = found.head.max(Head::of(record.to_mark.end())).max(head_to_save(found, record, remembered));
+    let knows_no_term = found.record.is_none() && remembered.of_another_disk().is_none();
+    if knows_no_term && config.fsync_window.is_zero() && config.size > 1 { Head::OPEN_ENDED } else { on_disk }
 }
 
 /// What the next boot could not work out again from the mark and the tail. The rest may come from a read error that passes.
-fn head_to_save(record: &Record, remembered: &Remembered) -> Head {
+fn head_to_save(found: &Found, record: &Record, remembered: &Remembered) -> Head {
     let remembered_end = remembered.of_another_disk().map(|memo| Head::of(memo.chain.end()));
-    record.head.max(remembered_end).unwrap_or_default()
+    record.head.max(remembered_end).max(found.other_disks_head).unwrap_or_default()
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a

@@ -60,6 +60,7 @@ impl Consensus {
                 self.remind_of_drops(from);
                 Some(Reply::Answer(Box::new(self.answer())))
             }
+            Request::Greet => Some(Reply::Greeted),
             _ if self.halted.is_some() => None,
             Request::Append(append) => self.on_append(from, term, *append),
             // Promise 4. Such a node is silent rather than negative, so that a trio is asked for at once.
@@ -77,6 +78,7 @@ impl Consensus {
     fn on_reply(&mut self, from: Member, term: Term, reply: Reply) {
         match reply {
             Reply::Answer(answer) => self.on_answer(from, term, *answer),
+            Reply::Greeted => self.on_greeted(from),
             _ if matches!(self.role, Role::Follower(_)) => {}
             _ if term > self.term => {
                 self.resign("a peer has a higher term");
@@ -144,6 +146,7 @@ impl Consensus {
         if let Some(recovery) = &mut self.recovery {
             recovery.ask_at(self.now);
         }
+        self.greet_again_now();
     }
 
     pub(super) fn request(&mut self, to: Member, request: Request) {

@@ -5,6 +5,7 @@ mod boot;
 mod election;
 mod era;
 mod follower;
+mod greeting;
 mod inventory;
 mod leader;
 mod messages;
@@ -27,6 +28,7 @@ use crate::{
     Config, Head, Identity, Log, Loss, Member, Members, PerMember, Reign, Rng, Ruling, Seats, Term, Time,
 };
 use election::Campaign;
+use greeting::Greeting;
 use leader::Leadership;
 use outbox::Outbox;
 use recovery::Recovery;
@@ -47,6 +49,7 @@ pub struct Consensus {
     fresh_drop: Option<FreshDrop>,
     seats: Seats,
     stays: Stays,
+    greeting: Greeting,
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
     fenced_for: Option<Reign>,
@@ -168,6 +171,7 @@ impl Consensus {
             Role::Leader(_) => self.advance_leader(),
         }
         self.advance_retention();
+        self.advance_greeting();
         self.strain.sleeps_until(self.deadline().max(now));
     }
 

@@ -75,6 +75,7 @@ impl Consensus {
         self.out.unsynced = false;
         assert!(self.out.is_settled());
         self.permits.synced(now + self.config.fsync_window);
+        self.quiet_until = self.quiet_until.min(now + self.config.fsync_window);
         self.on_own_log_synced();
     }
 

@@ -90,7 +90,10 @@ fn play(seed: u64, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
             15 | 31 => world.destroy_newest_commit()?,
             _ => {}
         }
-        let result = world.demand_service();
+        let result = world.demand_service().and_then(|()| match seed % 32 {
+            12 | 28 => world.wiped_majority_resumes(),
+            _ => Ok(()),
+        });
         if result.as_ref().is_err_and(Stop::is_due_refusal) {
             operator(&mut world)?;
         }

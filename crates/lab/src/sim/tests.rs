@@ -18,6 +18,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "ambushes",
         "checks that a bare healthy majority resumes",
         "checks that a follower recovers without an election",
+        "checks that a majority which is wiped in place resumes",
         "checks that a transfer outruns trimming",
         "checks that an election ends over slow links",
         "checks that two survivors and one more resume",

@@ -42,6 +42,19 @@ impl World {
         self.wipe_newest_commit(away)
     }
 
+    /// Whatever has gone before: once all have served together, a majority that is wiped in place is no loss.
+    pub fn wiped_majority_resumes(&mut self) -> Check {
+        note!(self, Story, "== a majority is wiped, and keeps its power");
+        self.tally.add("checks that a majority which is wiped in place resumes", 1);
+        self.run_for(self.patience())?;
+        self.oracle.handle_meeting();
+        for member in self.rng.subset(self.setup.everyone(), self.setup.majority()).iter() {
+            self.strike(member, Blow::Crash)?;
+            self.injure(member, Injury::Wipe);
+        }
+        self.everyone_ends_whole()
+    }
+
     /// Restarts `member` on its other machine, and lets it recover among `group`.
     fn wander(&mut self, member: Member, group: Members) -> Check {
         self.calm();

@@ -53,6 +53,7 @@ impl RunDir {
         Ok(Memo {
             machine: xxh3_64(&[&host, data_dir, self.path.as_os_str().as_bytes()].join(&0)),
             name,
+            last_at_address: None,
             _claim: claim,
             run_dir: self.clone(),
             file: None,
@@ -76,11 +77,31 @@ fn create(path: &Path) -> io::Result<()> {
 pub(crate) struct Memo {
     run_dir: RunDir,
     name: String,
+    /// The file that names the memo which was last used at this node's peer address.
+    last_at_address: Option<String>,
     machine: u64,
     _claim: File,
     /// Kept open, for there is a store before each promise. If someone empties the folder meanwhile, the
     /// next start finds no memo and takes that for a power loss, which is safe.
     file: Option<File>,
+}
+
+impl Memo {
+    /// If the member is run on another directory and then on this one again, this one's memo is stale, and its
+    /// peers cannot tell. So the other's is read instead, which shows that this is not the disk that it last ran on.
+    pub fn at_address(mut self, address: &str) -> Memo {
+        self.last_at_address = Some(format!("address-{:032x}", xxh3_128(address.as_bytes())));
+        self
+    }
+
+    fn read(&self, name: &str) -> Option<Vec<u8>> {
+        let bytes = fs::read(self.run_dir.path.join(name)).ok()?;
+        Some(bytes.strip_prefix(&self.run_dir.boot.to_le_bytes())?.into())
+    }
+
+    fn write(&self, file: &File, bytes: &[u8]) -> io::Result<()> {
+        file.write_all_at(&[&self.run_dir.boot.to_le_bytes(), bytes].concat(), 0)
+    }
 }
 
 impl Memory for Memo {
@@ -89,16 +110,24 @@ impl Memory for Memo {
     }
 
     fn load(&mut self) -> Option<Vec<u8>> {
-        let bytes = fs::read(self.run_dir.path.join(&self.name)).ok()?;
-        Some(bytes.strip_prefix(&self.run_dir.boot.to_le_bytes())?.into())
+        let own = self.read(&self.name)?;
+        match self.last_at_address.as_ref().and_then(|pointer| self.read(pointer)) {
+            Some(last) if last != self.name.as_bytes() => self.read(str::from_utf8(&last).ok()?),
+            _ => Some(own),
+        }
     }
 
     fn store(&mut self, memo: &[u8]) -> io::Result<()> {
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(self.run_dir.file(&self.name)?),
-        };
-        file.write_all_at(&[&self.run_dir.boot.to_le_bytes(), memo].concat(), 0)
+        if let Some(file) = &self.file {
+            return self.write(file, memo);
+        }
+        let file = self.run_dir.file(&self.name)?;
+        self.write(&file, memo)?;
+        if let Some(pointer) = &self.last_at_address {
+            self.write(&self.run_dir.file(pointer)?, self.name.as_bytes())?;
+        }
+        self.file = Some(file);
+        Ok(())
     }
 
     fn delete(&mut self) -> io::Result<()> {
@@ -134,6 +163,25 @@ mod tests {
         rebooted.run_dir.boot ^= 1;
         assert_eq!(rebooted.load(), None);
         assert!(rebooted.run_dir.memory(&data).is_err(), "one path has one memo");
+    }
+
+    #[test]
+    fn a_directory_that_another_has_stood_in_for_gets_that_ones_memo() {
+        let root = tempfile::tempdir().unwrap();
+        let open = |data: &str, address| {
+            fs::create_dir_all(root.path().join(data)).unwrap();
+            let run_dir = RunDir::open(Some(&root.path().join("run"))).unwrap();
+            run_dir.memory(&root.path().join(data)).unwrap().at_address(address)
+        };
+        open("first", "here").store(b"one").unwrap();
+        open("neighbour", "there").store(b"its").unwrap();
+        assert_eq!(open("second", "here").load(), None);
+        assert_eq!(open("first", "here").load().unwrap(), b"one");
+
+        open("second", "here").store(b"two").unwrap();
+        assert_eq!(open("first", "here").load().unwrap(), b"two");
+        open("first", "here").store(b"new").unwrap();
+        assert_eq!(open("first", "here").load().unwrap(), b"new");
     }
 
     #[test]

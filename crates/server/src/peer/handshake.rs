@@ -18,7 +18,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_128;
 
-const VERSION: u32 = 11;
+const VERSION: u32 = 13;
 const MAX_BYTES: usize = 16 << 10;
 
 /// Each lane is a connection of its own, so that a heartbeat never queues behind a megabyte of repair.

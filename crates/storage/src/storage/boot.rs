@@ -76,10 +76,11 @@ impl Storage {
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         let newest = newest(&copies);
         let last_run = newest.map(|copy| copy.metadata.run);
-        let moved = has_moved(&copies, memory);
+        let moved = has_moved(files, &copies, memory);
         let copied = newest.is_some_and(|copy| copy.copied);
-        // A copy has its original's run id, and a disk that ran elsewhere may have forgotten the one that it got there.
-        let left_head = memo.as_ref().filter(|_| !copied && !moved).and_then(|memo| memo.head_of(last_run));
+        let left_head = memo.as_ref().and_then(|memo| memo.kept.head);
+        // A copy has its original's run id.
+        let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run));
         let memo = memo.filter(|memo| !memo.revoked);
         let stays = memo.as_ref().map(|memo| memo.kept.stays.clone());
         let remembered = memo.map_or(Remembered::Nothing, |memo| memo.about(last_run));
@@ -97,6 +98,8 @@ impl Storage {
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
         let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
         let head = if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) };
+        // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
+        let head = left_head.filter(|_| is_same_disk && !moved).map_or(head, |left| head.min(left));
         let listed = record.map_or(&[][..], |record| &record.checkpoints);
         let (checkpoints, unnamed) = storage.find_checkpoints(files, listed);
         let found = Found {
@@ -105,13 +108,14 @@ impl Storage {
             term_may_be_old,
             holdings: scan.holdings,
             leftovers: scan.leftovers,
-            // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
-            head: left_head.map_or(head, |left| head.min(left)),
+            head,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,
             checkpoints,
             unnamed,
             stays,
+            // A disk that comes from another machine is not older than what was left here.
+            other_disks_head: left_head.filter(|_| copied || !is_same_disk && !moved),
             record: record.cloned(),
         };
         let (damage, blemishes) = (scan.findings.holes, bad_copies + scan.findings.smudges.len());
@@ -150,7 +154,12 @@ impl Storage {
         let names = files.iter().map(|(name, _)| name.clone());
         Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
-            metadata: metadata::Writer::new(metadata, copies, has_moved(copies, memory), settings.may_lie),
+            metadata: metadata::Writer::new(
+                metadata,
+                copies,
+                has_moved(files, copies, memory),
+                settings.may_lie,
+            ),
             checkpoints: Checkpoints::new(disk, cluster),
             memo_file: MemoFile {
                 cluster,
@@ -258,8 +267,12 @@ fn newest(copies: &[Copy]) -> Option<&Copy> {
     copies.iter().max_by_key(|copy| copy.metadata.sequence)
 }
 
-fn has_moved(copies: &[Copy], memory: &dyn Memory) -> bool {
-    newest(copies).is_some_and(|copy| copy.metadata.machine != memory.machine())
+/// Metadata that cannot be read may name another machine, and a power loss could bring it back readable.
+fn has_moved(files: &[(String, u64)], copies: &[Copy], memory: &dyn Memory) -> bool {
+    match newest(copies) {
+        Some(copy) => copy.metadata.machine != memory.machine(),
+        None => (0..COPIES).any(|copy| scan::file_length(files, &metadata::name(copy)).is_some()),
+    }
 }
 
 /// Which cluster the files are of, and the copies of the metadata that are this member's in it. One stray

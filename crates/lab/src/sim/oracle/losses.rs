@@ -468,6 +468,6 @@ impl Oracle {
     fn memos_can_be_confirmed(&self) -> bool {
         let has_memory = |member| !self.nodes[member].memo_lost && self.nodes[member].proven_end.index.0 > 0;
         let is_heard = self.setup.size() > 1 && !self.setup.trusts_disks();
-        is_heard && self.all_remember_the_founding && self.setup.everyone().iter().all(has_memory)
+        is_heard && self.all_have_met && self.setup.everyone().iter().all(has_memory)
     }
 }

@@ -46,8 +46,8 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
-    /// Every member is where it was founded, and has never had to take its peers' word for its past.
-    all_remember_the_founding: bool,
+    /// No member has had to take its peers' word for its past since the founding, or since all last had time to talk.
+    all_have_met: bool,
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
@@ -126,7 +126,7 @@ impl Oracle {
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
-            all_remember_the_founding: true,
+            all_have_met: true,
             highest_trim_heard: Index(0),
             trim_without_metadata: Identity::GENESIS,
             tally: Tally::default(),
@@ -164,6 +164,11 @@ impl Oracle {
 
     pub fn was_injured_while_running(&self, member: Member) -> bool {
         self.nodes[member].injured_while_running
+    }
+
+    /// Every member has served for a while, on a fair network.
+    pub fn handle_meeting(&mut self) {
+        self.all_have_met = true;
     }
 
     pub fn handle_start(&mut self, member: Member) {
@@ -249,7 +254,8 @@ impl Oracle {
         }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
-            self.all_remember_the_founding &= !known.unproven && status.counters.recoveries == 0;
+            self.all_have_met &=
+                !known.unproven && status.counters.recoveries == seen.before.counters.recoveries;
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back) = Default::default();
