@@ -72,3 +72,4 @@ someone who did not write the change checks it. These are the changes that could
 | The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Not yet checked |
 | The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Not yet checked |
 | `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Not yet checked |
+| The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Not yet checked |

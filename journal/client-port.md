@@ -30,3 +30,20 @@ they arrive. tonic still generates the messages and the clients.
 
 **Given up.** Compressed gRPC messages, and server-side `grpc-timeout`: a client's own cancellation ends a call.
 The gateway decodes each message twice; we did not measure that, and no one sends JSON for speed.
+
+## Answers that nobody reads
+
+**Problem.** They were bounded in number, 4,096 to a connection, and not in bytes. 2,000 reads of one 1 MiB key on a connection that
+read nothing took a node to 2.1 GB. With lists of the whole store it would have been killed.
+
+**Options.** Only the last was built.
+
+- Make an answer wait for room before it is encoded. A list of 100,000 keys is megabytes even so, and there may be thousands.
+- One pool for all. A single stuck client would then deny everybody their large answers, unless a timer hung up on it.
+- A fixed share for each connection. A Kubernetes API server does all its listing on very few, and would meet it in honest work.
+- One pool, of which a connection may hold as much as is still free (`unread.rs`), as a switch shares its buffer. It needs no timer.
+
+An answer that is dropped may be a write's, so the error cannot be "too many requests", which clients take for "not executed".
+
+**Left.** Each watch stream may have 4 MiB of events queued behind the answers that are counted. One request can ask for the whole store
+128 times, and its answer is built before it is weighed. Enough stuck connections take the whole pool, and then only small answers pass.

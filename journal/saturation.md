@@ -30,8 +30,8 @@ taking the decoding, the sending and the sync off that thread. And five nodes at
 sockets. In the mix with 5,000 watchers, finding a change's watchers is under 2% of a follower's samples.
 
 **Past saturation.** Offered 8,000 writes of 64 kB a second, a cluster took about 1,750 and answered the rest "too many requests". The
-largest node peaked at 722 MB in 15 s, and at 805 MB in 60 s, with a state of 128 MB. Requests are bounded in bytes. Answers that a
-client does not read are bounded only in number, by `--max-concurrent-streams` on each connection. etcd, offered the same for 18 s,
+largest node peaked at 722 MB in 15 s, and at 805 MB in 60 s, with a state of 128 MB. Requests are bounded in bytes, and so are
+[unread answers](client-port.md). etcd, offered the same for 18 s,
 grew to between 6 and 10 GB a node, and the kernel killed two of them.
 
 **Unfair things that `compare` did.** Our allocator turns huge pages off for its process, and etcd inherited that. The removal of one run's
