@@ -456,7 +456,7 @@ impl Oracle {
         }
         // A memo that agrees with its disk is not on loan, and needs nobody's word.
         let hidden = nodes().filter(|known| {
-            (known.unproven || known.recovering || known.memo_lost || known.fell_back)
+            (known.unproven || known.recovering && known.lost_metadata || known.memo_lost || known.fell_back)
                 && (known.end_hidden || known.end_blurred.is_some())
         });
         (hidden.count() >= self.setup.majority() && !self.memos_can_be_confirmed())

@@ -72,8 +72,10 @@ struct Known {
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
-    /// It has begun to recover, so its memo will not say where its log ended when its process next starts.
+    /// It has begun to recover, so it leaves only a head in place of its memo.
     recovering: bool,
+    /// Since it last served. The head that it leaves in place of a memo is then of no disk that it can recognise.
+    lost_metadata: bool,
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
     injured_while_running: bool,
@@ -181,7 +183,7 @@ impl Oracle {
         let known = &mut self.nodes[member];
         known.led_at_start = leader;
         known.injured_while_running = false;
-        known.memo_lost |= known.recovering;
+        known.memo_lost |= known.recovering && known.lost_metadata;
         let copies = known.injured.then(|| platter::metadata(&self.hosts[member.position()]).metadata_copies);
         // With no metadata it begins to recover, even if it dies before it is seen to.
         known.recovering |= known.unproven || copies == Some(0);
@@ -203,6 +205,7 @@ impl Oracle {
 
     fn look_for_metadata(&mut self, member: Member) {
         if self.lacks_metadata(member) {
+            self.nodes[member].lost_metadata = true;
             self.trim_without_metadata = self.ledger.written_trim;
         }
     }
@@ -210,6 +213,7 @@ impl Oracle {
     /// A failed disk will be opened again. What the others write meanwhile is not on it.
     fn look_before_reopening(&mut self, member: Member) {
         if self.lacks_metadata(member) {
+            self.nodes[member].lost_metadata = true;
             for entry in self.survey(member) {
                 if let Content::Trim(to) = entry.content
                     && to.index > self.trim_without_metadata.index
@@ -258,7 +262,7 @@ impl Oracle {
                 !known.unproven && status.counters.recoveries == seen.before.counters.recoveries;
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
-            (known.misread, known.end_blurred, known.fell_back) = Default::default();
+            (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
             (known.taken_back, known.torn_unseen, known.has_lied) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
