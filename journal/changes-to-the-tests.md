@@ -68,8 +68,9 @@ someone who did not write the change checks it. These are the changes that could
 | A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
 | The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
 | Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Not yet checked |
-| The oracle looks for new entries when a node lengthens a segment | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Not yet checked |
+| The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Not yet checked |
 | The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Not yet checked |
 | The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Not yet checked |
 | `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Not yet checked |
 | The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Not yet checked |
+| A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its head in the memo's place | Stricter. Not yet checked |

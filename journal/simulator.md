@@ -24,7 +24,7 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 
 ## What it found
 
-| Bug | Script, in `regressions/` or `rulings/` |
+| Bug | Script, under `crates/lab/scripts` |
 |---|---|
 | A node that crashed between an entry's write and its memo cut that entry, though it was the last copy (promise 1) | `entry_written_just_before_a_crash` |
 | Boot's quick search gave up in a long gap, and missed the last copy beyond it: a needless `lost`, or a rewritten history | `last_copy_past_a_long_gap` |
@@ -41,7 +41,7 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A crash in mid-recovery raised the head, and so did a power loss | `a_head_outlives_a_crash_in_mid_recovery`, `a_refill_leaves_fill_in_its_gaps` |
 | A manifest that rotted during a repair stopped it for ever | `a_manifest_is_damaged_during_its_repair` |
 | One late message took a member's seat | `a_lone_knock_takes_no_seat` |
-| Transfers and the scrubber's pass did not end where jobs were late | `a_follower_catches_up_though_jobs_are_late`, `a_repair_crosses_many_short_reigns`, `the_scrubber_ends_its_pass_under_load` |
+| Transfers and the scrubber's pass did not end where jobs were late | `a_follower_catches_up_though_jobs_are_late`, `a_repair_crosses_many_short_reigns`, `the_scrubber_ends_its_pass_under_load`, `the_scrubber_ends_its_pass_over_a_long_log` |
 | A `lost` came just before two witnesses would have settled it | `no_loss_while_two_witnesses_could_settle_it` |
 | A failed sync of entries that are set aside did not cost the memo | `a_failed_sync_of_what_is_set_aside` |
 | Rewriting a block cost its other entries, in several ways | `a_cut_spares_a_block_that_it_cannot_read`, `an_append_spares_a_block_that_it_cannot_read`, `an_old_journal_undoes_no_repair`, `what_an_append_replaced_shows_through_its_padding`, `a_strays_padding_hides_no_entry` |
@@ -52,6 +52,10 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | Each heartbeat paused a follower again, for ever | `a_heartbeat_does_not_pause_a_follower` |
 | A node that completed its target in mid-survey went on waiting | `a_target_is_completed_in_mid_survey` |
 | A newcomer could not knock at a leader that had itself moved | `a_newcomer_reaches_a_leader_that_has_moved` |
+| An old term passed for a bound again, once its one copy had been written out | `an_unbounded_term_outlasts_a_power_loss` |
+| The survivors never heard that a permit was dropped | `row2_for_a_node_that_forgot_dropping_its_permit`, `a_drop_reaches_the_survivors_by_the_leader` |
+| A repair waited ever longer for peers that had lost power | `a_repair_waits_for_no_silent_peer` |
+| A leader handed over because its state lagged for a moment | `a_leader_whose_state_lags_a_moment_stays` |
 | A failed read raised a head, which was saved | `a_failed_read_raises_no_head_for_good` |
 | A disk with no metadata was searched only up to a long gap, and the head that this gave was saved | `no_metadata_and_a_long_gap` |
 | A node that had jumped waited for a checkpoint that only a peer with no target had | `a_checkpoint_from_a_peer_with_no_target` |
@@ -63,6 +67,8 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A peer that had once been late was not asked again, for up to 80 s | `a_peer_that_was_silent_is_asked_again` |
 | A ruling kept a dead branch, where the fork had been trimmed | `no_branch_that_may_be_dead` |
 | (Writing that script) A node that served far behind counted as a way to rebuild the state, so no loss was ever reported | `an_old_state_stands_for_no_checkpoint` |
+| A memo that a disk had left behind raised its head, though it had recovered since | `a_disk_that_recovered_elsewhere_outdates_its_memo` |
+| A copy of the metadata was too long, which a block that could not be read hid | `metadata_that_ends_in_a_bad_block` |
 | (The oracle) It missed what a boot had completed | `lengthening_completes_an_entry`, `a_replayed_repair_covers_the_last_fill` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
 

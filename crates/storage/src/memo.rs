@@ -1,7 +1,8 @@
 //! R6: the memo's wrapping, which ties it to one run on one disk.
 
 use crate::envelope::{self, Purpose};
-use crate::{ClusterId, Memory};
+use crate::metadata::Copy;
+use crate::{ClusterId, Memory, Origin};
 use caulk_consensus::{Head, Remembered, Remembrance};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -14,6 +15,8 @@ pub struct MemoFile {
     /// The disk's run id until the new one has been written there. A crash in between must not look like a
     /// change of disk.
     pub previous_run: Option<u64>,
+    /// The file and the sequence number of the metadata that was last written.
+    pub written: (Origin, u64),
     pub kept: Remembrance,
     /// A sync has failed. Only the head is left, and otherwise this counts as no memo.
     pub revoked: bool,
@@ -36,6 +39,21 @@ impl MemoFile {
         let Some(file) = file else { return Ok(()) };
         let head = file.kept.memo.map(|memo| Head::of(memo.chain.end())).or(file.kept.head);
         MemoFile { kept: Remembrance { head, ..Remembrance::default() }, revoked: true, ..file }.store(memory)
+    }
+
+    /// Forgets the log if these very files have since recovered elsewhere, which may have cut its end for good.
+    pub fn unless_superseded(mut self, copies: &[Copy], newest: Option<&Copy>) -> MemoFile {
+        let (origin, sequence) = self.written;
+        let is_same_disk = copies.iter().any(|copy| !copy.copied && copy.metadata.origin == origin);
+        if let Some(Copy { metadata, copied: false, .. }) = newest
+            && is_same_disk
+            && metadata.sequence > sequence
+            && !self.is_of(Some(metadata.run))
+            && (metadata.record.head.is_none() || metadata.record.refilling != Head::default())
+        {
+            (self.kept.memo, self.kept.head) = (None, None);
+        }
+        self
     }
 
     /// What this says of a disk whose metadata has `run`.

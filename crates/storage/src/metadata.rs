@@ -6,6 +6,7 @@
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
+use crate::scan::file_length;
 use crate::{ClusterId, Disk, Origin};
 use caulk_consensus::{Offset, Promises, Record, Serial, Trios};
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,10 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let bytes = envelope::read(&*file, disk.block_bytes())?;
     let metadata: Metadata = envelope::open(Purpose::Metadata { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(metadata.origin);
-    let overlong = envelope::read_exactly(&*file, bytes.len() as u64, 1).is_some();
+    let overlong = match file.read(bytes.len() as u64, &mut [0]) {
+        Ok(read) => read > 0,
+        Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(bytes.len() as u64)),
+    };
     Some(Copy { number: copy, metadata, copied, overlong, length: bytes.len() as u64 })
 }
 
@@ -134,6 +138,10 @@ impl Writer {
         self.set(record);
         let oldest = self.oldest_first().into_iter().find(|&copy| copy != BUSY).filter(|_| refresh);
         oldest.into_iter().chain([BUSY]).try_for_each(|copy| self.write(disk, copy))
+    }
+
+    pub fn last_written(&self) -> (Origin, u64) {
+        (self.metadata.origin, self.metadata.sequence)
     }
 
     /// No copy names any entry before this offset.

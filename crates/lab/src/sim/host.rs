@@ -200,8 +200,11 @@ impl Gremlin for Host {
         let was_alive = !state.blown;
         let fate = state.decide(call, &self.disk);
         state.activity.renamed |= matches!(call, Call::Rename(..));
-        state.activity.lengthened |=
-            matches!(call, Call::Resize { inode, growth: 1.. } if is_named(&self.disk, inode, "log-"));
+        state.activity.lengthened |= match call {
+            Call::Resize { inode, growth: 1.. } => is_named(&self.disk, inode, "log-"),
+            Call::Write { inode, bytes, growth, .. } => growth > bytes && is_named(&self.disk, inode, "log-"),
+            _ => false,
+        };
         state.activity.sync_failed |= call.is_sync() && matches!(fate, Fate::Botched(_) | Fate::Refused(_));
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call

@@ -78,6 +78,7 @@ impl Storage {
         let last_run = newest.map(|copy| copy.metadata.run);
         let moved = has_moved(files, &copies, memory);
         let copied = newest.is_some_and(|copy| copy.copied);
+        let memo = memo.map(|memo| memo.unless_superseded(&copies, newest));
         let left_head = memo.as_ref().and_then(|memo| memo.kept.head);
         // A copy has its original's run id.
         let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run));
@@ -166,6 +167,7 @@ impl Storage {
                 member,
                 run,
                 previous_run: None,
+                written: Default::default(),
                 kept: Default::default(),
                 revoked: false,
             },

@@ -150,7 +150,7 @@ impl Storage {
             Write::Remember(kept) => {
                 self.log.sync()?;
                 self.memo_file.kept = *kept;
-                self.memo_file.store(memory)?;
+                self.remember(memory)?;
             }
             Write::Save(record) => {
                 self.log.sync()?;
@@ -158,7 +158,7 @@ impl Storage {
                 self.log.unacknowledged_from = head.map_or(Offset::MAX, |head| head.end);
                 self.metadata.save(&*disk, *record)?;
                 if self.memo_file.previous_run.take().is_some() {
-                    self.memo_file.store(memory)?;
+                    self.remember(memory)?;
                 }
                 self.delete_log()?;
             }
@@ -171,6 +171,11 @@ impl Storage {
             Write::DeleteCheckpoint(at) => self.delete_checkpoint(&checkpoint::name_at(at))?,
         }
         Ok(())
+    }
+
+    fn remember(&mut self, memory: &mut dyn Memory) -> std::io::Result<()> {
+        self.memo_file.written = self.metadata.last_written();
+        self.memo_file.store(memory)
     }
 
     /// Only a boot looks for checkpoints that consensus has forgotten, so one that is stuck fails the disk.

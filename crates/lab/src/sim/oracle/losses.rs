@@ -143,8 +143,10 @@ impl Oracle {
         Effect { cause, reopened_end, lost, disguised, .. }: Effect,
     ) {
         disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
-        // Zeros or a misplaced block can happen to complete an entry that was torn.
-        if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _)) = cause {
+        // Zeros, also where the fill is taken back, or a misplaced block can happen to complete an entry that was torn.
+        if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _))
+        | Cause::PowerLoss { lied: true, .. } = cause
+        {
             self.look_for_new_entries(member);
         }
         let is_silent =

@@ -24,6 +24,7 @@ impl Story {
             "zero" => at_each(Harm::Zero)?,
             "truncate" => at_each(Harm::Truncate)?,
             "unreadable" => self.aim(member, args)?.into_iter().map(Injury::Unreadable).collect(),
+            "add-bad-block" => vec![Injury::Unreadable(self.add_block(member, args)?)],
             "ruin-metadata" => vec![Injury::AllMetadata],
             "wipe" => vec![Injury::Wipe],
             "restore" if args.get("file").is_some() => return self.restore_file(member, args),
@@ -106,6 +107,15 @@ impl Story {
             (entry, within) => entry.start() + within,
         };
         Ok(vec![self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?])
+    }
+
+    /// As if the disk had forgotten that a file was made shorter.
+    fn add_block(&self, member: Member, args: &Args) -> Result<Spot> {
+        let disk = &self.world[member].host.disk;
+        let is_named = |(name, _): &(String, u64)| Some(name.as_str()) == args.get("file");
+        let (file, offset) = disk.list()?.into_iter().find(is_named).ok_or("to which file?")?;
+        disk.open(&file)?.set_len(offset + BLOCK_BYTES)?;
+        Ok(Spot { file, offset })
     }
 
     /// Leaves only the first bytes of the last write, and those `from` a later place on.
