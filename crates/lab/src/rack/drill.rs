@@ -39,16 +39,22 @@ struct Drill<'a> {
     dir: &'a Path,
 }
 
-pub fn run(plan: &Plan, site: &Site, company: Option<&Company>, dir: &Path, memory: &Path) -> Result<Share> {
+pub fn run(
+    plan: &Plan,
+    site: &Site,
+    company: Option<&Company>,
+    dirs: &[&Path],
+    memory: &Path,
+) -> Result<Share> {
     site.check(plan)?;
     let runtime = &tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (clients, progress) = (&Clients::new(plan, site)?, Progress::new());
-    let hosts = Hosts::start(plan, site, dir, memory)?;
+    let hosts = Hosts::start(plan, site, dirs, memory)?;
     runtime.block_on(clients.found_and_fill(&progress))?;
     progress.begin("filled", 0);
     let first_cut = company.map(Company::first_cut).transpose()?;
 
-    let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress, dir };
+    let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress, dir: dirs[0] };
     let mut outages = vec![drill.outage(0)?];
     for number in 1..plan.outages {
         match drill.outage(number) {

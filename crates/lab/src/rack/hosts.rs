@@ -81,14 +81,19 @@ fn new_node(plan: &Plan, site: &Site, dir: &Path, cluster: usize, member: usize)
 }
 
 impl<'a> Hosts<'a> {
-    /// Starts every node. Data goes under `dir`, and all that a power loss erases under `memory`.
-    pub fn start(plan: &'a Plan, site: &Site, dir: &Path, memory: &Path) -> Result<Hosts<'a>> {
+    /// Starts every node. Data goes under `dirs`, and all that a power loss erases under `memory`.
+    pub fn start(plan: &'a Plan, site: &Site, dirs: &[&Path], memory: &Path) -> Result<Hosts<'a>> {
+        let room = |&dir| rustix::fs::statvfs(dir).map(|disk| (disk.f_bavail * disk.f_frsize, 0, dir));
+        let mut disks: Vec<(u64, u64, &Path)> = dirs.iter().map(room).collect::<Result<_, _>>()?;
         let (mut hosts, mut in_rack, mut elsewhere) = (Vec::new(), 0.., 0..);
         let next_group =
             |count: &mut std::ops::RangeFrom<usize>| count.next().unwrap_or(0) / NODES_PER_MACHINE;
         let members =
             plan.all_clusters().flat_map(|cluster| (0..MEMBERS).map(move |member| (cluster, member)));
         for (cluster, member) in members.filter(|&(cluster, member)| site.hosts(cluster, member)) {
+            let roomiest = disks.iter_mut().max_by_key(|(room, nodes, _)| room / (nodes + 1));
+            let (_, nodes, dir) = roomiest.context("no --dir")?;
+            *nodes += 1;
             let mut node = new_node(plan, site, dir, cluster, member)?;
             let (place, machine, group) = if !plan.in_rack(cluster).contains(&member) {
                 (Place::Elsewhere, "elsewhere", next_group(&mut elsewhere))

@@ -36,9 +36,10 @@ const FIRST_PORT: u16 = 7000;
 struct Local {
     #[command(flatten)]
     plan: Plan,
-    /// Where the nodes keep their data: a real disk, with room for five logs for each cluster
+    /// Where the nodes keep their data: a real disk, with room for five logs for each cluster. Give it once for
+    /// each disk, and the nodes go where there is most room
     #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
-    dir: PathBuf,
+    dir: Vec<PathBuf>,
 }
 
 /// Cut the power of three nodes in every cluster, damage them, and time the recovery
@@ -82,10 +83,10 @@ pub struct MergeArgs {
 pub fn run_outage(args: OutageArgs) -> Result<Report> {
     let mut subnet = Subnet::claim()?;
     let site = Site { machines: vec![subnet.next_host()?.ip()], here: 0, first_port: FIRST_PORT };
-    let (share, dir) = args.local.run(&site, None)?;
+    let (share, dirs) = args.local.run(&site, None)?;
     let report = judge(vec![share], args.report.as_deref())?;
     if !report.held() {
-        eprintln!("{}", keep_logs(dir));
+        eprintln!("{}", keep_logs(dirs));
     }
     Ok(report)
 }
@@ -93,8 +94,8 @@ pub fn run_outage(args: OutageArgs) -> Result<Report> {
 /// Whether anything went wrong shows only when the shares are merged, so the logs are always kept.
 pub fn run_share(args: ShareArgs) -> Result<()> {
     let site = Site { machines: args.machines, here: args.machine, first_port: args.first_port };
-    let (_, dir) = args.local.run(&site, Some(&args.company))?;
-    eprintln!("{}", keep_logs(dir));
+    let (_, dirs) = args.local.run(&site, Some(&args.company))?;
+    eprintln!("{}", keep_logs(dirs));
     Ok(())
 }
 
@@ -114,24 +115,28 @@ fn judge(shares: Vec<Share>, page: Option<&Path>) -> Result<Report> {
 }
 
 impl Local {
-    fn run(&self, site: &Site, company: Option<&Company>) -> Result<(Share, TempDir)> {
+    fn run(&self, site: &Site, company: Option<&Company>) -> Result<(Share, Vec<TempDir>)> {
         caulk_server::process::raise_file_limit();
-        fs::create_dir_all(&self.dir)?;
-        let (dir, memory) =
-            (tempfile::Builder::new().prefix("caulk-rack-").tempdir_in(&self.dir)?, memory_dir()?);
-        match drill::run(&self.plan, site, company, dir.path(), memory.path()) {
-            Ok(share) => Ok((share, dir)),
-            Err(error) => Err(error.context(keep_logs(dir))),
+        let make = |dir: &PathBuf| {
+            fs::create_dir_all(dir)?;
+            tempfile::Builder::new().prefix("caulk-rack-").tempdir_in(dir)
+        };
+        let (dirs, memory) = (self.dir.iter().map(make).collect::<Result<Vec<_>, _>>()?, memory_dir()?);
+        let paths: Vec<_> = dirs.iter().map(TempDir::path).collect();
+        match drill::run(&self.plan, site, company, &paths, memory.path()) {
+            Ok(share) => Ok((share, dirs)),
+            Err(error) => Err(error.context(keep_logs(dirs))),
         }
     }
 }
 
 /// Each node's data is in a directory beside its log. It is too large to keep.
-fn keep_logs(dir: TempDir) -> String {
-    let dir = dir.keep();
-    for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
+fn keep_logs(dirs: Vec<TempDir>) -> String {
+    let dirs: Vec<_> = dirs.into_iter().map(TempDir::keep).collect();
+    for entry in dirs.iter().flat_map(fs::read_dir).flatten().flatten() {
         // This fails for the logs, which are no directories.
         let _ = fs::remove_dir_all(entry.path());
     }
-    format!("the nodes' logs are in {}", dir.display())
+    let dirs: Vec<_> = dirs.iter().map(|dir| dir.display().to_string()).collect();
+    format!("the nodes' logs are in {}", dirs.join(" and "))
 }
