@@ -9,7 +9,7 @@ pub enum Priority {
     Batch,
     /// A client waits for it, or soon will. Never held back.
     Client,
-    /// It gives a cluster its quorum back. The node that lacks least goes first.
+    /// It gives a cluster its quorum back. The node that lacked least when its repair began goes first.
     Quorum {
         lacking_bytes: u64,
     },

@@ -99,6 +99,8 @@ struct Open {
     room_bytes: Arc<AtomicU64>,
     /// When the last such job began.
     prepared_at: Option<Time>,
+    /// Of the log, fetched since it was last whole.
+    mended_bytes: u64,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
@@ -353,6 +355,7 @@ impl Open {
             room: Room::Enough,
             room_bytes: Arc::default(),
             prepared_at: None,
+            mended_bytes: 0,
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, boot.checked_from),
             damaged_after,
@@ -371,6 +374,7 @@ impl Open {
             }
             if message.is_bulk() {
                 context.counters.bytes_fetched += batch.run.bytes();
+                self.mended_bytes += batch.run.bytes();
             }
             for hole in self.consensus.holes_in(&batch.run) {
                 self.flush(context)?;

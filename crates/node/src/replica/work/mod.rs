@@ -66,14 +66,19 @@ impl Open {
         if self.consensus.log().is_whole() { Priority::Checkpoint } else { self.repair_priority() }
     }
 
+    /// A repair keeps the rank that it began with. If it rose as it went, equals would finish one after another, and
+    /// the clients of the first would take the disk from the last.
     fn repair_priority(&self) -> Priority {
         match self.consensus.leader() {
             Some(_) => Priority::Repair,
-            None => Priority::Quorum { lacking_bytes: self.consensus.lacking_bytes() },
+            None => Priority::Quorum { lacking_bytes: self.consensus.lacking_bytes() + self.mended_bytes },
         }
     }
 
     pub(super) fn start_background_work(&mut self, context: &mut Context) {
+        if self.consensus.log().is_whole() {
+            self.mended_bytes = 0;
+        }
         if let Some(remove) = self.storage.take_removals() {
             self.start(context, "remove", Priority::Client, |_| {
                 remove();

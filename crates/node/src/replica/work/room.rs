@@ -35,7 +35,8 @@ impl Open {
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
         self.room_bytes.store(self.storage.room(), Relaxed);
         let due = match self.room {
-            Room::Enough => true,
+            // With no leader the log does not grow, and the disk is better spent on the repair that brings one.
+            Room::Enough => self.consensus.leader().is_some() || self.consensus.log().is_whole(),
             Room::Preparing { .. } => false,
             Room::Failed { retry_at, .. } => retry_at <= context.now(),
         };
