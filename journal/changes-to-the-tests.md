@@ -74,3 +74,7 @@ someone who did not write the change checks it. These are the changes that could
 | `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Not yet checked |
 | The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Not yet checked |
 | A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its head in the memo's place | Stricter. Not yet checked |
+| Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Not yet checked |
+| Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Not yet checked |
+| Rack drill: of several outages only the last is watched until all is verified. The others end at the full rate, or across machines after 32 s | Verifying takes minutes, and no limit was ever set on it. Damage that has not been found now carries over | Not yet checked |
+| Rack drill: from the second outage on, a node of the rack that is `repairing` at the last look no longer ends the drill | Its scrubber may just have found a bit flipped in the last outage. It is noted, and the cluster must recover all the same. Survivors must still be serving | Not yet checked |

@@ -11,6 +11,7 @@ use super::progress::Progress;
 use super::record::{Outage, Share};
 use super::site::{SKEW, Site};
 use super::verdict::{Outcome, judge_all};
+use crate::cluster::PROMISED_RECOVERY;
 use anyhow::{Result, ensure};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -79,9 +80,15 @@ fn sleep_until(moment: Instant) {
 
 impl Drill<'_> {
     fn timetabled(&self, outage: u32) -> Option<Instant> {
-        let settling = SETTLING + self.plan.refill_time();
-        let period = self.plan.dark + self.plan.patience + SKEW + settling + CHECKING + WARM_UP;
-        self.first_cut.map(|first| first + period * outage)
+        let rest = self.plan.dark + SKEW + self.plan.refill_time() + SETTLING + CHECKING + WARM_UP;
+        let before: Duration = (0..outage).map(|earlier| self.longest_watch(earlier) + rest).sum();
+        self.first_cut.map(|first| first + before)
+    }
+
+    /// On a timetable, an outage that need not be verified is watched for as long as a recovery may take.
+    fn longest_watch(&self, outage: u32) -> Duration {
+        let is_brief = self.first_cut.is_some() && !self.plan.is_last(outage) && !self.plan.naive;
+        if is_brief { self.plan.patience.min(PROMISED_RECOVERY + SKEW * 2) } else { self.plan.patience }
     }
 
     fn outage(&mut self, number: u32) -> Result<Outage> {
@@ -131,7 +138,7 @@ impl Drill<'_> {
             self.clients.records().iter().filter(|client| !self.plan.is_bystander(client.cluster)).count();
         self.progress.begin(&format!("outage {}: taking writes", number + 1), struck);
         outage.traffic.push(self.hosts.traffic(cut)?);
-        while cut.elapsed() < self.plan.dark + self.plan.patience {
+        while cut.elapsed() < self.plan.dark + self.longest_watch(number) {
             std::thread::sleep(LOOK_INTERVAL);
             self.hosts.observe(cut)?;
             outage.traffic.push(self.hosts.traffic(cut)?);
