@@ -25,6 +25,8 @@ pub struct Campaign {
     /// ever, since the rival may be unable to reach a quorum. The wait begins when this one could have stood.
     rival: Option<Merit>,
     carried_at: Option<Time>,
+    /// Since when just three have been willing, through all the polls in a row that have found so.
+    three_since: Option<Time>,
     /// How many real votes in a row have come to nothing. Each makes the next try slower.
     setbacks: u32,
     began_at: Time,
@@ -93,8 +95,11 @@ impl Consensus {
         self.stand_within(delay);
     }
 
+    /// Those who were serving already are told, and poll first. Where saving a term is slow, a second poll would carry
+    /// before the first candidate had asked for a vote, and the two would depose each other.
     pub(super) fn begin_to_serve(&mut self) {
-        self.stand_soon();
+        let delay = self.rng.up_to(self.config.heartbeat_interval / 2);
+        self.stand_within(delay + self.strain.patience(self.now) / 2);
         if self.leader().is_none() {
             self.config.peers().iter().for_each(|peer| self.note(peer, Note::Serving));
         }
@@ -145,6 +150,10 @@ impl Consensus {
     fn campaign(&mut self, poll: bool, trio: Option<Members>) {
         assert!(self.is_serving(), "promise 4");
         let setbacks = self.setbacks();
+        let three_since = match &self.role {
+            Role::Candidate(last) if last.poll && last.granted.len() == 2 => last.three_since,
+            _ => None,
+        };
         let patience = self.config.election_timeout * (setbacks + if poll { 2 } else { 0 });
         self.role = Role::Candidate(Campaign {
             poll,
@@ -154,6 +163,7 @@ impl Consensus {
             denied: Members::default(),
             rival: None,
             carried_at: None,
+            three_since,
             setbacks,
             began_at: self.now,
             ends_at: self.election_deadline() + patience,
@@ -184,13 +194,17 @@ impl Consensus {
         // A permit can cost its holder a later recovery, so first give a fourth node time to reply, and one
         // that has a better log time to win.
         let willing = campaign.granted.with(config.me);
-        let grace = match config.everyone().except(willing) {
-            _ if !campaign.denied.is_empty() => patience,
-            rest if rest.iter().all(|peer| self.peers[peer].link != Some(true)) => config.heartbeat_interval,
-            _ => self.strain.patience(now).max(config.heartbeat_interval),
-        };
-        if campaign.poll && config.has_trios() && willing.len() == 3 && campaign.began_at + grace <= now {
-            campaign.trio = Some(willing);
+        if campaign.poll && config.has_trios() && willing.len() == 3 {
+            let three_since = *campaign.three_since.get_or_insert(now);
+            let soonest = campaign.began_at + config.heartbeat_interval;
+            let ask_at = match config.everyone().except(willing) {
+                _ if !campaign.denied.is_empty() => campaign.began_at + patience,
+                rest if rest.iter().all(|peer| self.peers[peer].link != Some(true)) => soonest,
+                _ => soonest.max(three_since + self.strain.patience(now) / 2),
+            };
+            if ask_at <= now {
+                campaign.trio = Some(willing);
+            }
         }
         let (poll, trio) = (campaign.poll, campaign.trio);
         let canvass = Canvass { poll, trio, last: self.log.end().rank(), fitness: self.own_fitness() };

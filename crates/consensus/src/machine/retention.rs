@@ -108,6 +108,11 @@ impl Consensus {
         self.retention.congestion()
     }
 
+    /// The same, but it is soon forgotten by a node that has had nothing more to sync.
+    pub fn recent_congestion(&self) -> Duration {
+        self.congestion().min(self.strain.delay(self.now))
+    }
+
     /// An entry that trims the log up to `trim` was committed.
     pub fn handle_trim(&mut self, now: Time, trim: Identity) {
         self.now = now;

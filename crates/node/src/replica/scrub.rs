@@ -21,6 +21,8 @@ const REST: Pause = Pause { least: Duration::from_secs(5), most: Duration::from_
 /// On a slow disk the pause between two slices grows towards this one, to be so many times as long as the read.
 const SLOW_TRICKLE: Pause = Pause { least: Duration::ZERO, most: Duration::from_secs(20), part: 16 };
 const PAUSE_PER_READ: u32 = 100;
+/// While the node's own syncs wait longer than this, the trickle takes the longest of those pauses, however young it is.
+const SWAMPED: Duration = Duration::from_millis(100);
 /// A pass leaves the disk to the loading of the state, but not for longer than this.
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
@@ -149,6 +151,10 @@ impl Open {
         let (scrubber, now) = (&mut self.scrubber, context.now());
         if scrubber.due_at <= now && !context.loaded && now < scrubber.calm_since + WAIT_FOR_STATE {
             scrubber.due_at = now + context.config.heartbeat_interval;
+        }
+        let is_swamped = scrubber.has_seen_everything() && self.consensus.recent_congestion() > SWAMPED;
+        if scrubber.due_at <= now && is_swamped && now < scrubber.began_at + SLOW_TRICKLE.most {
+            scrubber.due_at = now + context.config.election_timeout;
         }
         let held = self.consensus.log().holdings().bytes() / context.config.slice_bytes;
         let slices =
