@@ -1,6 +1,6 @@
 //! R6: what a machine remembers of a member, once the member's disk is gone or has been elsewhere.
 
-use crate::story::Story;
+use crate::story::{LONG_ENOUGH, Story};
 use anyhow::Result;
 use caulk_lab::cluster::Link;
 use caulk_node::State;
@@ -19,12 +19,13 @@ fn move_disk(story: &mut Story, node: usize) -> Result<PathBuf> {
 /// Only the `holders` and `moved` have the newest writes, and all are wiped. `moved` returns to a machine that
 /// remembers it from before those writes. To believe that memory would be to go on without them.
 fn expect_no_new_history(mut story: Story, holders: &[usize], moved: usize, memory: PathBuf) -> Result<()> {
-    story.crash(&[holders, &[moved]].concat());
+    let all = [holders, &[moved]].concat();
+    story.crash(&all);
     story.power_loss(holders)?;
-    holders.iter().chain([&moved]).try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&all)?;
     story[moved].run_dir = memory;
     story.heal();
-    story.start(&[holders, &[moved]].concat())?;
+    story.start(&all)?;
     story.expect_refusal(&story.all(), "a loss", |status| status.state == State::Lost)?;
     story.end()
 }
@@ -92,7 +93,7 @@ fn three_disks_wiped_on_machines_that_kept_their_power() -> Result<()> {
     let mut story = Story::begin()?;
     let [_, _, c, d, e] = story.cast()?;
     story.crash(&[c, d, e]);
-    [c, d, e].iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&[c, d, e])?;
     story.start(&[c, d, e])?;
     story.expect_writes("their return")?;
     story.finish()
@@ -104,8 +105,47 @@ fn three_disks_wiped_under_running_nodes() -> Result<()> {
     let [_, _, c, d, e] = story.cast()?;
     // Paused, or the first could be mended before the last is reached.
     [c, d, e].iter().for_each(|&node| story[node].pause());
-    [c, d, e].iter().try_for_each(|&node| story[node].wipe())?;
+    story.wipe(&[c, d, e])?;
     [c, d, e].iter().for_each(|&node| story[node].resume());
     story.write_segments(3)?;
+    story.finish()
+}
+
+/// Those that recovered together must have got to know each other again, though followers have nothing to say.
+#[test]
+fn three_disks_wiped_again_and_again() -> Result<()> {
+    let mut story = Story::begin()?;
+    for round in 0..3 {
+        // The leader is spared, so that no wiped node had an entry of which there is no other copy.
+        let [_, followers @ ..] = story.cast::<5>()?;
+        let three = &followers[round / 2..][..3];
+        std::thread::sleep(LONG_ENOUGH);
+        story.crash(three);
+        story.wipe(three)?;
+        story.start(three)?;
+        story.expect_writes("their return")?;
+    }
+    story.finish()
+}
+
+/// The runbook has an operator try another directory, and keep the first. The machine's memory of the first is
+/// then out of date.
+#[test]
+fn a_member_that_returns_to_its_first_directory_is_not_believed() -> Result<()> {
+    let mut story = Story::begin_with(3, &[])?;
+    let [a, b, c] = story.cast()?;
+    story.crash(&[c]);
+    let second = story[c].data_dir.with_added_extension("second");
+    let first = std::mem::replace(&mut story[c].data_dir, second);
+    story.start(&[c])?;
+    story.wait_until_whole()?;
+    story.crash(&[b]);
+    story.landmark(&[a, c])?;
+    story.crash(&[a, c]);
+    story[c].data_dir = first;
+    story.start(&[b, c])?;
+    story.expect_waiting(&[c], &[a])?;
+    story.start(&[a])?;
+    story.expect_writes("the third returned")?;
     story.finish()
 }
