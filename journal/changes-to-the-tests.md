@@ -28,7 +28,7 @@ someone who did not write the change checks it. These are the changes that could
 | A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Sound, by a second reader: it only ends a run in which that loss was already excused |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
 | The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone.** It hid an endless election, and [more faults](simulator.md#slow-jobs) |
-| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](simulator.md#racing-the-trim) | **Undone.** Not yet checked |
+| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](simulator.md#racing-the-trim) | **Undone.** Stricter: the exception is gone, and nothing has taken its place |
 | The scrubber's jobs are no later than others | It was not wrong | **Undone.** It hid a pass that never ended |
 | A node doubts an entry that its own tear has left looking like damage | The tightening above overlooked that node. In a lone member, six bytes of fill were left in a header; one or two cannot be told from flipped bits | Sound: the entry must show no word of fill, and a majority must doubt |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
@@ -68,13 +68,14 @@ someone who did not write the change checks it. These are the changes that could
 | A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
 | The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
 | Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Not yet checked |
-| The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Not yet checked |
-| The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Not yet checked |
-| The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Not yet checked |
-| `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Not yet checked |
-| The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Not yet checked |
-| A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its head in the memo's place | Stricter. Not yet checked |
-| Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Not yet checked |
-| Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Not yet checked |
-| Rack drill: of several outages only the last is watched until all is verified. The others end at the full rate, or across machines after 32 s | Verifying takes minutes, and no limit was ever set on it. Damage that has not been found now carries over | Not yet checked |
-| Rack drill: from the second outage on, a node of the rack that is `repairing` at the last look no longer ends the drill | Its scrubber may just have found a bit flipped in the last outage. It is noted, and the cluster must recover all the same. Survivors must still be serving | Not yet checked |
+| The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Sound: it reads the same bytes by the same rules, at more moments |
+| The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Sound: the disk must be injured, the boot must add an entry, and the bytes must then show no end |
+| The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Stricter. The excuse still holds in other seeds from their first recovery on, and always with W = 0 |
+| `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Sound: the faults and the expected output are the same, and an event that never comes fails it. The reader did not repeat the run without the fix |
+| The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Sound, by two readers: only identical bytes at the same offset are dropped |
+| A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its head in the memo's place | Stricter: it only adds a condition to two excuses |
+| Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Sound: nothing promises a write within a second, and the verdict that accepted either outcome is gone. The price is a lighter load on those few clusters, and an entry that is no longer among the very last; the stories have that case |
+| Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Sound: no system could write 2 GB in 70 s under that cap. The extra time follows from the plan, goes to wiped nodes alone, and does not touch the limit on the cluster's first write |
+| Rack drill: of several outages only the last is watched until all is verified. The others end at the full rate, or across machines after 32 s | Verifying takes minutes, and no limit was ever set on it. Damage that has not been found now carries over | As strict: verification never decided the verdict, and the watch still outlasts the 30 s. But the time to verify is now measured for one outage of a run, and a figure must say so |
+| Rack drill: from the second outage on, a node of the rack that is `repairing` at the last look no longer ends the drill | Its scrubber may just have found a bit flipped in the last outage. It is noted, and the cluster must recover all the same. Survivors must still be serving | Sound: that was a condition for starting, not a check, and the outage is harder for it |
+| Stories: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | Not yet checked |

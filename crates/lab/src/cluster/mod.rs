@@ -179,8 +179,10 @@ impl Cluster {
         forget: Duration,
         remains: Remains,
     ) -> Result<()> {
-        self.crash(nodes);
+        // The time is taken before they are reaped, which on a busy machine would use up what they are to forget.
+        nodes.iter().for_each(|&i| self[i].pause());
         let loss = PowerLoss { at: wall_clock(), forget, remains };
+        self.crash(nodes);
         nodes.iter().try_for_each(|&i| self[i].lose_power(loss, &mut Rng::new()).map(drop))
     }
 
