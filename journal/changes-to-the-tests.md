@@ -67,7 +67,7 @@ someone who did not write the change checks it. These are the changes that could
 | The story of a chunk in an unnamed file waits until no log holds the value | It assumed so once all had heard of the trim. A node that had not yet deleted its log let `recover` keep everything without the search that the story is about | Sound: the wait is bounded and comes before any fault, and every demand is as it was. It makes sure that the chunk is the last copy |
 | A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
 | The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
-| Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Not yet checked |
+| Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Sound: a watch from a compacted revision must be cancelled, so the old test demanded a wrong answer. The flag skips one call and no check. Reads at old revisions race with compaction less often in that run; every other test still compacts |
 | The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Sound: it reads the same bytes by the same rules, at more moments |
 | The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Sound: the disk must be injured, the boot must add an entry, and the bytes must then show no end |
 | The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Stricter. The excuse still holds in other seeds from their first recovery on, and always with W = 0 |
