@@ -55,7 +55,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, meters.clone());
     let machine = Machine {
         disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), meters, budget: budget.clone() }),
-        memory: Box::new(run_dir.memory(&data_dir)?.at_address(&roster.address.to_string())),
+        memory: Box::new(run_dir.memory(&data_dir)?.at_address(&roster.token, &roster.address)),
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };

@@ -208,7 +208,11 @@ fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered
 /// What the next boot could not work out again from the mark and the tail. The rest may come from a read error that passes.
 fn head_to_save(found: &Found, record: &Record, remembered: &Remembered) -> Head {
     let remembered_end = remembered.of_another_disk().map(|memo| Head::of(memo.chain.end()));
-    record.head.max(remembered_end).max(found.other_disks_head).unwrap_or_default()
+    // That the other disk was empty, as when a mount is missing, says nothing of this one. Its loan does.
+    let lent = || found.stays.clone()?.lent_head_mut().copied();
+    let left =
+        found.other_disks_head.and_then(|head| if head == Head::OPEN_ENDED { lent() } else { Some(head) });
+    record.head.max(remembered_end).max(left).unwrap_or_default()
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a

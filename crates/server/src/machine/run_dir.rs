@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use caulk_node::storage::Memory;
+use std::fmt::Display;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -89,7 +90,9 @@ pub(crate) struct Memo {
 impl Memo {
     /// If the member is run on another directory and then on this one again, this one's memo is stale, and its
     /// peers cannot tell. So the other's is read instead, which shows that this is not the disk that it last ran on.
-    pub fn at_address(mut self, address: &str) -> Memo {
+    /// In containers, clusters can share addresses, and then differ by their `token`.
+    pub fn at_address(mut self, token: &str, address: impl Display) -> Memo {
+        let address = format!("{token} {address}");
         self.last_at_address = Some(format!("address-{:032x}", xxh3_128(address.as_bytes())));
         self
     }
@@ -171,7 +174,7 @@ mod tests {
         let open = |data: &str, address| {
             fs::create_dir_all(root.path().join(data)).unwrap();
             let run_dir = RunDir::open(Some(&root.path().join("run"))).unwrap();
-            run_dir.memory(&root.path().join(data)).unwrap().at_address(address)
+            run_dir.memory(&root.path().join(data)).unwrap().at_address("token", address)
         };
         open("first", "here").store(b"one").unwrap();
         open("neighbour", "there").store(b"its").unwrap();
