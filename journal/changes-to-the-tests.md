@@ -78,4 +78,4 @@ someone who did not write the change checks it. These are the changes that could
 | Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Sound: no system could write 2 GB in 70 s under that cap. The extra time follows from the plan, goes to wiped nodes alone, and does not touch the limit on the cluster's first write |
 | Rack drill: of several outages only the last is watched until all is verified. The others end at the full rate, or across machines after 32 s | Verifying takes minutes, and no limit was ever set on it. Damage that has not been found now carries over | As strict: verification never decided the verdict, and the watch still outlasts the 30 s. But the time to verify is now measured for one outage of a run, and a figure must say so |
 | Rack drill: from the second outage on, a node of the rack that is `repairing` at the last look no longer ends the drill | Its scrubber may just have found a bit flipped in the last outage. It is noted, and the cluster must recover all the same. Survivors must still be serving | Sound: that was a condition for starting, not a check, and the outage is harder for it |
-| Stories: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | Not yet checked |
+| Stories: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | As strict: no check has changed, and all that was forgotten before still is. Checked by the reader who had suggested it |

@@ -14,8 +14,10 @@ const VALUE: &[u8] = b"a value to aim at!";
 /// Three members that have each written [`VALUE`], and something after it.
 fn written() -> Result<Cluster> {
     let cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    // Through a follower, its revision could show a write that it has answered and not yet written.
+    let leader = cluster[cluster.wait_for_leader()?].endpoint();
     for value in ["YSB2YWx1ZSB0byBhaW0gYXQh", "YQ=="] {
-        post(&cluster[0].endpoint(), "/v3/kv/put", &format!(r#"{{"key": "YQ==", "value": "{value}"}}"#))?;
+        post(&leader, "/v3/kv/put", &format!(r#"{{"key": "YQ==", "value": "{value}"}}"#))?;
     }
     cluster.wait_for(&cluster.all(), "the writes", PROMISED_RECOVERY, |status| status.revision == 3)?;
     Ok(cluster)

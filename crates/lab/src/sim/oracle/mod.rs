@@ -5,6 +5,7 @@
 //! whether the cluster must recover or must refuse. It knows nothing of surveys or stamps.
 //!
 //! - `ledger`: every entry ever written, and the chain of those that were committed.
+//! - `evidence`: what the disks hold of that now.
 //! - `losses`: what each fault destroyed, and what follows from that.
 //! - `checks`: what must hold after each step.
 //! - `duties`: that permits are kept, and that a failed sync is not forgiven.
@@ -15,6 +16,7 @@
 mod aim;
 mod checks;
 mod duties;
+mod evidence;
 mod format;
 mod ledger;
 mod losses;

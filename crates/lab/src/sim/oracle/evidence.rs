@@ -1,0 +1,125 @@
+//! What the disks show now, byte for byte, whatever brought that about.
+
+use super::{Oracle, Written, format, platter};
+use crate::sim::setup::BLOCK_BYTES;
+use caulk_consensus::{Head, Index, Member, Members, Offset, Rank};
+use caulk_storage::HEADER_BYTES;
+use std::ops::Range;
+use std::rc::Rc;
+
+impl Oracle {
+    /// The entries that end within `span` and lie on a disk just as they were written, in order.
+    fn intact(&self, member: Member, span: Range<Offset>) -> Vec<Rc<Written>> {
+        let extent = platter::extent(self.host(member));
+        let entries = self.ledger.ending_in(span.start.max(extent.start)..span.end);
+        let entries: Vec<_> = entries.filter(|entry| extent.contains(&entry.start())).collect();
+        let start = entries.iter().map(|entry| entry.start()).min().unwrap_or(0);
+        let log =
+            platter::read_log(self.host(member), start..entries.last().map_or(0, |entry| entry.identity.end));
+        let is_intact =
+            |entry: &&Rc<Written>| log[(entry.start() - start) as usize..].starts_with(&entry.bytes);
+        entries.into_iter().filter(is_intact).cloned().collect()
+    }
+
+    pub(super) fn survey(&self, member: Member) -> Vec<Rc<Written>> {
+        self.intact(member, 0..Offset::MAX)
+    }
+
+    pub(super) fn holds(&self, member: Member, entry: &Written) -> bool {
+        platter::read_log(self.host(member), entry.start()..entry.start() + entry.bytes.len() as u64)
+            == entry.bytes
+    }
+
+    pub fn copies(&self, entry: &Written) -> Members {
+        self.setup.everyone().filter(|member| self.holds(member, entry))
+    }
+
+    /// Whether `group` has a copy of each committed entry that one of `debtors` still owes.
+    pub fn has_every_entry(&self, group: Members, debtors: Members) -> bool {
+        let trim = debtors.iter().map(|member| self.nodes[member].trim).min().unwrap_or_default();
+        self.ledger
+            .committed_after(trim)
+            .iter()
+            .all(|entry| group.iter().any(|member| self.holds(member, entry)))
+    }
+
+    pub(super) fn has_saved_open_end(&self, member: Member) -> bool {
+        platter::metadata(self.host(member)).saved_head.is_some_and(|head| head.term == Head::OPEN_ENDED.term)
+    }
+
+    /// Its header is there, and its payload is neither intact nor visibly unfinished.
+    pub(super) fn has_ruined_copy(&self, member: Member, entry: &Written) -> bool {
+        let header = platter::read_log(self.host(member), entry.start()..entry.start() + HEADER_BYTES as u64);
+        entry.bytes.starts_with(&header) && !self.holds(member, entry) && !self.shows_fill(member, entry)
+    }
+
+    pub(super) fn shows_fill(&self, member: Member, entry: &Written) -> bool {
+        let bytes = platter::read_log(self.host(member), entry.start()..entry.identity.end);
+        format::fill_words(self.cluster(), entry.start(), &bytes).next().is_some()
+    }
+
+    /// Whether, past the mark, the last thing before the fill is an intact entry or a visibly unfinished one.
+    pub(super) fn shows_its_end(&self, member: Member) -> bool {
+        let (host, intact) = (self.host(member), self.survey(member));
+        let start = match platter::mark(host) {
+            Some(mark) => mark.end,
+            None if self.setup.trusts_disks() && self.setup.size() > 1 => return false,
+            None => intact.last().map_or(0, |entry| entry.identity.end),
+        };
+        let log = platter::read_log(host, start..platter::extent(host).end);
+        let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.identity.end);
+        // What stands for a missing byte can happen to complete a word.
+        let shows = |at: Offset| !is_padding(at) && self.spot(member, at + 7).is_some();
+        let Some(fill) = format::fill_words(self.cluster(), start, &log).find(|&at| shows(at)) else {
+            return false;
+        };
+        let ends = intact.iter().map(|entry| entry.identity.end).filter(|&end| end <= fill);
+        let end = ends.fold(start, Offset::max);
+        let is_torn = |entry: &Rc<Written>| {
+            entry.start() == end && log[(end - start) as usize..].starts_with(&entry.bytes[..HEADER_BYTES])
+        };
+        fill < end + HEADER_BYTES as u64
+            || fill / BLOCK_BYTES == end / BLOCK_BYTES
+            || self.ledger.ending_in(fill..Offset::MAX).any(is_torn)
+    }
+
+    /// The highest entry that a node can still tell that it finished writing.
+    pub(super) fn witnesses_up_to(&self, member: Member) -> Rank {
+        let known = &self.nodes[member];
+        let remembered = Some(known.end.rank().min(known.proven_end)).filter(|_| !known.unproven);
+        remembered.max(platter::mark(self.host(member)).map(|mark| mark.rank())).unwrap_or_default()
+    }
+
+    /// The entries up to this one are owed to nobody: their trim is decided, and some node has heard so.
+    pub(super) fn owed_after(&self) -> Index {
+        self.nodes.0.iter().map(|known| known.trim).max().unwrap_or_default()
+    }
+
+    /// The checkpoints whose every piece is intact on some node, newest first.
+    pub(super) fn whole_checkpoints(&self) -> impl Iterator<Item = Index> {
+        let is_whole = |(name, bytes): &(&String, &bytes::Bytes)| {
+            let mut lacking = format::pieces(bytes, BLOCK_BYTES as usize);
+            for member in self.setup.everyone().iter() {
+                platter::visit(self.host(member), |file, copy| {
+                    lacking
+                        .retain(|piece| file != *name || copy.get(piece.clone()) != bytes.get(piece.clone()));
+                });
+            }
+            lacking.is_empty()
+        };
+        self.ledger.checkpoints.iter().rev().filter(is_whole).filter_map(|(name, _)| format::checkpoint(name))
+    }
+
+    /// Whether the state up to the trim point can be had from a checkpoint, and the log after it.
+    pub(super) fn can_rebuild(&self) -> bool {
+        let leads_on = |base: Index| {
+            let mut between = self
+                .ledger
+                .committed_after(base)
+                .iter()
+                .take_while(|entry| entry.identity.index <= self.highest_trim_heard);
+            base >= self.owed_after() && between.all(|entry| !self.copies(entry).is_empty())
+        };
+        self.highest_trim_heard.0 == 0 || leads_on(self.whole_checkpoints().next().unwrap_or_default())
+    }
+}

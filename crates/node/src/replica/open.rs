@@ -1,0 +1,120 @@
+//! The replica while its disk works: handing messages to consensus, and carrying out what that decides.
+
+use super::scrub::Scrubber;
+use super::work::{Checkpointer, Room};
+use super::{Context, Era, Open};
+use crate::packet::Packet;
+use caulk_consensus::{Consensus, Head, Member, Message, PerMember, Write};
+use caulk_storage::{self as storage, Boot, Failure};
+use std::sync::Arc;
+
+impl Open {
+    pub(super) fn new(context: &mut Context, boot: Boot, links: &PerMember<Option<bool>>) -> Open {
+        context.report_boot(&boot);
+        let (config, now) = (context.consensus_config(), context.now());
+        let last = boot.found.holdings.runs().last().map(|run| run.last);
+        let damaged_after = last.filter(|&last| boot.found.head > Head::of(last)).map(|last| last.index.0);
+        let peers = config.peers();
+        let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found, boot.remembered);
+        for (peer, up) in peers.iter().filter_map(|peer| Some((peer, links[peer]?))) {
+            consensus.handle_link(now, peer, up);
+        }
+        Open {
+            consensus,
+            storage: boot.storage,
+            opening: context.rng.draw(),
+            room: Room::Enough,
+            room_bytes: Arc::default(),
+            prepared_at: None,
+            mended_bytes: 0,
+            checkpointer: Checkpointer::default(),
+            scrubber: Scrubber::new(now, boot.checked_from),
+            damaged_after,
+        }
+    }
+
+    pub(super) fn on_message(
+        &mut self,
+        context: &mut Context,
+        from: Member,
+        mut message: Message,
+    ) -> Result<(), Failure> {
+        if let Some(batch) = message.batch() {
+            if !storage::verify(self.storage.cluster(), batch) {
+                return Ok(());
+            }
+            if message.is_bulk() {
+                context.counters.bytes_fetched += batch.run.bytes();
+                self.mended_bytes += batch.run.bytes();
+            }
+            for hole in self.consensus.holes_in(&batch.run) {
+                self.flush(context)?;
+                self.look_before_rewriting(context, hole.after.end)?;
+                self.look_before_rewriting(context, hole.last.end)?;
+            }
+        }
+        if let Some(span) = message.appends()
+            && self.consensus.is_proven()
+            && span.start <= self.consensus.log().end().end
+            && !self.make_room(context, span)?
+        {
+            message.drop_entries();
+        }
+        self.consensus.handle_message(context.now(), from, message);
+        Ok(())
+    }
+
+    pub(super) fn step(&mut self, context: &mut Context) -> Result<(), Failure> {
+        self.consensus.set_fitness(context.loaded, self.room.is_left());
+        self.consensus.advance(context.now());
+        if self.consensus.needs_entry()
+            && let Some(reign) = self.consensus.may_propose()
+        {
+            let draft = self.storage.draft(self.consensus.log().end(), reign);
+            self.propose(context, draft)?;
+        }
+        self.flush(context)?;
+        self.start_background_work(context);
+        Ok(())
+    }
+
+    /// Makes all that consensus has decided durable, and only then lets its messages and tasks out.
+    pub(super) fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
+        while self.consensus.has_writes() {
+            let mut was_cut = false;
+            while let Some(write) = self.consensus.poll_write() {
+                was_cut |= matches!(write, Write::Cut(_));
+                self.storage.write(write, &mut *context.machine.memory)?;
+            }
+            self.storage.sync()?;
+            self.consensus.handle_synced(context.now());
+            if was_cut {
+                self.look_before_rewriting(context, self.consensus.log().end().end)?;
+            }
+        }
+        context.term = context.term.max(self.consensus.term());
+        context.commit = self.consensus.log().commit();
+        context.era = Era::of(&self.consensus);
+        while let Some(event) = self.consensus.poll_event() {
+            context.report(event);
+        }
+        while let Some((to, message)) = self.consensus.poll_message() {
+            self.send(context, to, message);
+        }
+        while let Some(task) = self.consensus.poll_task() {
+            self.start_task(context, task);
+        }
+        Ok(())
+    }
+
+    pub(super) fn send(&self, context: &mut Context, to: Member, message: Message) {
+        context.send(
+            to,
+            Packet::Consensus { cluster: self.storage.cluster().public(), message: Box::new(message) },
+        );
+    }
+
+    pub(super) fn known_head(&self) -> Option<Head> {
+        self.consensus.unproven_head().or(self.storage.remembered_end().map(Head::of))
+    }
+}
