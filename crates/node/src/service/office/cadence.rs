@@ -69,16 +69,17 @@ impl Cadence {
             now >= self.earliest && from_bytes / self.block_bytes < to_bytes / self.block_bytes;
     }
 
-    /// Whether a request may be left for the next batch. One that has already waited would be among the slowest.
+    /// Whether a request may be left for the next batch. One that has already waited would be among the slowest,
+    /// and where batches are far apart the wait costs more than the padding.
     pub fn can_leave(&self, now: Time, arrived: Time) -> bool {
-        now < self.latest.min(arrived + self.interval / 2)
+        now < arrived + self.interval / 2 && now < self.last + self.interval * 3
     }
 
     /// Whether a batch of `drafted` bytes is to end here, because the `rest` of the queue would begin a block and
-    /// not fill it. `next` is the first request of the rest.
+    /// leave much of it empty. `next` is the first request of the rest.
     pub fn ends_before(&self, drafted: usize, next: usize, rest: usize) -> bool {
         let room = drafted.next_multiple_of(self.block_bytes) - drafted;
-        drafted > 0 && next > room && rest < self.block_bytes
+        drafted > 0 && next > room && rest < self.block_bytes * 2 / 3
     }
 
     pub fn proposed(&mut self, now: Time) {
@@ -120,16 +121,16 @@ mod tests {
         let cadence = after_a_batch();
         assert!(cadence.ends_before(4000, 500, 500));
         assert!(!cadence.ends_before(3000, 500, 1500));
-        assert!(!cadence.ends_before(4000, 500, 5000));
+        assert!(!cadence.ends_before(4000, 500, 3000));
         assert!(!cadence.ends_before(0, 500, 500));
     }
 
     #[test]
     fn nothing_is_left_behind_once_it_or_the_batch_is_late() {
         let can_leave = |now, arrived| after_a_batch().can_leave(at(now), at(arrived));
-        assert!(can_leave(11_000, 10_600));
+        assert!(can_leave(11_000, 10_600) && can_leave(12_000, 11_600));
         assert!(!can_leave(11_000, 10_500));
-        assert!(!can_leave(11_500, 11_500));
+        assert!(!can_leave(13_000, 13_000));
     }
 
     #[test]
