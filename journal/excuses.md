@@ -23,8 +23,8 @@ whoever heard them there has forgotten.
 
 - *A disk kept a cut, and forgot that the mark had been lowered.* It looks like the fourth row, but a node could rule it out by waiting W between
   the two. That would keep a follower out of the quorum for 2 s after a change of leader, to prevent a refusal that 4 seeds in 180,000 met.
-- *The fourth row with `--fsync-window 0`*, where nobody can have dropped `e`. R5's table refuses all the same. The mark is then the only thing that
-  shows a disk wrongly declared honest.
+- *The fourth and the last row with `--fsync-window 0` or one member*, where no write can have been dropped. We refuse all the same: a mark, or an
+  entry past a gap, is then the only thing that shows a disk wrongly declared honest.
 - *The memos* could be confirmed more often, if nodes kept what they have heard on disk. That was the first design, and a reader kept breaking it.
 
 **Shrunk.** A restart in mid-recovery, or after a failed sync, used to cost a node what it knew of its log's end. It now leaves that in the

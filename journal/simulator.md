@@ -69,6 +69,8 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | (Writing that script) A node that served far behind counted as a way to rebuild the state, so no loss was ever reported | `an_old_state_stands_for_no_checkpoint` |
 | A memo that a disk had left behind raised its head, though it had recovered since | `a_disk_that_recovered_elsewhere_outdates_its_memo` |
 | A copy of the metadata was too long, which a block that could not be read hid | `metadata_that_ends_in_a_bad_block` |
+| A leader sent its very first entries from memory, for ever, to a follower that had trimmed them | `a_follower_that_shares_nothing_jumps` |
+| (The oracle) It saw a tear without metadata only if the tear came first | `a_tear_after_the_metadata_went` |
 | (The oracle) It missed what a boot had completed | `lengthening_completes_an_entry`, `a_replayed_repair_covers_the_last_fill` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |
 

@@ -43,7 +43,9 @@ impl Consensus {
             if after == self.log.end() || in_flight >= window || self.now < follower.paused_until {
                 return;
             }
-            if let Some(batch) = self.log.recent(after) {
+            // Memory may reach back to the very first entry, but a follower that shares none may have trimmed that.
+            let shares_none = after == Identity::GENESIS && self.log.chain().start() != after;
+            if let Some(batch) = self.log.recent(after).filter(|_| !shares_none) {
                 self.send_append(peer, Cargo::Entries(batch));
                 continue;
             }

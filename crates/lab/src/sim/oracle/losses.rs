@@ -166,7 +166,7 @@ impl Oracle {
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
         self.look_for_metadata(member);
-        if is_silent || is_damage {
+        if self.nodes[member].injured {
             self.look_at_unmarked_log(member);
         }
         self.reconsider(member);
