@@ -34,6 +34,7 @@ that decision. For caulk as it is now, see [docs/](../docs).
 - [Writing the log](writing-the-log.md)
 - [Disk bytes](disk-bytes.md)
 - [CPU per write](cpu-per-write.md)
+- [A write's journey](latency.md)
 - [Saturation](saturation.md)
 
 **Checking**

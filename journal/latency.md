@@ -1,0 +1,57 @@
+# A write's journey
+
+**Problem.** At 8,000 writes a second the p99 was 6.3 times better than etcd's where 10 is required, and the p50 of 2.7 ms was on the line,
+though a sync takes 0.14 ms. So every write was given a timestamp at each stage, in a build without LTO. Medians, in µs:
+
+| | 32 cores | 8 cores, faster ones |
+|---|---|---|
+| Outside the nodes: the generator, both trips, HTTP/2, and a node that is deaf while it syncs | 600 to 660 | 380 |
+| Forwarding | 260 to 300 | 90 |
+| Waiting for a batch | 700 to 850 | 560 |
+| From drafting it until the leader's write | 330 to 360 | 70 |
+| The leader's write and sync | 220 to 280 | 160 |
+| Four sends, the followers' writes and syncs, their acknowledgements | about 800 | about 540 |
+| The way back to the follower | 180 to 200 | 90 |
+
+Nothing waits for a tick, and no stage is large. On the slower machine the leader's thread was 74% busy besides its syncs, and a batch took
+1.4 ms, so each began when the last was committed. A write waits for up to one such turn and then takes one: **whatever is in a turn counts twice at the p99.**
+And each turn held work that no write needs. A leader applied the old batch and drafted the new one *before* it sent the answers, and then served
+its sockets before it wrote. A follower applied before it replied.
+
+**Method.** Two runs of one program differ by 10%, and the gains are smaller. So each variant was a switch that all nodes turned by the clock,
+every 0.2 s within one run, and writes were sorted by when they ended. Each row includes those above it; p50 and p99 in ms.
+
+| | 32 cores, on a slow day | 8 cores |
+|---|---|---|
+| Before | 4.25, 7.47 | 2.13, 3.91 |
+| Answers leave before the next batch is drafted | 3.74, 7.18 | 2.10, 3.82 |
+| Applying is put off, for three steps at most, while writes wait for output | 3.35, 6.70 | 1.93, 3.49 |
+| A batch is synced without a turn for the sockets first | 3.28, 7.24 | 1.89, 3.32 |
+| A request that has waited 0.5 ms is never left for the next batch. **All kept** (e0533e0) | 3.29, 6.89 | 1.86, 3.22 |
+| and batches overlap, none waiting for the last commit | 3.72, 8.25 | |
+
+The 32 cores' p99 is mostly their host's noise. Overlapping lost on 8 cores too, by 0.04 and 0.21 ms. We take it that more and smaller batches keep each thread
+deaf for longer, and meet at the disk.
+
+**A slow machine missed the disk bytes.** That run wrote 16.4 bytes for each byte, more than half of etcd's. A batch ended with its block only if it
+was on time, and there none was. Now a late one does too, if that spares a third of a block or more. With each sync made 0.3 ms slower, a write takes 573 bytes of
+log for 616, at the same p50 and p99.
+
+## What did not pay
+
+| Tried, on 8 cores | p99 without, with | |
+|---|---|---|
+| A batch is late after 1.25 ms, not 1.5 | 3.26, 3.07 | 5% more log, which the disk bytes cannot afford |
+| Only requests younger than 0.15 ms are left behind | 3.26, 3.13 | 4% more log |
+| The fill in writes of 64 kB, not 256 | 2.92, 3.00 | With checkpoints and removals in quarters too, 5.46 and 5.41 on 32 cores |
+| A removed file shrinks by 256 kB at a time, not 1 MB | 4.14, 3.88 | Those are with a log of 400 MB, and a first run showed no gain. On a slow disk removals would fall behind |
+| Starting a batch early if its block is nearly full | | In a model, no better for the same padding |
+
+**Wrong guesses.** That the fill set the tail, since a third to a half of the slowest writes were near one, against a sixth by chance. That making and syncing a
+batch belonged in one step of the node: the simulator's oracle lost sight of entries, so the driver takes two steps and the node stays as it was.
+
+## What is left
+
+The wait for a batch is up to 1.5 ms because a block of 4 kB takes 1 ms to fill, and padding is written twice on five disks
+([disk-bytes.md](disk-bytes.md)). So the p99 and the disk bytes can be traded, but at this rate not both improved. Sending before the leader's own
+sync would take about 0.3 ms from each turn. It was not built: three torn copies of an entry that no node has whole would be reported as a loss (R3).
