@@ -13,8 +13,13 @@ pub enum Priority {
     Quorum {
         lacking_bytes: u64,
     },
-    /// Other repair, catching up, and loading the state of a follower.
+    /// Other repair, and catching up.
     Repair,
+    /// Loading the state of a follower. The one that is least behind goes first: each chases a log that grows, and
+    /// all of them at once would spend the disk on keeping their distance.
+    Loading {
+        behind_bytes: u64,
+    },
     /// Writing a checkpoint.
     Checkpoint,
     Scrub,

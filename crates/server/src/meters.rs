@@ -36,7 +36,7 @@ pub fn priority_class(priority: Priority) -> usize {
     match priority {
         Priority::Batch | Priority::Client => 0,
         Priority::Quorum { .. } => 1,
-        Priority::Repair => 2,
+        Priority::Repair | Priority::Loading { .. } => 2,
         Priority::Checkpoint => 3,
         Priority::Scrub => 4,
     }

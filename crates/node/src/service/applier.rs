@@ -189,7 +189,12 @@ impl Applier {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let priority = match replica.leader() {
             Some((leader, _)) if leader == config.me => Priority::Quorum { lacking_bytes: 0 },
-            Some(_) => Priority::Repair,
+            Some(_) => {
+                let at = self.state.as_ref().map(|state| state.at).or(replica.rebuild_from());
+                Priority::Loading {
+                    behind_bytes: replica.commit().end.saturating_sub(at.map_or(0, |at| at.end)),
+                }
+            }
             // This node may be elected, but no election happens before the repairs that make a quorum.
             None => Priority::Quorum { lacking_bytes: u64::MAX },
         };

@@ -16,7 +16,10 @@ const QUORUM_CLASSES: usize = 12;
 /// The last of those is also for loading the state, which no election waits for.
 const LOADING: usize = QUORUM_CLASSES - 1;
 const REPAIR: usize = QUORUM_CLASSES;
-const CHECKPOINT: usize = REPAIR + 1;
+/// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
+/// over. The first of these classes is that of repair, so that a stumble is soon made up.
+const FOLLOWER_CLASSES: usize = 6;
+const CHECKPOINT: usize = REPAIR + FOLLOWER_CLASSES;
 const SCRUB: usize = CHECKPOINT + 1;
 pub(super) const CLASSES: usize = SCRUB + 1;
 
@@ -32,13 +35,17 @@ const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 pub(super) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
         Priority::Batch | Priority::Client => None,
-        Priority::Quorum { lacking_bytes } => Some(
-            ((lacking_bytes >> 20).checked_ilog2().map_or(0, |log| log as usize + 1)).min(QUORUM_CLASSES - 1),
-        ),
+        Priority::Quorum { lacking_bytes } => Some(rank(lacking_bytes >> 20, QUORUM_CLASSES)),
         Priority::Repair => Some(REPAIR),
+        Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),
         Priority::Checkpoint => Some(CHECKPOINT),
         Priority::Scrub => Some(SCRUB),
     }
+}
+
+/// By powers of two, so that the ledger has a fixed size.
+fn rank(size: u64, ranks: usize) -> usize {
+    size.checked_ilog2().map_or(0, |log| log as usize + 1).min(ranks - 1)
 }
 
 /// The percentage that a class gets whatever waits above it. Without checkpoints, logs would grow for ever.
@@ -186,6 +193,13 @@ mod tests {
     #[test]
     fn the_node_that_lacks_least_goes_first() {
         assert_eq!(compete([lacking(u64::MAX >> 20), lacking(48), lacking(16)]), [10, 10, 980]);
+    }
+
+    #[test]
+    fn followers_load_after_repairs_and_the_least_behind_first() {
+        let [near, far] = [20 << 20, 200 << 20].map(|behind_bytes| Priority::Loading { behind_bytes });
+        assert_eq!(compete([far, near, Priority::Repair]), [10, 10, 980]);
+        assert_eq!(compete([far, near]), [10, 990]);
     }
 
     #[test]
