@@ -1,6 +1,8 @@
 # Saturation, and the heavier mixes
 
-All figures are from a virtual machine of 8 cores that held the five nodes and the generator. Its neighbours moved one and the same
+## First, on 8 cores
+
+These figures are from a virtual machine of 8 cores that held the five nodes and the generator. Its neighbours moved one and the same
 build between 47,000 and 102,000 writes a second, so only runs made in turn are compared, and shares of a profile.
 
 **What limits it.** At `baseline`, 87,600 writes a second kept the leader's thread 76% busy, the followers' 40%, the threads that serve
@@ -23,9 +25,6 @@ of the leader's samples. Three runs in turn, with the other changes up to 36828d
 | Huge pages once the state passes 4 MB (6e87e78) | A fifth more, as two runs had shown | Those runs had given them to the generator too, on a machine whose speed drifted. Three runs in turn: 97,400, 90,100, 89,700 with them; 101,900, 92,400, 91,300 without. They cost an idle node 2 MB at best, and 5 MB if refused only after the flags are parsed |
 | Reads waiting for the batch that a busy leader will probably send (ed4fd60) | Far fewer rounds of confirmation in the read-heavy mix | 937, 998, 980 µs a write against 974, 1,014, 1,005. Most reads rode on a batch already. Its first version also held them back when a batch had just been made, and lost a fifth at saturation |
 
-**The aim of ten times etcd is not met,** and tuning will not meet it. It needs 4 µs or less of the leader's thread for a write, which means
-taking the decoding, the sending and the sync off that thread. And five nodes at 250,000 writes a second write 1.4 GB/s to the one disk.
-
 **The mixes** were better than etcd's at `baseline` already. Their CPU goes where the usual mix's does: 40 to 60% in the kernel, on wake-ups and
 sockets. In the mix with 5,000 watchers, finding a change's watchers is under 2% of a follower's samples.
 
@@ -36,3 +35,45 @@ grew to between 6 and 10 GB a node, and the kernel killed two of them.
 
 **Unfair things that `compare` did.** Our allocator turns huge pages off for its process, and etcd inherited that. The removal of one run's
 files fell into the next run, which was the other system's. A run of 30 s held none of caulk's checkpoints. All three are mended.
+
+## Then, on 32 cores
+
+**Problem.** There caulk did 3.6 times etcd's writes, and 4 are required. At 90,000 a second the leader's thread was 81% busy, and no other
+over 51%. With its files in memory it was 94% busy, and three threads for clients alone changed nothing. So it was that thread,
+at 9 µs a write. By call stack: executing commands and drafting 30%, decoding forwarded requests 11%, applying 12%, sending
+each batch four times 13%, writing it 6%. The functions at the top were all waiting for memory, so we moved work instead of tuning it.
+
+**What was kept.** None of it comes into play for small batches, but for the second.
+
+| | Why |
+|---|---|
+| A batch of 256 commands or more is made by a job (c8a2cc2) | The tip is a store of its own, so the job can simply own it. The node stays deterministic: the simulator makes batches of two aside, and in 8,000 seeds 1,547 came back to a leader that had been deposed, was handing over, or had added an entry. Those are asked again |
+| A forwarded write stays encoded until it is executed (9f0c20d) | Once another thread freed its eight allocations, decoding had grown to 18% of the leader's thread |
+| A log that takes a segment in under 0.8 s prepares the next at once (7aa7020) | The gentle fill was paced to end just as the room did, so at 50 MB/s it was often late. The leader then filled another on its own thread, and the job's was wasted |
+| Messages of 128 kB or more are encoded and sent on other threads (4b4ea9d) | No change to the wire, and TLS goes with it |
+
+On a quiet machine, three runs of 8 s in turn, built without LTO; medians and ranges:
+
+| | Clients | Writes a second | p99, ms | Longest gap, ms | Disk bytes for a byte |
+|---|---|---|---|---|---|
+| Before (67d4fab) | 5,000 | 84,000 (82,000 to 86,400) | 123 | 51 | 16.1 |
+| **After** (daa678f) | 5,000 | **126,300** (116,200 to 132,900) | 50 | 17 | 13.5 |
+| After | 2,000 | 99,500 (96,900 to 100,400) | 29 | 14 | 13.8 |
+| After, `--client-threads 3` | 5,000 | 129,200 (124,000 to 130,000) | 51 | 20 | 13.4 |
+| etcd | 5,000 | 21,900 (19,800 to 23,000) | 276 | 5 | 17.8 |
+| etcd | 2,000 | 22,800 (22,200 to 24,000) | 187 | 4 | 17.7 |
+| etcd | 1,000 | 22,700 (22,200 to 22,900) | 100 | 3 | 17.5 |
+
+That is 5.5 times etcd's best. CPU for a write stayed at 61 µs, and a node's peak memory rose from 188 to 236 MB. The steps were not all measured
+apart. On another, slower machine the first alone gave 77,500 and 80,600, and the first three 87,700 and 102,800. The fourth took the leader's thread from
+6.6 to 5.5 µs a write, in two runs each on a busy machine, which could not show whether throughput rose.
+
+**Wrong guesses.** That the job would take its whole 30% off the leader's thread. That thread then meets every record and request in another core's
+cache, and relative to a follower's its cost fell by only 15%. And that the clients' threads were the next limit, at 75% busy: three of them gain
+nothing beyond the noise, for half as much CPU again.
+
+**The aim of ten times etcd is not met.** No thread is now over 75% busy; the leader's is at 68%, and also waits for its disk. Each of 5,000 clients waits
+its turn at every stage, and we did not find out which wait costs most. Ten times would need nearly twice as much of every thread, and 1.3 GB/s of the one disk.
+A client's thread spends 6 µs for each of the cluster's writes, spread evenly over HTTP/2.
+
+**Not built.** Writing the log on another thread: consensus counts on a step ending synced. One tree for the leader: see [tree.md](tree.md).
