@@ -70,6 +70,8 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A memo that a disk had left behind raised its head, though it had recovered since | `a_disk_that_recovered_elsewhere_outdates_its_memo` |
 | A copy of the metadata was too long, which a block that could not be read hid | `metadata_that_ends_in_a_bad_block` |
 | A leader sent its very first entries from memory, for ever, to a follower that had trimmed them | `a_follower_that_shares_nothing_jumps` |
+| A loss was reported while a node with a target was about to complete it | `no_loss_while_a_target_can_be_completed` |
+| A member that had never written was taken for a wiped one, and a trim that was not committed counted | a unit test of R5's table: scripts begin with an entry on every node |
 | (The oracle) It saw a tear without metadata only if the tear came first | `a_tear_after_the_metadata_went` |
 | (The oracle) It missed what a boot had completed | `lengthening_completes_an_entry`, `a_replayed_repair_covers_the_last_fill` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |

@@ -217,6 +217,8 @@ impl Consensus {
 
     fn decide(&mut self) {
         let (own, now) = (self.answer(), self.now);
+        // A second look opens the disk afresh, and so costs the node its target.
+        let may_look_again = !self.repair.has_looked_again && !self.is_progressing();
         let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
         let Some(survey) = &mut recovery.survey else { return };
         survey.answers[self.config.me] = Some(own);
@@ -234,9 +236,7 @@ impl Consensus {
             }
             Verdict::Lost(_) => self.new_round(),
             // Replies get a moment to arrive before anyone is named.
-            Verdict::Doubtful(members)
-                if members.contains(self.config.me) && !self.repair.has_looked_again =>
-            {
+            Verdict::Doubtful(members) if members.contains(self.config.me) && may_look_again => {
                 self.repair.wants_second_look = true;
             }
             Verdict::Waiting(members) | Verdict::Doubtful(members) => {

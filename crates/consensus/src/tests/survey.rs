@@ -231,3 +231,14 @@ fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
     assert_eq!(with(finished(Trios::default())), Verdict::Doubtful(members(&[5])));
     assert!(matches!(with(finished(permits)), Verdict::Lost(_)));
 }
+
+#[test]
+fn a_proposed_trim_counts_only_past_a_gap_and_if_a_wiped_member_may_have_acted_on_it() {
+    let gapped = || Answer { trim: e(0), proposed_trim: e(2), floor: e(4).rank(), ..trimmed(&[]) };
+    let with = |first, last| verdict_with(config(3), Trios::default(), [first, whole(0), last]);
+    let rebuilt = || Answer { permits: Trios::ALL, ..wiped() };
+    assert_eq!(with(gapped(), rebuilt()), by_everyone(chain(4).starting_at(e(2))));
+    assert_eq!(with(Answer { proposed_trim: e(2), ..whole(4) }, rebuilt()), by_everyone(chain(4)));
+    // This one has its own metadata, and never finished an entry.
+    assert!(matches!(with(gapped(), wiped()), Verdict::Lost(_)));
+}

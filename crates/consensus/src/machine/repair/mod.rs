@@ -138,12 +138,15 @@ impl Consensus {
         self.drop_needless_checkpoints();
     }
 
+    pub(super) fn is_progressing(&self) -> bool {
+        self.log.is_anchored() && self.now < self.repair.progress_at + self.config.election_timeout / 2
+    }
+
     /// Whether this node is on its way to serving, as far as it can tell.
     pub(super) fn is_mending(&self) -> bool {
-        let progressing = self.now < self.repair.progress_at + self.config.election_timeout / 2;
         // Its own state can replace any checkpoint.
         let self_sufficient = self.is_proven() && self.log.holes().is_empty() && self.fitness.loaded;
-        let hopeful = !self.is_surveying() || self.is_proven() && progressing || self_sufficient;
+        let hopeful = !self.is_surveying() || self.is_progressing() || self_sufficient;
         (hopeful && self.log.is_anchored() || !self.repair.has_looked_again)
             && self.halted.is_none()
             && !self.is_serving()
@@ -188,13 +191,19 @@ impl Consensus {
     pub(super) fn reconsider_refusals(&mut self, peer: Member, answer: &Answer) {
         let checkpoints = || answer.checkpoints.iter();
         let is_new = |at: Identity| self.log.stage(at).is_none() && at.end >= self.log.chain().start().end;
-        self.repair.fetcher.reconsider(peer, |want| match want {
+        let has = |want: &Want| match want {
             Want::Entries { reign, span } => {
                 answer.intact().any(|run| run.reign() == *reign && run.touches(span))
             }
             Want::Pieces { at, pieces } => !lacking_everywhere(checkpoints(), *at).contains(pieces.start),
             Want::AnyCheckpoint => checkpoints().any(|held| held.is_whole() && is_new(held.at)),
-        });
+        };
+        // That is as good as progress, so that no loss is reported in the meantime.
+        let may_fetch = |want: &Want| *want != Want::AnyCheckpoint && has(want);
+        if self.log.is_anchored() && self.wants().iter().any(may_fetch) {
+            self.repair.progress_at = self.now;
+        }
+        self.repair.fetcher.reconsider(peer, has);
     }
 
     pub(super) fn on_refused(&mut self, from: Member, term: Term, want: &Want, offer: Option<Offer>) {
