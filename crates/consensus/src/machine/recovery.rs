@@ -80,7 +80,11 @@ impl Consensus {
 
     /// The most that this node may have acknowledged, if it is unproven. A proven one's memo says that.
     pub fn unproven_head(&self) -> Option<Head> {
-        (!self.is_proven()).then(|| self.mark_and_head().1)
+        // Its head stops at a gap, since what is intact beyond that speaks for itself. But the disk may have dropped
+        // the gap, and that may be damaged later. Once the node has refilled anything, it can no longer be told.
+        let may_be_acknowledged = self.refilling == Head::default() && !self.config.fsync_window.is_zero();
+        let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|run| Head::of(run.last));
+        (!self.is_proven()).then(|| intact.fold(self.mark_and_head().1, Head::max))
     }
 
     /// The process has outlived its last opening of the disk, and knows that it acknowledged nothing past `known`.

@@ -268,7 +268,9 @@ impl Oracle {
         held.sort();
         let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.identity.hash).is_err();
         for gone in self.ledger.committed_after(self.owed_after()).iter().filter(|entry| is_gone(entry)) {
-            if gone.fate.get().extinct {
+            // Nodes that have already set out to go on without a traceless entry cut its predecessors themselves.
+            let is_forgiven = self.forgiven.is_some_and(|(from, _)| from <= gone.identity.index);
+            if gone.fate.get().extinct || is_forgiven {
                 return Some(Stop::CorrectRefusal("an acknowledged entry has no intact copy"));
             } else if gone.identity.index > self.highest_trim_heard {
                 return Some(Stop::Violation(format!(
