@@ -189,7 +189,10 @@ pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
     let all = || answers.0.iter().flatten();
     let highest = |of: fn(&Answer) -> Identity| all().map(of).max_by_key(|trim| trim.end).unwrap_or_default();
     let (known, proposed) = (highest(|answer| answer.trim), highest(|answer| answer.proposed_trim));
-    let was_wiped = |answer: &&Answer| answer.floor == Rank::default() && answer.permits == Trios::ALL;
+    // One that has had a target since was told the trim point then.
+    let was_wiped = |answer: &&Answer| {
+        answer.floor == Rank::default() && answer.commit == Identity::GENESIS && answer.permits == Trios::ALL
+    };
     let may_be_forgotten = all().filter(was_wiped).any(|answer| answer.head > Head::of(proposed));
     let is_reached =
         || Chain::piece_together(known, all().flat_map(Answer::intact).copied()).contains(proposed);

@@ -239,6 +239,7 @@ fn a_proposed_trim_counts_only_past_a_gap_and_if_a_wiped_member_may_have_acted_o
     let rebuilt = || Answer { permits: Trios::ALL, ..wiped() };
     assert_eq!(with(gapped(), rebuilt()), by_everyone(chain(4).starting_at(e(2))));
     assert_eq!(with(Answer { proposed_trim: e(2), ..whole(4) }, rebuilt()), by_everyone(chain(4)));
+    assert!(matches!(with(gapped(), Answer { commit: e(1), ..rebuilt() }), Verdict::Lost(_)));
     // This one has its own metadata, and never finished an entry.
     assert!(matches!(with(gapped(), wiped()), Verdict::Lost(_)));
 }
