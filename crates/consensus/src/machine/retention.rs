@@ -117,6 +117,8 @@ impl Consensus {
     pub fn handle_trim(&mut self, now: Time, trim: Identity) {
         self.now = now;
         self.learn_trim(trim);
+        // That may have ended a repair, and nothing else need wake the node to record it.
+        self.advance_repair();
     }
 
     pub(super) fn learn_trim(&mut self, trim: Identity) {

@@ -27,6 +27,9 @@ impl Oracle {
         }
         let warned = salvage.discarded_to.is_some() || !salvage.open_ended.is_empty() || !absent.is_empty();
         require!(warned || self.forgiven.is_some(), "a ruling gives up {first_lost:?} and does not say so");
+        if self.forgiven.is_some_and(|(from, _)| from <= first_lost) {
+            return Ok(());
+        }
         let owed = self.ledger.committed_after(self.highest_trim_heard);
         let gap = owed.iter().find(|entry| self.copies(entry).is_empty());
         let reachable = gap.map_or(top, |entry| entry.parent);
