@@ -19,7 +19,8 @@ or be paused at any moment.
   scrubbers would take that time.
 - Strict priority would starve checkpoints, and logs would then grow without bound. So repair and scrubbing keep 5%, checkpoints
   12% and every other class 1%. These floors are judgement, not measurement.
-- "Least damaged first" is by powers of two of what a node lacks, so that the ledger has a fixed size.
+- "Least damaged first" is by powers of two of what a node lacked when its repair began, so that the ledger has a fixed size.
+  Followers that load their state come after other repair, ranked likewise. [The drill](fleet-bottlenecks.md) showed why.
 - At first the budget was 600 MB/s, a fixed margin under the reference disk for clients' writes. The margin was too small for busy clusters, and
   wasted on a cluster that is down. Now whatever a node's disk moves that no job paid for is entered as its clients', afterwards and without
   waiting, and served first. The default is 900 MB/s. Clients are served three quarters at most, so a budget set too low cannot stop a repair.

@@ -25,7 +25,11 @@ at every node's status, and on an overloaded machine that ran past its limit.
 **The dark.** Each load keeps the newest time at which a write was due, of those acknowledged before the power came back. If that is after
 the last of the three was killed, the survivors acknowledged it alone. Across machines, a second at each end is left for their clocks.
 
-**Several machines** share only a seed and a start time. Each writes down what it did and saw, and judging is a function of
+**The entry to lose** was first sent a second before the cut, so that it would be among the newest. With 600 clusters a write can take longer
+than that. It is now written before the load begins, and that cluster's load is kept light enough to leave it within what a start verifies.
+
+**Several machines** share only a seed and a start time. How long filling takes cannot be known, and one late machine spoils the run, so the time can be
+given once all are full. Each writes down what it did and saw, and judging is a function of
 those records, so one machine is the same drill with one record.
 
 **What overload found.** At 60 clusters all recovered within 3.8 s. At 200, on a machine whose load reached several hundred,
