@@ -16,6 +16,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Named for the ledger's layout, since a run directory outlasts an upgrade.
+const FILE_NAME: &str = "budget-2";
 /// More than any ledger needs, and less than a page, so that a killed process cannot tear one.
 const FILE_BYTES: usize = 512;
 /// A sleeper looks again this often, in case the run directory was emptied.
@@ -103,14 +105,14 @@ impl Budget {
 
     /// The file is opened each time: a lock belongs to an open file, and the folder may have been emptied.
     fn try_ledger<T>(&self, attempts: u32, act: impl FnOnce(&mut Ledger) -> T) -> Option<T> {
-        let file = self.run_dir.file("budget").ok().filter(|file| lock(file, attempts))?;
+        let file = self.run_dir.file(FILE_NAME).ok().filter(|file| lock(file, attempts))?;
         let mut bytes = [0; FILE_BYTES];
         let read = file.read_exact_at(&mut bytes, 0);
         let (check, body) = bytes.split_at_mut(8);
         let digest = |body: &[u8]| xxh3_64_with_seed(body, self.run_dir.boot).to_le_bytes();
         let intact = read.is_ok() && *check == digest(body);
-        let mut ledger: Ledger =
-            intact.then(|| postcard::from_bytes(body).ok()).flatten().unwrap_or_default();
+        let found = intact.then(|| postcard::from_bytes(body).ok()).flatten();
+        let mut ledger = found.filter(Ledger::adds_up).unwrap_or_default();
         ledger.advance(Monotonic.now());
         let result = act(&mut ledger);
         postcard::to_slice(&ledger, body).expect("a ledger fits its file");
@@ -180,7 +182,7 @@ mod tests {
     #[test]
     fn nodes_that_share_a_folder_share_the_rate() {
         let folder = tempfile::tempdir().unwrap();
-        std::fs::write(folder.path().join("budget"), [0xAB; 2000]).unwrap();
+        std::fs::write(folder.path().join(FILE_NAME), [0xAB; 2000]).unwrap();
         let began = Instant::now();
         for _node in 0..5 {
             budget(&folder, 1000).claim(Priority::Repair).spend(20);
@@ -204,6 +206,17 @@ mod tests {
     }
 
     #[test]
+    fn a_ledger_of_another_layout_is_begun_afresh() {
+        let folder = tempfile::tempdir().unwrap();
+        let (budget, mut body) = (budget(&folder, 1000), [0; FILE_BYTES - 8]);
+        // Read as ours, it has served more than was asked.
+        body[30] = 9;
+        let check = xxh3_64_with_seed(&body, budget.run_dir.boot).to_le_bytes();
+        std::fs::write(folder.path().join(FILE_NAME), [&check[..], &body].concat()).unwrap();
+        budget.claim(Priority::Repair).spend(1);
+    }
+
+    #[test]
     fn a_start_is_told_what_it_has_no_time_for() {
         let folder = tempfile::tempdir().unwrap();
         let budget = budget(&folder, 1000);
@@ -215,7 +228,7 @@ mod tests {
     fn a_process_paused_with_the_lock_blocks_no_one() {
         let folder = tempfile::tempdir().unwrap();
         let budget = budget(&folder, 1000);
-        let paused = budget.run_dir.file("budget").unwrap();
+        let paused = budget.run_dir.file(FILE_NAME).unwrap();
         paused.lock().unwrap();
         budget.claim(Priority::Repair).spend(1);
     }

@@ -74,6 +74,11 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
+    /// One that another build wrote may not.
+    pub fn adds_up(&self) -> bool {
+        self.served.iter().zip(self.asked).all(|(&served, asked)| served <= asked)
+    }
+
     pub fn advance(&mut self, now: Time) {
         let now = now.as_nanos() as u64;
         let passed = now.saturating_sub(std::mem::replace(&mut self.at, now));
