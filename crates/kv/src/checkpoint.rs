@@ -56,14 +56,13 @@ fn cut<T: Item>(
     chunk_bytes: u64,
     encode: fn(&T, &mut Vec<u8>) -> u64,
 ) -> impl Iterator<Item = Vec<u8>> {
-    let mut done = 0;
+    let mut items = tree.into_items();
     std::iter::from_fn(move || {
         let mut chunk = Vec::with_capacity(chunk_bytes as usize);
         chunk.push(kind);
-        for item in tree.slice(done..tree.len()) {
+        for item in items.by_ref() {
             let before = chunk.len();
-            let hash = encode(item, &mut chunk);
-            done += 1;
+            let hash = encode(&item, &mut chunk);
             // Each byte has the same chance of ending the chunk, whatever the size of the items.
             if hash % chunk_bytes.max(1) < (chunk.len() - before) as u64
                 || chunk.len() as u64 >= 4 * chunk_bytes

@@ -151,6 +151,22 @@ impl<T: Item> Tree<T> {
     }
 
     /// The item of this rank, and those after it in its leaf.
+    /// Lets go of each part as it is passed, so that a snapshot keeps alive only what is still to come.
+    pub fn into_items(self) -> impl Iterator<Item = T> {
+        let mut to_come = vec![self.root];
+        let leaves = std::iter::from_fn(move || {
+            loop {
+                match Arc::unwrap_or_clone(to_come.pop()?) {
+                    Node::Leaf(items) => return Some(items),
+                    Node::Branch(branch) => {
+                        to_come.extend(branch.children.into_iter().rev().map(|child| child.node))
+                    }
+                }
+            }
+        });
+        leaves.flatten().map(|(_, item)| item)
+    }
+
     fn leaf_from(&self, mut rank: usize) -> &[Slot<T>] {
         assert!(rank < self.len);
         let mut node = &*self.root;
@@ -415,5 +431,6 @@ mod tests {
             }
         }
         assert!(snapshots.iter().all(|(tree, set)| tree.iter().eq(set)));
+        assert!(snapshots.into_iter().all(|(tree, set)| tree.into_items().eq(set)));
     }
 }
