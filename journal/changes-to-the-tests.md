@@ -81,3 +81,4 @@ someone who did not write the change checks it. These are the changes that could
 | Stories: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | As strict: no check has changed, and all that was forgotten before still is. Checked by the reader who had suggested it |
 | The excuse for a tear on a disk with no metadata holds whichever of the two came first | The bytes are the same, but the oracle looked only after damage, and not after an honest power loss (seed 15317720). The test of the bytes is unchanged | Sound: the disk must still be injured, have no mark, and show a gap before an entry that was never committed |
 | An entry that the cluster was already excused from keeping may be cut, a refusal that follows is right, and a ruling need not keep it | Its committing entry was traceless, so recovery rightly cut it. More damage came before the next election, which would have ended the run as excused, and the oracle found an entry gone with no fault to blame (seed 16822890, with more damage than usual). Only entries from that excuse on are covered | Sound: the oracle already let history be rewritten from that entry on, so it could not demand a copy. Earlier entries are judged as before, and the excuse ends with the next commit |
+| The oracle reads a write before a failed sync spoils it | It never knew of those entries, and so did not see a tear before their end on a disk that then lost its metadata. An entry still counts only if its checksums hold | Sound: it learns only of entries that a node really wrote, by the same rules, and marks none as dropped or destroyed |

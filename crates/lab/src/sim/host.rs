@@ -59,6 +59,8 @@ pub struct Activity {
     pub writes: Vec<(u64, Range<u64>)>,
     pub synced: bool,
     pub sync_failed: bool,
+    /// The name and the bytes of each segment whose sync failed, from before that spoiled them.
+    pub spoiled: Vec<(String, Vec<u8>)>,
     pub read_failed: bool,
     pub memo_deleted: bool,
     pub calls: Option<Vec<String>>,
@@ -206,6 +208,13 @@ impl Gremlin for Host {
             _ => false,
         };
         state.activity.sync_failed |= call.is_sync() && matches!(fate, Fate::Botched(_) | Fate::Refused(_));
+        if let (Call::Sync { inode: spoiled }, Fate::Botched(_)) = (call, fate) {
+            self.disk.visit(|name, inode, bytes| {
+                if inode == spoiled && name.starts_with("log-") {
+                    state.activity.spoiled.push((name.into(), bytes.into()));
+                }
+            });
+        }
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call
             && !matches!(fate, Fate::Refused(_))

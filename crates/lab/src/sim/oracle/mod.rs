@@ -227,6 +227,11 @@ impl Oracle {
     }
 
     pub fn handle_activity(&mut self, member: Member, activity: &Activity) {
+        for (name, bytes) in &activity.spoiled {
+            format::segment(name)
+                .into_iter()
+                .for_each(|segment| self.ledger.read_entries(segment.start, bytes));
+        }
         if activity.renamed || !activity.writes.is_empty() {
             self.ledger.read_writes(&self.hosts[member.position()], &activity.writes);
         }
