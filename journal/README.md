@@ -36,6 +36,7 @@ that decision. For caulk as it is now, see [docs/](../docs).
 - [CPU per write](cpu-per-write.md)
 - [A write's journey](latency.md)
 - [Saturation](saturation.md)
+- [The large state's memory](large-state-memory.md)
 
 **Checking**
 

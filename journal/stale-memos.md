@@ -37,6 +37,9 @@ and a wait of W for every blank node. The argument fits in four lines, which the
 - The member could be run on a second directory of the same machine and then on the first again, each with a memo that agreed with its disk. A read then missed a write.
 - An older copy that was put back twice lost the memo's evidence.
 
+Two of those fixes were wrong at first. Keeping the other disk's head left three nodes `lost` for good once they had started with their mounts missing. And finding the
+last memo by address mixed up clusters that have the same addresses in different namespaces.
+
 **What it costs.** Three wiped disks refuse, until `caulk recover`, if the members have not all had a moment to talk since one of them lost power or moved,
 or with `--fsync-window 0`. The oracle counts those apart. One seed in sixteen ends by wiping a majority in place, and otherwise demands that it recovers.
 
@@ -44,7 +47,8 @@ or with `--fsync-window 0`. The oracle counts those apart. One seed in sixteen e
 and three planted bugs show that it finds such faults.
 
 **Left.** Two machines that take turns at one address, each with its own disk and memory, cannot be told apart: R7 knows a member by its address. Peers could refuse a stay
-that they know to have ended, but only those who heard its successor could, and a quorum's *other* members would still count it.
+that they know to have ended, but only those who heard its successor could, and a quorum's *other* members would still count it. A disk that is moved, wiped, and then forgets
+the wipe itself in a power loss before it is moved back, comes to the same (reasoned, not seen).
 
 And a ruling that was made without some members can vanish: if all who heard it are wiped, and they (or all but one) are back at memos from before it, on other machines.
 That is like putting back older images of them all.

@@ -150,7 +150,6 @@ impl<T: Item> Tree<T> {
         leaves.flatten().map(|(_, item)| item)
     }
 
-    /// The item of this rank, and those after it in its leaf.
     /// Lets go of each part as it is passed, so that a snapshot keeps alive only what is still to come.
     pub fn into_items(self) -> impl Iterator<Item = T> {
         let mut to_come = vec![self.root];
@@ -167,6 +166,7 @@ impl<T: Item> Tree<T> {
         leaves.flatten().map(|(_, item)| item)
     }
 
+    /// The item of this rank, and those after it in its leaf.
     fn leaf_from(&self, mut rank: usize) -> &[Slot<T>] {
         assert!(rank < self.len);
         let mut node = &*self.root;
