@@ -64,7 +64,7 @@ On a quiet machine, three runs of 8 s in turn, built without LTO; medians and ra
 | etcd | 2,000 | 22,800 (22,200 to 24,000) | 187 | 4 | 17.7 |
 | etcd | 1,000 | 22,700 (22,200 to 22,900) | 100 | 3 | 17.5 |
 
-That is 5.5 times etcd's best. CPU for a write stayed at 61 µs, and a node's peak memory rose from 188 to 236 MB. The steps were not all measured
+That is 5.5 times etcd's best. CPU for a write stayed near 61 µs, and a node's peak memory rose from 188 to 236 MB. The steps were not all measured
 apart. On another, slower machine the first alone gave 77,500 and 80,600, and the first three 87,700 and 102,800. The fourth took the leader's thread from
 6.6 to 5.5 µs a write, in two runs each on a busy machine, which could not show whether throughput rose.
 
