@@ -15,6 +15,6 @@ were run as printed, with each state brought about in real processes, under a re
 | At fb6c77e, the README's three nodes all aborted at `init` | The default run directory still held the budget's ledger from an earlier build, with fewer classes, and that passed its checksum. Every test makes its own run directory | The file is named for its layout, and a ledger that does not add up is begun afresh |
 
 At fb6c77e the rest was followed again from a fresh clone, and worked as printed: all six states, two histories, missing mounts, an old disk
-that ends a loss, a new address, backup, restore, import and TLS. The alerts were not provoked again on real processes.
+that ends a loss, a new address, backup, restore, import and TLS. At 3668ec2 the README's commands were repeated. The alerts were not provoked again on real processes.
 
 **Left as it is.** A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
