@@ -17,4 +17,5 @@ were run as printed, with each state brought about in real processes, under a re
 At fb6c77e the rest was followed again from a fresh clone, and worked as printed: all six states, two histories, missing mounts, an old disk
 that ends a loss, a new address, backup, restore, import and TLS. At 3668ec2 the README's commands were repeated. The alerts were not provoked again on real processes.
 
-**Left as it is.** A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
+**Left as it is.** At 3668ec2, `init` accepts five `lost` nodes whose disks were emptied twice: the second time forgets the term that
+the memo had kept. A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
