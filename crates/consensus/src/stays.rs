@@ -59,12 +59,16 @@ impl Stays {
         self.loan.as_mut().map(|loan| &mut loan.head)
     }
 
+    pub(crate) fn has_loan(&self) -> bool {
+        self.loan.is_some()
+    }
+
     pub(crate) fn end_loan(&mut self) {
         self.loan = None;
     }
 
     pub(crate) fn presence(&self) -> Presence {
-        if self.loan.is_some() { Presence::BackAt(self.own) } else { Presence::In(self.own) }
+        if self.has_loan() { Presence::BackAt(self.own) } else { Presence::In(self.own) }
     }
 
     /// Returns whether this is news, which must be remembered before the peer gets an answer.

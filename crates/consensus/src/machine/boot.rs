@@ -90,7 +90,8 @@ impl Consensus {
 
     /// Whether nothing shows that this cluster ever began an election.
     pub fn is_pristine(&self) -> bool {
-        self.term.0 == 0 && self.log.intact().next().is_none() && self.log.commit() == Identity::GENESIS
+        let has_no_log = self.log.intact().next().is_none() && self.log.commit() == Identity::GENESIS;
+        self.term.0 == 0 && has_no_log && !self.stays.has_loan()
     }
 
     fn start(&mut self, memo: Option<Memo>) {

@@ -114,6 +114,16 @@ fn a_wiped_disk_is_open_ended_and_has_its_memos_head_only_on_loan() {
 }
 
 #[test]
+fn a_node_that_is_wiped_twice_still_cannot_be_founded_afresh() {
+    let wiped = || Found { record: None, holdings: holdings(&[]), head: Head::OPEN_ENDED, ..disk() };
+    let once = boot(wiped(), Remembered::AnotherDisk(memo(3)));
+    let stays = Some(once.testimony(None).answer.stays);
+    let twice = boot(Found { stays, ..wiped() }, Remembered::AnotherDisk(None));
+    assert!(!once.is_pristine() && !twice.is_pristine());
+    assert!(boot(wiped(), Remembered::Nothing).is_pristine());
+}
+
+#[test]
 fn an_honest_disk_is_proven_only_if_it_reaches_its_mark_and_its_head() {
     let honest = Config { fsync_window: Time::ZERO, ..config(5) };
     let is_proven = |found| boot_with(honest.clone(), found, Remembered::Nothing).is_proven();
