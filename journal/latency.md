@@ -52,6 +52,10 @@ batch belonged in one step of the node: the simulator's oracle lost sight of ent
 
 ## What is left
 
+With LTO on a quiet host, 3668ec2 had a p50 of 2.45 ms and a p99 of 4.42, where 02f2e74 had 2.72 and 4.7 on another such machine. That is less than the switches
+showed, and **the p99 is still only 7 times better than etcd's.** CPU for a write was 298 µs against 278; the further steps may be why, but that was not measured apart.
+All of the above is on loopback. Across a network, where a turn holds a round trip, overlapping may well win, and was not tried.
+
 The wait for a batch is up to 1.5 ms because a block of 4 kB takes 1 ms to fill, and padding is written twice on five disks
-([disk-bytes.md](disk-bytes.md)). So the p99 and the disk bytes can be traded, but at this rate not both improved. Sending before the leader's own
+([disk-bytes.md](disk-bytes.md)). So the p99 can be traded for disk bytes, and we found no way to cut both. Sending before the leader's own
 sync would take about 0.3 ms from each turn. It was not built: three torn copies of an entry that no node has whole would be reported as a loss (R3).
