@@ -32,8 +32,8 @@ struct Host {
     node: Node,
     place: Place,
     record: NodeRecord,
-    /// When it was started on a disk that had been wiped.
-    refilling_since: Option<Instant>,
+    /// By when its share of the budget will have let it fetch what it lacked at its last start.
+    fetched_by: Instant,
 }
 
 struct Group {
@@ -110,7 +110,7 @@ impl<'a> Hosts<'a> {
                 node.args.push(format!("--cap={}", memory.join(format!("cap-{group}")).display()));
             }
             let record = NodeRecord { cluster, member, ..NodeRecord::default() };
-            hosts.push(Host { node, place, record, refilling_since: None });
+            hosts.push(Host { node, place, record, fetched_by: Instant::now() });
         }
         let group = |number| {
             let cap = Cap::open(&memory.join(format!("cap-{number}")))?;
@@ -158,7 +158,11 @@ impl<'a> Hosts<'a> {
                 .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
             host.node.circuit = host.falls().then(|| circuit.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
-            host.refilling_since = (host.record.permit == Permit::Yes).then(Instant::now);
+            let fetching = match host.record.permit {
+                Permit::Yes => plan.refill_time(),
+                _ => plan.catch_up_time(host.record.cluster, cut.elapsed()),
+            };
+            host.fetched_by = Instant::now() + fetching;
             host.node.start().map(|()| host.node.args = usual)
         })
     }
@@ -319,14 +323,14 @@ impl<'a> Hosts<'a> {
 
     /// Waits for the nodes of all but the `excused` clusters to serve. Returns what is wrong with the rest.
     ///
-    /// A node that was wiped has the time that its budget needs for a whole log, counted from its own start, before
-    /// the same patience begins.
+    /// For a node that was wiped, or long down, the patience begins once it has had the time to fetch what it lacks.
     pub fn settle(&mut self, excused: &[usize], patience: Duration) -> Vec<String> {
-        let (problems, began, refill) = (Mutex::new(Vec::new()), Instant::now(), self.plan.refill_time());
+        let (problems, began) = (Mutex::new(Vec::new()), Instant::now());
         let settled = self.each(|host| {
             let serving = |node: &Node| node.status().is_ok_and(|status| is_serving(&status));
             let excused = excused.contains(&host.record.cluster);
-            let from = host.refilling_since.take().map_or(began, |start| began.max(start + refill));
+            let from = began.max(host.fetched_by);
+            host.fetched_by = began;
             let patience = (from + patience).saturating_duration_since(Instant::now());
             let problem = match host.node.check_alive() {
                 Err(error) => error.to_string(),

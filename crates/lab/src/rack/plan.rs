@@ -111,10 +111,14 @@ impl Plan {
         [members[0], members[1], members[2]]
     }
 
-    pub fn rate_of(&self, outage: u32, cluster: usize) -> u32 {
+    fn usual_rate(&self, cluster: usize) -> u32 {
         let rank =
             if self.is_bystander(cluster) { 1 } else { (cluster + 2).saturating_sub(self.busy).max(1) };
-        let rate = (self.rate / rank as u32).max(LIGHTEST_RATE.min(self.rate));
+        (self.rate / rank as u32).max(LIGHTEST_RATE.min(self.rate))
+    }
+
+    pub fn rate_of(&self, outage: u32, cluster: usize) -> u32 {
+        let rate = self.usual_rate(cluster);
         // A doomed entry is written before the load begins, and must be neither trimmed nor overlooked at a start.
         let gentle = (self.log_size.min(NEWEST_BYTES) / WARM_UP_BYTES).max(1) as u32;
         if self.is_doomed(outage, cluster) { rate.min(gentle) } else { rate }
@@ -144,6 +148,12 @@ impl Plan {
     /// What it takes to write a whole log within one node's share of the budget.
     pub fn refill_time(&self) -> Duration {
         Duration::from_secs_f64(self.log_size as f64 / self.budget_for(1) as f64)
+    }
+
+    /// The same for the values alone that were written to a cluster while a node was `down`.
+    pub fn catch_up_time(&self, cluster: usize, down: Duration) -> Duration {
+        let bytes_per_s = f64::from(self.usual_rate(cluster)) * self.shape().value_bytes as f64;
+        down.mul_f64(bytes_per_s / self.budget_for(1) as f64).min(self.refill_time())
     }
 
     /// Of a node in the rack.
