@@ -34,7 +34,7 @@ The 32 cores' p99 is mostly their host's noise. Overlapping lost on 8 cores too,
 deaf for longer, and meet at the disk.
 
 **A slow machine missed the disk bytes.** That run wrote 16.4 bytes for each byte, more than half of etcd's. A batch ended with its block only if it
-was on time, and there none was. Now a late one does too, if that spares a third of a block or more. With each sync made 0.3 ms slower, a write takes 573 bytes of
+was on time (e0533e0), and there few were. Now a late one does too (0aff789), if that spares a third of a block or more. With each sync made 0.3 ms slower, a write takes 573 bytes of
 log for 616, at the same p50 and p99.
 
 ## What did not pay
