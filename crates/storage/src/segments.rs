@@ -8,6 +8,7 @@ use caulk_consensus::Offset;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Stands in for bytes that cannot be read. It is neither fill nor padding, so every check fails on it.
@@ -170,12 +171,15 @@ impl Segments {
 }
 
 /// A segment in the making, under a temporary name. Preparing it is slow, and any thread may do that.
+#[derive(Clone)]
 pub struct Spare {
     pub(crate) segments: Segments,
     pub(crate) name: String,
     pub(crate) span: Range<Offset>,
     /// Bytes before this are a hole that repair is about to write over, so they are left as zeros.
     pub(crate) fill_from: Offset,
+    /// Its segment has been made in a hurry.
+    pub(crate) cancelled: Arc<AtomicBool>,
 }
 
 impl Spare {
@@ -187,6 +191,9 @@ impl Spare {
 
     fn write(&self, spend: &mut dyn FnMut(u64)) -> Result<(), Failure> {
         let (Range { start, end }, block) = (self.span.clone(), self.segments.block_bytes());
+        if self.cancelled.load(Relaxed) {
+            return Ok(());
+        }
         let file = self.segments.disk.create(&self.name)?;
         let fill_from = self.fill_from.clamp(start, end);
         for at in (fill_from / block * block..end).step_by(FILL_WRITE_BYTES as usize) {
@@ -194,6 +201,9 @@ impl Spare {
             let from = fill_from.max(at);
             self.segments.cluster.fill(from, &mut bytes[(from - at) as usize..]);
             spend(bytes.len() as u64);
+            if self.cancelled.load(Relaxed) {
+                return Ok(());
+            }
             file.write(at - start, &bytes)?;
         }
         if fill_from == end {

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub const MEND: &str = "mend";
 /// Segments may be small, and a process may open only so many files.
@@ -43,6 +44,8 @@ pub struct Writer {
     pending: (Range<Offset>, Vec<Bytes>),
     /// The files in use, by their segment's start, and whether each awaits a sync.
     open: Vec<(Offset, Box<dyn File>, bool)>,
+    /// The spare that was last asked for.
+    ordered: Option<Spare>,
     rng: Rng,
 }
 
@@ -58,6 +61,7 @@ impl Writer {
             unacknowledged_from,
             pending,
             open,
+            ordered: None,
             rng: Rng::new(seed),
         }
     }
@@ -159,13 +163,14 @@ impl Writer {
     pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
         let room = self.room();
         let short = if early { self.segment_bytes } else { self.segment_bytes * 5 / 8 };
-        (room < short).then(|| self.spare_for(self.end + room))
+        self.ordered = (room < short).then(|| self.spare_for(self.end + room));
+        self.ordered.clone()
     }
 
     /// It does not if a segment had to be made in a hurry meanwhile, or the log was cut.
     pub fn still_wants(&self, spare: &Spare) -> bool {
         let is_missing = self.segments.within(spare.span.clone()).next().is_none();
-        is_missing && spare.fill_from <= self.end.max(spare.span.start)
+        is_missing && !spare.cancelled.load(Relaxed) && spare.fill_from <= self.end.max(spare.span.start)
     }
 
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
@@ -270,7 +275,15 @@ impl Writer {
             if missing >= span.end {
                 return Ok(());
             }
-            let spare = self.spare_for(missing).prepare(&mut |_| {})?;
+            let spare = self.spare_for(missing);
+            // Two files must not have the same fill. A block of one, misplaced into the other, would unwrite an entry.
+            let is_twin =
+                |late: &mut Spare| late.span.start < spare.span.end && spare.span.start < late.span.end;
+            if let Some(late) = self.ordered.take_if(is_twin) {
+                late.cancelled.store(true, Relaxed);
+                _ = self.segments.disk.remove(&late.name);
+            }
+            let spare = spare.prepare(&mut |_| {})?;
             self.install(spare)?;
         }
     }
@@ -278,7 +291,13 @@ impl Writer {
     fn spare_for(&mut self, offset: Offset) -> Spare {
         let span = self.segments.gap_for(offset, self.segment_bytes);
         let fill_from = self.end.min(self.unacknowledged_from);
-        Spare { segments: self.segments.clone(), name: self.temporary_name(), span, fill_from }
+        Spare {
+            segments: self.segments.clone(),
+            name: self.temporary_name(),
+            span,
+            fill_from,
+            cancelled: Default::default(),
+        }
     }
 
     fn flush(&mut self) -> Result<(), Failure> {

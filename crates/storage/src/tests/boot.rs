@@ -220,3 +220,19 @@ proptest! {
         assert!(read.run.last == end && verify(CLUSTER, &read));
     }
 }
+
+#[test]
+fn a_segment_that_is_made_in_a_hurry_leaves_no_spare_with_the_same_fill() {
+    for is_written_first in [false, true] {
+        let mut node = filled(1);
+        let mut spare = node.storage.spare_wanted(true).expect("less than a segment is left");
+        if is_written_first {
+            spare = spare.prepare(&mut |_| {}).unwrap();
+        }
+        node.storage.make_room(2 * SEGMENT).unwrap();
+        if !is_written_first {
+            spare.prepare(&mut |_| {}).unwrap();
+        }
+        assert!(node.disk.list().unwrap().iter().all(|(name, _)| !name.starts_with("tmp-")));
+    }
+}
