@@ -75,7 +75,7 @@ someone who did not write the change checks it. These are the changes that could
 | The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Sound, by two readers: only identical bytes at the same offset are dropped |
 | A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its head in the memo's place | Stricter: it only adds a condition to two excuses |
 | Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Sound: nothing promises a write within a second, and the verdict that accepted either outcome is gone. The price is a lighter load on those few clusters, and an entry that is no longer among the very last; the stories have that case |
-| Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Sound: no system could write 2 GB in 70 s under that cap. The extra time follows from the plan, goes to wiped nodes alone, and does not touch the limit on the cluster's first write |
+| Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Sound: at its share of the cap no node can write 2 GB in 70 s, though the cap is pooled and it might borrow. The extra time follows from the plan, goes to wiped nodes alone, and does not touch the limit on the cluster's first write |
 | Rack drill: of several outages only the last is watched until all is verified. The others end at the full rate, or across machines after 32 s | Verifying takes minutes, and no limit was ever set on it. Damage that has not been found now carries over | As strict: verification never decided the verdict, and the watch still outlasts the 30 s. But the time to verify is now measured for one outage of a run, and a figure must say so |
 | Rack drill: from the second outage on, a node of the rack that is `repairing` at the last look no longer ends the drill | Its scrubber may just have found a bit flipped in the last outage. It is noted, and the cluster must recover all the same. Survivors must still be serving | Sound: that was a condition for starting, not a check, and the outage is harder for it |
 | Stories: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | As strict: no check has changed, and all that was forgotten before still is. Checked by the reader who had suggested it |

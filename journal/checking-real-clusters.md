@@ -47,3 +47,7 @@ the survivors were always there to be asked. With rounds that bring a forgetful 
   subnet of its own, with ports below the ephemeral range.
 - `PR_SET_PDEATHSIG` would end children with their parent, but needs `unsafe` and follows the thread that spawned them. A
   shell that waits on a pipe and then kills its own process group does the same with neither fault.
+
+**Separate machines.** `caulk-lab record` is told nothing of the faults, so it needs no link to whatever deals them. The price is that it cannot know when writes
+are due. It fails on any gap over 30 s, so outages must be short, and it prints each gap's time of day for a person to lay beside the faults. Its own load is about
+400 writes a second, since every write leaves a key; `bench` beside it gives the rest. We overlooked that both compact, and the first run cancelled four of `bench`'s watchers.
