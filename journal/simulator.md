@@ -116,6 +116,9 @@ Putting off the jump while another peer might still have the log gained nothing 
 log's precedence too, since it moved no average; the one seed in 6,000 showed the checkpoint taking both peers every time.
 In the slowest that we then read, the time went on jobs that the simulator makes ten times as late.
 
+What is left is size. The slowest seeds since are steady refills of a log that is never trimmed, in slices of 1 or 2 kB. One other
+was the scrubber's first pass over 2 MB in 65 late jobs; that pass now takes 16, however long the log.
+
 ## Wrong guesses
 
 - *We made the fair phase fast, and hid a bug.* With slices of 1 kB, late jobs and slow links moved less than the clients
@@ -139,3 +142,5 @@ In the slowest that we then read, the time went on jobs that the simulator makes
   its process lives, so a permit that is lost across a restart is still seen only by its consequences.
 - *A planted bug is caught when some seed fails.* At first several were "caught" by bugs that were not planted. Checking only the
   failing seed without the bug was not enough either, since the bug changes the run. All seeds up to it must now pass.
+- *More of the same seeds is the quickest way to the next bug.* Ten million crashes gave two. With the chances of damage raised, and
+  short runs, 7 million gave six, of which three were mistakes in our own fix for a forgotten trim, an hour old.
