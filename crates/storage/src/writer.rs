@@ -281,7 +281,11 @@ impl Writer {
                 |late: &mut Spare| late.span.start < spare.span.end && spare.span.start < late.span.end;
             if let Some(late) = self.ordered.take_if(is_twin) {
                 late.cancelled.store(true, Relaxed);
-                _ = self.segments.disk.remove(&late.name);
+                // Removing is slow, and is done when the spare is handed in.
+                if let Ok(file) = self.segments.disk.open(&late.name) {
+                    file.set_len(0)?;
+                    sync_file(&*file)?;
+                }
             }
             let spare = spare.prepare(&mut |_| {})?;
             self.install(spare)?;

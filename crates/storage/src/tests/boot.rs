@@ -233,6 +233,8 @@ fn a_segment_that_is_made_in_a_hurry_leaves_no_spare_with_the_same_fill() {
         if !is_written_first {
             spare.prepare(&mut |_| {}).unwrap();
         }
-        assert!(node.disk.list().unwrap().iter().all(|(name, _)| !name.starts_with("tmp-")));
+        assert!(
+            node.disk.list().unwrap().iter().all(|(name, length)| !name.starts_with("tmp-") || *length == 0)
+        );
     }
 }
