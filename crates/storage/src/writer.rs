@@ -281,15 +281,18 @@ impl Writer {
                 |late: &mut Spare| late.span.start < spare.span.end && spare.span.start < late.span.end;
             if let Some(late) = self.ordered.take_if(is_twin) {
                 late.cancelled.store(true, Relaxed);
-                // Removing is slow, and is done when the spare is handed in.
-                if let Ok(file) = self.segments.disk.open(&late.name) {
-                    file.set_len(0)?;
-                    sync_file(&*file)?;
-                }
+                self.empty(&late.name)?;
             }
             let spare = spare.prepare(&mut |_| {})?;
             self.install(spare)?;
         }
+    }
+
+    /// Takes the bytes out of a spare that will not be used. Removing it is slow, and is left for later.
+    pub fn empty(&self, name: &str) -> Result<(), Failure> {
+        let Ok(file) = self.segments.disk.open(name) else { return Ok(()) };
+        file.set_len(0)?;
+        sync_file(&*file)
     }
 
     fn spare_for(&mut self, offset: Offset) -> Spare {

@@ -98,6 +98,9 @@ impl Storage {
         // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
         let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
+        if trusts_gaps {
+            storage.empty_old_spares(files)?;
+        }
         let head = if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) };
         // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
         let head = left_head.filter(|_| is_same_disk && !moved).map_or(head, |left| head.min(left));
@@ -176,6 +179,14 @@ impl Storage {
             deletable_to: 0,
             settings,
         }
+    }
+
+    /// One that an earlier start left has the same fill as a segment to come. Misplaced there, it would unwrite an entry.
+    fn empty_old_spares(&self, files: &[(String, u64)]) -> Result<(), Failure> {
+        let sizes = 1..=self.settings.segment_bytes;
+        let mut spares =
+            files.iter().filter(|(name, length)| name.starts_with(TEMPORARY) && sizes.contains(length));
+        spares.try_for_each(|(name, _)| self.log.empty(name))
     }
 
     /// Finishes what a crash interrupted, finds the entries, and makes what it found durable.

@@ -238,3 +238,12 @@ fn a_segment_that_is_made_in_a_hurry_leaves_no_spare_with_the_same_fill() {
         );
     }
 }
+
+#[test]
+fn where_fill_is_trusted_a_start_empties_the_spare_that_the_last_one_left() {
+    let mut node = filled(1);
+    node.storage.spare_wanted(true).expect("less than a segment is left").prepare(&mut |_| {}).unwrap();
+    let honest = crate::Settings { may_lie: false, ..settings() };
+    Storage::open(Arc::new(node.disk.clone()), &mut node.memory, honest, 2, None).unwrap();
+    assert!(node.disk.list().unwrap().iter().all(|(name, length)| !name.starts_with("tmp-") || *length == 0));
+}
