@@ -41,6 +41,7 @@ that decision. For caulk as it is now, see [docs/](../docs).
 **Checking**
 
 - [The simulator and its oracle](simulator.md), and [what reading found that it had not](what-reading-found.md)
+- [The cases that the oracle excuses](excuses.md)
 - [Judging what real clients saw](checking-real-clusters.md)
 - [A real etcd as the oracle](comparing-with-etcd.md)
 - [A load that checks every answer](checked-load.md)

@@ -13,9 +13,9 @@ were run as printed, with each state brought about in real processes, under a re
 | "To do: nothing" for a failing disk, a refused member and a replaced machine | Only absent members and full disks had advice | Each has its own |
 | With two histories, `recover` called acknowledged writes "entries of an earlier leader, which a later one replaced", and `status` advised looking for an old disk | That state had never been staged outside the simulator. It takes `--fsync-window 0`, and an older image written over a majority's files in place | `recover` names those entries, and says that clients may have been told of them |
 | At fb6c77e, the README's three nodes all aborted at `init` | The default run directory still held the budget's ledger from an earlier build, with fewer classes, and that passed its checksum. Every test makes its own run directory | The file is named for its layout, and a ledger that does not add up is begun afresh |
+| At 3668ec2, `init` founded an empty cluster on five `lost` nodes whose disks had been emptied twice | The second time forgot the term that the memo had kept | A node with a head on loan refuses too. With `--fsync-window 0` there are no loans, so that case is open |
 
 At fb6c77e the rest was followed again from a fresh clone, and worked as printed: all six states, two histories, missing mounts, an old disk
 that ends a loss, a new address, backup, restore, import and TLS. At 3668ec2 the README's commands were repeated. The alerts were not provoked again on real processes.
 
-**Left as it is.** At 3668ec2, `init` accepts five `lost` nodes whose disks were emptied twice: the second time forgets the term that
-the memo had kept. A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
+**Left as it is.** A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
