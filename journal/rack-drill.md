@@ -35,3 +35,6 @@ those records, so one machine is the same drill with one record.
 **What overload found.** At 60 clusters all recovered within 3.8 s. At 200, on a machine whose load reached several hundred,
 six clusters beside the doomed ones took no write in 60 s (9a932e9). In those whose logs we read, four nodes were up and the two survivors split the vote for
 over 80 terms in a row: messages took longer than the whole spread of the retry delay. Run the drill on too small a machine, too.
+
+**A fixed minute to settle was wrong twice.** A wiped node needs 2 GB, and one that never returned needs all that was written while we watched. We mended the
+first and overlooked the second, because every trial had a short `--patience`. It showed only in a run with no flags. Run the command that others will run.
