@@ -165,7 +165,8 @@ impl<'a> Remains<'a> {
                 [before_it.or(leading_to_it), named.overlap(run)]
             };
             self.runs = self.runs.iter().flat_map(living).flatten().collect();
-            if named.start().end > end.end && named.start().reign != end.reign {
+            let end = self.chain_from(self.best_base().0).end();
+            if named.start().end >= end.end && named.start().reign != end.reign {
                 self.drop_what_may_be_dead();
             }
         }
