@@ -74,6 +74,7 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A member that had never written was taken for a wiped one, and a trim that was not committed counted | a unit test of R5's table: scripts begin with an entry on every node |
 | The head that a node left for its next start stopped short of intact entries past a gap. When those were ruined, history was rewritten | `a_head_that_is_left_covers_entries_past_a_gap` |
 | A trim ended a repair, and the metadata said so only 100 ms later | `a_trim_ends_a_repair` |
+| A ruling kept a dead branch that ended at the very offset where the named history began | a unit test of consensus, in `tests/ruling.rs` |
 | With W = 0, a block of a late spare was misplaced onto the same offset of its segment, and unwrote a commit | a unit test of storage: it is two files that must not exist together |
 | (The oracle) It saw a tear without metadata only if the tear came first | `a_tear_after_the_metadata_went` |
 | (The oracle) It missed what a boot had completed | `lengthening_completes_an_entry`, `a_replayed_repair_covers_the_last_fill` |

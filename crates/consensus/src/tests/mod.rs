@@ -4,6 +4,7 @@ mod boot;
 mod history;
 mod names;
 mod quorums;
+mod ruling;
 mod survey;
 
 use crate::{Chain, Config, Holdings, Identity, Index, Member, Members, Reign, Run, Term};

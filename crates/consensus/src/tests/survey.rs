@@ -27,7 +27,7 @@ fn holding(intact: &[u64]) -> Answer {
     }
 }
 
-fn whole(last: u64) -> Answer {
+pub fn whole(last: u64) -> Answer {
     holding(&Vec::from_iter(1..=last))
 }
 
