@@ -16,6 +16,6 @@ were run as printed, with each state brought about in real processes, under a re
 | At 3668ec2, `init` founded an empty cluster on five `lost` nodes whose disks had been emptied twice | The second time forgot the term that the memo had kept | A node with a head on loan refuses too. With `--fsync-window 0` there are no loans, so that case is open |
 
 At fb6c77e the rest was followed again from a fresh clone, and worked as printed: all six states, two histories, missing mounts, an old disk
-that ends a loss, a new address, backup, restore, import and TLS. At 3668ec2 the README's commands were repeated. The alerts were not provoked again on real processes.
+that ends a loss, a new address, backup, restore, import and TLS. All of it, and the README's commands, were repeated with the programs of eb51940. The alerts were not provoked again on real processes.
 
 **Left as it is.** A replaced machine calls itself `serving`, since no one tells it otherwise; `caulk status` says that it hears no leader.
