@@ -50,5 +50,17 @@ and three planted bugs show that it finds such faults.
 that they know to have ended, but only those who heard its successor could, and a quorum's *other* members would still count it. A disk that is moved, wiped, and then forgets
 the wipe itself in a power loss before it is moved back, comes to the same (reasoned, not seen).
 
-And a ruling that was made without some members can vanish: if all who heard it are wiped, and they (or all but one) are back at memos from before it, on other machines.
-That is like putting back older images of them all.
+## A ruling that vanished
+
+A third reader broke the argument's first step. A member need not recover to be proven: a ruling proves it, unheard by whoever is absent. So n1 moved, n1 and n2 took a ruling and writes,
+both were wiped, n2 lost power too, and n1 went back to its old machine. The absent n3 confirmed the old memo in good faith, n2 was the one doubter that the rule allows, and all three served the old history.
+
+| | |
+|---|---|
+| Every peer must confirm | Simplest. But three wiped disks then refuse whenever a survivor has just rebooted, though its disk is whole and would show any ruling |
+| Let memos expire, and have such a ruling wait that long | Only a person would wait, but for as long as changing three disks may take, with the cluster down |
+| **The doubter must have no head above the best chain** | Chosen. Whoever acknowledged a write under the ruling, and is not back at an older memo, doubts and has such a head. It costs one case: three wiped, of which one also lost power, now refuse |
+
+What remains needs *every* member of a quorum back on a machine from before the ruling. To the absent members that is, message for message, a majority that was wiped in place, which must recover.
+We had called it a bug that only never lending could close. But never lending would not close it either: the same old machines, with their disks *not* wiped, are the old majority, which no
+forced reconfiguration can stop ([rulings.md](rulings.md)). So it is that limit, and `caulk recover` now prints it.

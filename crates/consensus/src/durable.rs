@@ -102,23 +102,37 @@ pub struct Remembrance {
     /// If not, the most that it may have acknowledged.
     pub head: Option<Head>,
     pub stays: Stays,
+    /// However often its disk is wiped, a node that has seen a term is not one that `caulk init` may found afresh.
+    pub term: Term,
 }
 
-/// What the memo says of the disk that was found. `None` in place of a memo means "was unproven".
+/// What the machine remembers, and of which disk.
 #[derive(Clone, Debug)]
 pub enum Remembered {
     /// The machine has lost power, or a sync has failed.
     Nothing,
     /// This is the disk that the node last ran on, here.
-    ThisDisk(Option<Memo>),
+    ThisDisk(Remembrance),
     /// The disk was wiped, swapped for an older copy, or has run elsewhere since.
-    AnotherDisk(Option<Memo>),
+    AnotherDisk(Remembrance),
 }
 
 impl Remembered {
-    /// The memo, if it is not of this disk. It may be stale, so it can only be evidence of more, never of less.
-    pub(crate) fn of_another_disk(&self) -> Option<&Memo> {
-        if let Remembered::AnotherDisk(memo) = self { memo.as_ref() } else { None }
+    /// What is remembered, if it is not of this disk. It may be stale, so it can only be evidence of more, never of less.
+    pub(crate) fn of_another_disk(&self) -> Option<&Remembrance> {
+        if let Remembered::AnotherDisk(kept) = self { Some(kept) } else { None }
+    }
+
+    pub(crate) fn memo_of_another_disk(&self) -> Option<&Memo> {
+        self.of_another_disk()?.memo.as_ref()
+    }
+
+    /// Whichever disk they were of.
+    pub(crate) fn stays(&self) -> Option<&Stays> {
+        match self {
+            Remembered::Nothing => None,
+            Remembered::ThisDisk(kept) | Remembered::AnotherDisk(kept) => Some(&kept.stays),
+        }
     }
 }
 
@@ -144,9 +158,7 @@ pub struct Found {
     pub checkpoints: Vec<Checkpoint>,
     /// Files of checkpoints that neither the metadata nor a manifest identifies. Their chunks may be intact.
     pub unnamed: Vec<Index>,
-    /// From the machine's memory, whichever disk that was of.
-    pub stays: Option<Stays>,
-    /// What the node left there in mid-recovery on another disk. This one may be an older copy of that.
+    /// What the node left in the machine's memory, in mid-recovery on another disk. This one may be an older copy of that.
     pub other_disks_head: Option<Head>,
 }
 

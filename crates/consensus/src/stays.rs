@@ -5,7 +5,7 @@
 //! unheard, for it had to recover first. So the memo's head is only a *loan*, which counts when enough peers
 //! have heard of no later stay. All of this is kept in memory, and whoever has lost theirs vouches for nobody.
 
-use crate::{Config, Head, Member, PerMember, Rng};
+use crate::{Config, Head, Member, Members, PerMember, Rng};
 use serde::{Deserialize, Serialize};
 
 /// Names one unbroken stretch of a member's memory on one machine.
@@ -50,17 +50,17 @@ impl Stays {
     }
 
     /// For a start on a disk that cannot tell where its log ended. `head` is the memo's, if the node was proven.
-    pub(crate) fn on_loan(self, head: Option<Head>) -> Option<Stays> {
-        let loan = head.map(|head| Loan { head, heard: self.heard }).or(self.loan)?;
+    pub(crate) fn on_loan(&self, head: Option<Head>) -> Option<Stays> {
+        let loan = head.map(|head| Loan { head, heard: self.heard.clone() }).or_else(|| self.loan.clone())?;
         Some(Stays { own: self.own, heard: Heard::default(), loan: Some(loan) })
+    }
+
+    pub(crate) fn lent_head(&self) -> Option<Head> {
+        self.loan.as_ref().map(|loan| loan.head)
     }
 
     pub(crate) fn lent_head_mut(&mut self) -> Option<&mut Head> {
         self.loan.as_mut().map(|loan| &mut loan.head)
-    }
-
-    pub(crate) fn has_loan(&self) -> bool {
-        self.loan.is_some()
     }
 
     pub(crate) fn end_loan(&mut self) {
@@ -68,7 +68,7 @@ impl Stays {
     }
 
     pub(crate) fn presence(&self) -> Presence {
-        if self.has_loan() { Presence::BackAt(self.own) } else { Presence::In(self.own) }
+        if self.loan.is_some() { Presence::BackAt(self.own) } else { Presence::In(self.own) }
     }
 
     /// Returns whether this is news, which must be remembered before the peer gets an answer.
@@ -91,27 +91,27 @@ impl Stays {
     }
 }
 
-/// The heads that the members have on loan, if they may be believed. That holds for all of them or for none,
-/// since they vouch for each other.
+/// The members whose heads on loan may be believed. That holds for all of them or for none, since they
+/// vouch for each other.
 ///
 /// Suppose that some loans are stale, and take the first of those members to have recovered elsewhere. Either
 /// two serving peers heard that: one of them is among any that leave out just one, and its memo is not stale, or
 /// it would have been the first. Or all its peers did, and so whoever speaks without a loan's help.
+///
+/// But a ruling proves members unheard by those who miss it, and its only trace may be the one peer that does not
+/// confirm. So that peer must not be among those who `may_hold_more` than can be found.
 pub fn believable_loans<'a>(
     config: &Config,
     stays_of: impl Fn(Member) -> &'a Stays,
-) -> PerMember<Option<Head>> {
-    let mut heads = PerMember::default();
-    for member in config.everyone().iter() {
-        let Stays { own, loan: Some(loan), .. } = stays_of(member) else { continue };
-        let peers = config.everyone().without(member);
-        let first_hand = peers.filter(|peer| stays_of(peer).heard[member] == Some(*own));
+    may_hold_more: Members,
+) -> Members {
+    let borrowers = config.everyone().filter(|member| stays_of(member).loan.is_some());
+    let confirmed = borrowers.filter(|member| {
+        let (own, peers) = (Some(stays_of(member).own), config.everyone().without(member));
+        let first_hand = peers.filter(|peer| stays_of(peer).heard[member] == own);
         let doubters =
-            peers.except(first_hand).filter(|peer| stays_of(peer).heard_before_loan(member) != Some(*own));
-        if first_hand.is_empty() || doubters.len() > 1 {
-            return PerMember::default();
-        }
-        heads[member] = Some(loan.head);
-    }
-    heads
+            peers.except(first_hand).filter(|peer| stays_of(peer).heard_before_loan(member) != own);
+        !first_hand.is_empty() && doubters.len() <= 1 && doubters.except(may_hold_more) == doubters
+    });
+    if confirmed == borrowers { confirmed } else { Members::default() }
 }

@@ -139,9 +139,13 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
     let end = best.end();
     let floors = who(answers, |answer| answer.floor > end.rank() || answer.commit.rank() > end.rank());
     let answer_of = |member: Member| answers[member].as_ref().expect("everyone has answered");
-    let loans = stays::believable_loans(config, |member| &answer_of(member).stays);
-    let head_of = |member| answer_of(member).head.min(loans[member].unwrap_or(Head::OPEN_ENDED));
-    let heads = config.everyone().filter(|member| head_of(member) > Head::of(end));
+    let heads_above = |believed: Members| {
+        let lent = |member| answer_of(member).stays.lent_head().filter(|_| believed.contains(member));
+        let head_of = |member| answer_of(member).head.min(lent(member).unwrap_or(Head::OPEN_ENDED));
+        config.everyone().filter(|member| head_of(member) > Head::of(end))
+    };
+    let stays_of = |member| &answer_of(member).stays;
+    let heads = heads_above(stays::believable_loans(config, stays_of, heads_above(config.everyone())));
     if !floors.is_empty() || heads.len() >= config.majority() {
         let resumes = runs().map(|run| run.after.index).filter(|&after| after > end.index).min();
         let finished = all().map(|answer| answer.floor.index).max().filter(|&floor| floor > end.index);

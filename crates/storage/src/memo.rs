@@ -59,7 +59,7 @@ impl MemoFile {
     /// What this says of a disk whose metadata has `run`.
     pub fn about(self, run: Option<u64>) -> Remembered {
         let disk = if self.is_of(run) { Remembered::ThisDisk } else { Remembered::AnotherDisk };
-        disk(self.kept.memo)
+        disk(self.kept)
     }
 
     /// Whether this was written on the disk whose metadata has `run`.

@@ -8,8 +8,7 @@ use caulk_consensus::Offset;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// Stands in for bytes that cannot be read. It is neither fill nor padding, so every check fails on it.
 pub const UNREADABLE: u8 = 0xEE;
@@ -63,7 +62,7 @@ impl Segments {
     }
 
     pub fn bytes_read(&self) -> u64 {
-        self.bytes_read.load(Ordering::Relaxed)
+        self.bytes_read.load(Relaxed)
     }
 
     pub fn name(&self, segment: &Range<Offset>) -> String {
@@ -124,7 +123,7 @@ impl Segments {
             let Ok(file) = self.disk.open(&self.name(&segment)) else { continue };
             let part = &mut into[base + (start - span.start) as usize..base + (end - span.start) as usize];
             self.read_what_can_be_read(&*file, start - segment.start, part);
-            self.bytes_read.fetch_add(end - start, Ordering::Relaxed);
+            self.bytes_read.fetch_add(end - start, Relaxed);
         }
     }
 

@@ -3,8 +3,8 @@
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
 use crate::permits::{Permits, Serial, Trios};
 use crate::{
-    Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Rng, Stage,
-    Stays, Task, Term, Time,
+    Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Remembrance,
+    Rng, Stage, Stays, Task, Term, Time,
 };
 
 impl Consensus {
@@ -15,17 +15,26 @@ impl Consensus {
         // With no record, the log that was trimmed would look lost. An entry that names a trim point may
         // never have been committed, but its leader wrote it only above a majority's checkpoint (R9).
         let trim = if found.record.is_some() { record.trim } else { found.trim };
-        let head = head(&config, &found, &record, &remembered);
-        let saved_head =
-            if found.record.is_some() { head_to_save(&found, &record, &remembered) } else { head };
-        // A wiped node that remembers a term is not one that `caulk init` may found afresh.
-        let remembered_term = remembered.of_another_disk().map_or(Term::default(), |memo| memo.promises.term);
+        let (head, saved_head) = heads(&config, &found, &record, &remembered);
+        let remembered_term = remembered.of_another_disk().map_or(Term::default(), |kept| kept.term);
         let stays = match &remembered {
-            Remembered::ThisDisk(_) if own_record => found.stays.clone(),
+            Remembered::ThisDisk(kept) if own_record => Some(kept.stays.clone()),
             _ => borrow_head(&config, &found, &remembered),
         };
 
-        let (memo, why) = proof(&config, &found, &record, remembered, trim, head);
+        let (memo, why) = match remembered {
+            _ if config.is_displaced(&record.promises.seats) => {
+                (None, "its disk was last used at another address")
+            }
+            Remembered::ThisDisk(Remembrance { memo: None, .. }) => (None, "it had not finished recovering"),
+            Remembered::ThisDisk(kept) => (kept.memo, "its memo shows that the machine kept its power"),
+            _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
+            _ if !own_record => (None, "this is not the disk that it last ran on"),
+            _ => match honest_memo(&config, &found, &record, trim, head) {
+                Some(memo) => (Some(memo), "its disk is whole and is declared honest"),
+                None => (None, "it may have lost power"),
+            },
+        };
         let mut rng = Rng::new(seed);
         let promises = match &memo {
             Some(memo) => memo.promises.clone(),
@@ -85,13 +94,13 @@ impl Consensus {
     pub fn founding_memo(record: &Record) -> Remembered {
         let memo =
             Memo { promises: record.promises.clone(), chain: record.to_mark.clone(), trim: record.trim };
-        Remembered::ThisDisk(Some(memo))
+        Remembered::ThisDisk(Remembrance { memo: Some(memo), stays: Stays::founding(), ..Default::default() })
     }
 
     /// Whether nothing shows that this cluster ever began an election.
     pub fn is_pristine(&self) -> bool {
         let has_no_log = self.log.intact().next().is_none() && self.log.commit() == Identity::GENESIS;
-        self.term.0 == 0 && has_no_log && !self.stays.has_loan()
+        self.term.0 == 0 && has_no_log
     }
 
     fn start(&mut self, memo: Option<Memo>) {
@@ -135,36 +144,12 @@ impl Consensus {
     }
 }
 
-/// R1: the memo by which the node starts proven, if there is one, and the reason for the operator's log.
-fn proof(
-    config: &Config,
-    found: &Found,
-    record: &Record,
-    remembered: Remembered,
-    trim: Identity,
-    head: Head,
-) -> (Option<Memo>, &'static str) {
-    let own_record = is_own_record(config, found, record, &remembered);
-    match remembered {
-        _ if config.is_displaced(&record.promises.seats) => {
-            (None, "its disk was last used at another address")
-        }
-        Remembered::ThisDisk(Some(memo)) => (Some(memo), "its memo shows that the machine kept its power"),
-        Remembered::ThisDisk(None) => (None, "it had not finished recovering"),
-        _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
-        _ if !own_record => (None, "this is not the disk that it last ran on"),
-        _ => match honest_memo(config, found, record, trim, head).filter(|memo| accounts_for(memo, found)) {
-            Some(memo) => (Some(memo), "its disk is whole and is declared honest"),
-            None => (None, "it may have lost power"),
-        },
-    }
-}
-
 /// The run id is not enough. A copy has that of its original, which may have run elsewhere since the memo was written.
 fn doubt_memo(remembered: Remembered, found: &Found) -> Remembered {
+    let is_doubtful = |memo: &Memo| found.copied || !accounts_for(memo, found);
     match remembered {
-        Remembered::ThisDisk(Some(memo)) if found.copied || !accounts_for(&memo, found) => {
-            Remembered::AnotherDisk(Some(memo))
+        Remembered::ThisDisk(kept) if kept.memo.as_ref().is_some_and(is_doubtful) => {
+            Remembered::AnotherDisk(kept)
         }
         remembered => remembered,
     }
@@ -182,7 +167,7 @@ fn is_own_record(config: &Config, found: &Found, record: &Record, remembered: &R
 /// its mark: the node did finish writing that entry, and may be the only one left that can say so.
 fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
     let has_some_of = |memo: &Memo| found.holdings.runs().iter().any(|run| memo.chain.overlap(run).is_some());
-    match remembered.of_another_disk() {
+    match remembered.memo_of_another_disk() {
         Some(memo) if has_some_of(memo) => Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) },
         _ => Record::founding(&[]),
     }
@@ -194,26 +179,27 @@ fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
 /// has never had an entry, by a second `caulk init`.
 fn borrow_head(config: &Config, found: &Found, remembered: &Remembered) -> Option<Stays> {
     let is_open_ended = found.record.is_none() && found.head.term == Head::OPEN_ENDED.term;
-    let end = remembered.of_another_disk().map(|memo| memo.chain.end());
+    let end = remembered.memo_of_another_disk().map(|memo| memo.chain.end());
     let may_borrow = is_open_ended && !config.fsync_window.is_zero() && end != Some(Identity::GENESIS);
-    found.stays.clone().filter(|_| may_borrow)?.on_loan(end.map(Head::of))
+    remembered.stays().filter(|_| may_borrow)?.on_loan(end.map(Head::of))
 }
 
-/// The highest entry that this node may have acknowledged.
-fn head(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> Head {
-    let on_disk = found.head.max(Head::of(record.to_mark.end())).max(head_to_save(found, record, remembered));
-    let knows_no_term = found.record.is_none() && remembered.of_another_disk().is_none();
-    if knows_no_term && config.fsync_window.is_zero() && config.size > 1 { Head::OPEN_ENDED } else { on_disk }
-}
-
-/// What the next boot could not work out again from the mark and the tail. The rest may come from a read error that passes.
-fn head_to_save(found: &Found, record: &Record, remembered: &Remembered) -> Head {
-    let remembered_end = remembered.of_another_disk().map(|memo| Head::of(memo.chain.end()));
+/// The highest entry that this node may have acknowledged, and how much of that is to be saved: what the next boot
+/// could not work out again from the mark and the tail. The rest may come from a read error that passes.
+fn heads(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> (Head, Head) {
+    let remembered_end = remembered.memo_of_another_disk().map(|memo| Head::of(memo.chain.end()));
     // That the other disk was empty, as when a mount is missing, says nothing of this one. Its loan does.
-    let lent = || found.stays.clone()?.lent_head_mut().copied();
+    let lent = remembered.stays().and_then(Stays::lent_head);
     let left =
-        found.other_disks_head.and_then(|head| if head == Head::OPEN_ENDED { lent() } else { Some(head) });
-    record.head.max(remembered_end).max(left).unwrap_or_default()
+        found.other_disks_head.and_then(|head| if head == Head::OPEN_ENDED { lent } else { Some(head) });
+    let to_save = record.head.max(remembered_end).max(left).unwrap_or_default();
+    let head = found.head.max(Head::of(record.to_mark.end())).max(to_save);
+    let needs_its_term = config.fsync_window.is_zero() && config.size > 1;
+    match found.record {
+        Some(_) => (head, to_save),
+        None if needs_its_term && remembered_end.is_none() => (Head::OPEN_ENDED, Head::OPEN_ENDED),
+        None => (head, head),
+    }
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a
@@ -230,5 +216,6 @@ fn honest_memo(config: &Config, found: &Found, record: &Record, trim: Identity, 
     let chain = Chain::piece_together(trim, found.holdings.runs().iter().copied());
     let whole =
         record.head.is_none() && chain.contains(record.to_mark.end()) && Head::of(chain.end()) >= head;
-    (config.fsync_window.is_zero() && whole).then(|| Memo { promises: record.promises.clone(), chain, trim })
+    let memo = Memo { promises: record.promises.clone(), chain, trim };
+    (config.fsync_window.is_zero() && whole && accounts_for(&memo, found)).then_some(memo)
 }

@@ -119,7 +119,7 @@ impl Consensus {
         self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
         // A ruling proves members with no survey, so what was heard of them before it says nothing (R6).
-        if self.stays.lent_head_mut().is_none_or(|lent| lent.term < ruling.era.term) {
+        if self.stays.lent_head().is_none_or(|lent| lent.term < ruling.era.term) {
             self.stays = Stays::begin(&mut self.rng);
         }
         self.retention = Retention::new(self.now);

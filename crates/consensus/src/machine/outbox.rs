@@ -147,7 +147,7 @@ impl Consensus {
         let memo =
             || Memo { promises: self.promises(), chain: self.log.chain().clone(), trim: self.log.trim() };
         let (memo, head, stays) = (self.is_proven().then(memo), self.unproven_head(), self.stays.clone());
-        self.out.write(Write::Remember(Box::new(Remembrance { memo, head, stays })));
+        self.out.write(Write::Remember(Box::new(Remembrance { memo, head, stays, term: self.term })));
     }
 
     fn promises(&self) -> Promises {

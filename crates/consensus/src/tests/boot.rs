@@ -4,8 +4,8 @@ use super::{chain, config, e, holdings, members};
 use crate::message::{Body, Note};
 use crate::permits::Trios;
 use crate::{
-    Checkpoint, Condition, Config, Consensus, Found, Head, Member, Memo, Message, Record, Remembered, Seats,
-    Stage, Stays, Term, Time, Write,
+    Checkpoint, Condition, Config, Consensus, Found, Head, Member, Memo, Message, Record, Remembered,
+    Remembrance, Seats, Stage, Stays, Term, Time, Write,
 };
 
 /// A disk with three entries and nothing wrong.
@@ -15,7 +15,6 @@ fn disk() -> Found {
     Found {
         unnamed: Vec::new(),
         other_disks_head: None,
-        stays: Some(Stays::founding()),
         holdings: record.holdings.clone(),
         leftovers: Default::default(),
         record: Some(record),
@@ -29,8 +28,13 @@ fn disk() -> Found {
     }
 }
 
-fn memo(last: u64) -> Option<Memo> {
-    Some(Memo { promises: disk().record?.promises, chain: chain(last), trim: e(0) })
+fn memo(last: u64) -> Remembrance {
+    let memo = disk().record.map(|record| Memo { promises: record.promises, chain: chain(last), trim: e(0) });
+    Remembrance { memo, head: None, stays: Stays::founding(), term: Term(1) }
+}
+
+fn no_memo() -> Remembrance {
+    Remembrance { memo: None, ..memo(0) }
 }
 
 fn boot_with(config: Config, found: Found, remembered: Remembered) -> Consensus {
@@ -104,11 +108,11 @@ fn a_wiped_disk_is_open_ended_and_has_its_memos_head_only_on_loan() {
     let start = |config, remembered| {
         let mut node = boot_with(config, wiped(), remembered);
         assert_eq!((head(&node), saved(&mut node).head), (Head::OPEN_ENDED, Some(Head::OPEN_ENDED)));
-        node.testimony(None).answer.stays.lent_head_mut().copied()
+        node.testimony(None).answer.stays.lent_head()
     };
     let honest = Config { fsync_window: Time::ZERO, ..config(5) };
     assert_eq!(start(config(5), Remembered::AnotherDisk(memo(3))), Some(Head::of(e(3))));
-    assert_eq!(start(config(5), Remembered::AnotherDisk(None)), None);
+    assert_eq!(start(config(5), Remembered::AnotherDisk(no_memo())), None);
     assert_eq!(start(config(5), Remembered::AnotherDisk(memo(0))), None);
     assert_eq!(start(honest, Remembered::AnotherDisk(memo(3))), None);
 }
@@ -116,10 +120,14 @@ fn a_wiped_disk_is_open_ended_and_has_its_memos_head_only_on_loan() {
 #[test]
 fn a_node_that_is_wiped_twice_still_cannot_be_founded_afresh() {
     let wiped = || Found { record: None, holdings: holdings(&[]), head: Head::OPEN_ENDED, ..disk() };
-    let once = boot(wiped(), Remembered::AnotherDisk(memo(3)));
-    let stays = Some(once.testimony(None).answer.stays);
-    let twice = boot(Found { stays, ..wiped() }, Remembered::AnotherDisk(None));
-    assert!(!once.is_pristine() && !twice.is_pristine());
+    for config in [config(5), Config { fsync_window: Time::ZERO, ..config(5) }] {
+        let mut once = boot_with(config.clone(), wiped(), Remembered::AnotherDisk(memo(3)));
+        let kept = |write| if let Write::Remember(kept) = write { Some(*kept) } else { None };
+        let left = std::iter::from_fn(|| once.poll_write()).filter_map(kept).last().expect("it remembers");
+        assert!(
+            !once.is_pristine() && !boot_with(config, wiped(), Remembered::AnotherDisk(left)).is_pristine()
+        );
+    }
     assert!(boot(wiped(), Remembered::Nothing).is_pristine());
 }
 
@@ -145,7 +153,7 @@ fn a_start_at_a_wrong_address_can_be_undone() {
     let mut node = boot_with(mistaken, disk(), Remembered::ThisDisk(memo(3)));
     assert_eq!((node.is_proven(), head(&node)), (false, Head::OPEN_ENDED));
 
-    let node = boot(Found { record: Some(saved(&mut node)), ..disk() }, Remembered::ThisDisk(None));
+    let node = boot(Found { record: Some(saved(&mut node)), ..disk() }, Remembered::ThisDisk(no_memo()));
     assert_eq!(head(&node), Head::of(e(3)));
 }
 

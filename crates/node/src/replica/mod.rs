@@ -276,7 +276,6 @@ impl Replica {
                 if let Occasion::Founding(_, addresses) = occasion {
                     let record = Record::founding(addresses);
                     boot.remembered = Consensus::founding_memo(&record);
-                    boot.found.stays = Some(consensus::Stays::founding());
                     (boot.found.record, boot.found.moved) = (Some(record), false);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));

@@ -83,11 +83,10 @@ impl Storage {
         // A copy has its original's run id.
         let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run));
         let memo = memo.filter(|memo| !memo.revoked);
-        let stays = memo.as_ref().map(|memo| memo.kept.stays.clone());
         let remembered = memo.map_or(Remembered::Nothing, |memo| memo.about(last_run));
         let record = newest.map(|copy| &copy.metadata.record);
 
-        let mut storage = Storage::new(segments.clone(), memory, settings, seed, files, &copies);
+        let mut storage = Storage::new(segments.clone(), memory, settings, seed, files, &copies, moved);
         storage.memo_file.previous_run =
             last_run.filter(|_| !matches!(remembered, Remembered::AnotherDisk(_)));
         // A copy that is left alone may be the one that rested through the last elections.
@@ -117,7 +116,6 @@ impl Storage {
             trim: scan.findings.trim,
             checkpoints,
             unnamed,
-            stays,
             // A disk that comes from another machine is not older than what was left here.
             other_disks_head: left_head.filter(|_| copied || !is_same_disk && !moved),
             record: record.cloned(),
@@ -142,6 +140,7 @@ impl Storage {
         seed: u64,
         files: &[(String, u64)],
         copies: &[Copy],
+        moved: bool,
     ) -> Storage {
         let (disk, cluster, mut rng) = (segments.disk.clone(), segments.cluster, Rng::new(seed));
         let (run, member) = (rng.draw(), settings.member.clone());
@@ -158,12 +157,7 @@ impl Storage {
         let names = files.iter().map(|(name, _)| name.clone());
         Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
-            metadata: metadata::Writer::new(
-                metadata,
-                copies,
-                has_moved(files, copies, memory),
-                settings.may_lie,
-            ),
+            metadata: metadata::Writer::new(metadata, copies, moved, settings.may_lie),
             checkpoints: Checkpoints::new(disk, cluster),
             memo_file: MemoFile {
                 cluster,
