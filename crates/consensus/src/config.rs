@@ -40,6 +40,12 @@ impl Config {
         self.size > 1 && seats.is_elsewhere(self.me, &self.address)
     }
 
+    /// Whether an unfinished write proves that nothing after it was acknowledged. A lone member must take it so, or
+    /// refuse after an honest power loss.
+    pub(crate) fn trusts_gaps(&self) -> bool {
+        self.fsync_window.is_zero() || self.size == 1
+    }
+
     pub fn majority(&self) -> usize {
         self.size / 2 + 1
     }

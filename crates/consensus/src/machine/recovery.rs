@@ -82,7 +82,7 @@ impl Consensus {
     pub fn unproven_head(&self) -> Option<Head> {
         // Its head stops at a gap, since what is intact beyond that speaks for itself. But the disk may have dropped
         // the gap, and that may be damaged later. Once the node has refilled anything, it can no longer be told.
-        let may_be_acknowledged = self.refilling == Head::default() && !self.config.fsync_window.is_zero();
+        let may_be_acknowledged = self.refilling == Head::default() && !self.config.trusts_gaps();
         let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|run| Head::of(run.last));
         (!self.is_proven()).then(|| intact.fold(self.mark_and_head().1, Head::max))
     }

@@ -148,6 +148,13 @@ fn a_checkpoint_copied_from_a_peer_that_is_ahead_halts_nobody() {
 }
 
 #[test]
+fn what_lies_past_a_tear_is_remembered_as_a_head_but_not_by_a_lone_member() {
+    let torn = || Found { holdings: holdings(&[1, 2, 3, 5]), ..disk() };
+    let head = |size| boot_with(config(size), torn(), Remembered::Nothing).unproven_head();
+    assert_eq!((head(5), head(1)), (Some(Head::of(e(5))), Some(Head::of(e(3)))));
+}
+
+#[test]
 fn a_start_at_a_wrong_address_can_be_undone() {
     let mistaken = Config { address: "elsewhere".into(), ..config(5) };
     let mut node = boot_with(mistaken, disk(), Remembered::ThisDisk(memo(3)));
