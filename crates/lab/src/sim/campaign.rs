@@ -1,6 +1,6 @@
 //! `caulk-lab sim`: many seeds on all cores, and what they came to.
 
-use super::{Detail, Run, Stop, run_seed};
+use super::{Climate, Detail, Run, Stop, run_seed};
 use crate::Findings;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -22,6 +22,8 @@ pub struct Args {
     pub seeds: u64,
     #[arg(long, default_value_t = 0)]
     pub first_seed: u64,
+    #[arg(long, value_enum, default_value_t)]
+    pub climate: Climate,
     /// Stop early, once this many crashes have been simulated
     #[arg(long)]
     pub crashes: Option<u64>,
@@ -39,6 +41,7 @@ pub struct Args {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub first_seed: u64,
+    pub is_harsh: bool,
     pub seeds: u64,
     pub crashes: u64,
     pub violations: u64,
@@ -70,7 +73,8 @@ pub struct Failure {
 pub fn run(args: &Args) -> Report {
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (next, done, start) = (AtomicU64::new(0), AtomicBool::new(false), Instant::now());
-    let mut report = Report { first_seed: args.first_seed, ..Report::default() };
+    let mut report =
+        Report { first_seed: args.first_seed, is_harsh: args.climate == Climate::Harsh, ..Report::default() };
     std::thread::scope(|scope| {
         let (sender, runs) = mpsc::sync_channel(threads);
         for sender in std::iter::repeat_n(sender, threads) {
@@ -80,7 +84,10 @@ pub fn run(args: &Args) -> Report {
                 for number in
                     numbers.take_while(|&number| number < args.seeds && !done.load(Ordering::Relaxed))
                 {
-                    _ = sender.send((number, run_seed(args.first_seed.wrapping_add(number), args.trace)));
+                    _ = sender.send((
+                        number,
+                        run_seed(args.first_seed.wrapping_add(number), args.climate, args.trace),
+                    ));
                 }
             });
         }
@@ -152,7 +159,11 @@ impl fmt::Display for Report {
         let Report { slowest_recovery_s: seconds, slowest_seed: seed, .. } = self;
         writeln!(f, "The slowest recovery took {seconds:.1} simulated seconds, in seed {seed}.")?;
         if let Some(Failure { seed, .. }) = self.failures.first() {
-            writeln!(f, "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 --trace")?;
+            let climate = if self.is_harsh { " --climate harsh" } else { "" };
+            writeln!(
+                f,
+                "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 --trace{climate}"
+            )?;
         }
         write!(f, "From seed {} on, in {:.1} s: {}.", self.first_seed, self.seconds, self.headline())
     }

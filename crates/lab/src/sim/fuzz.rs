@@ -7,6 +7,7 @@ use super::mishap::Blow;
 use super::outcome::{Check, Stop};
 use super::panics;
 use super::process::Input;
+use super::setup::Climate;
 use super::trace::Detail;
 use super::world::World;
 use caulk_consensus::Member;
@@ -76,7 +77,7 @@ pub fn state(mut input: &[u8]) {
 fn in_world(input: &[u8], forge: impl FnOnce(&mut World, usize, &[u8]) -> Check) {
     let Some((&[low, high, choice], edits)) = input.split_first_chunk() else { return };
     let result = panics::capture(|| {
-        let mut world = World::from_seed(u16::from_le_bytes([low, high]).into(), Detail::Off);
+        let mut world = World::from_seed(u16::from_le_bytes([low, high]).into(), Climate::Usual, Detail::Off);
         world.found()?;
         world.be_hostile(3)?;
         forge(&mut world, choice.into(), edits)?;

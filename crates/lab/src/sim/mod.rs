@@ -40,6 +40,7 @@ mod world;
 
 pub use campaign::{Args, Report, run};
 pub use outcome::{Stop, Tally};
+pub use setup::Climate;
 pub use trace::Detail;
 
 use crate::disk::Rng;
@@ -60,11 +61,11 @@ pub struct Run {
     pub trace: String,
 }
 
-pub fn run_seed(seed: u64, detail: Detail) -> Run {
-    let mut run = play(seed, detail, World::overrule_refusal);
+pub fn run_seed(seed: u64, climate: Climate, detail: Detail) -> Run {
+    let mut run = play(seed, climate, detail, World::overrule_refusal);
     // That operator may have missed members or met new faults, so the same refusal is reached again for another.
     if matches!(run.stop, Some(Stop::Excused(excuse)) if excuse.is_refusal()) {
-        let again = play(seed, detail, World::overrule_false_loss);
+        let again = play(seed, climate, detail, World::overrule_false_loss);
         if again.stop == run.stop {
             run.tally.add("excused refusals after which recover kept every commit", 1);
         } else {
@@ -75,12 +76,12 @@ pub fn run_seed(seed: u64, detail: Detail) -> Run {
 }
 
 /// A refusal that is right, or excused, is left to `operator`.
-fn play(seed: u64, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
-    let mut world = World::from_seed(seed, detail);
+fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
+    let mut world = World::from_seed(seed, climate, detail);
     note!(world, Story, "seed {seed}: {:?}", world.setup);
     let result = panics::capture(|| {
         world.found()?;
-        let episodes = world.rng.pick(&[3, 10, 30, 60, 100]);
+        let episodes = world.rng.pick(climate.episodes());
         world.be_hostile(episodes)?;
         world.tally.add("steps under faults", world.steps);
         // Chosen without the dice, so that it adds to the other seeds and changes none of them.
@@ -104,9 +105,9 @@ fn play(seed: u64, detail: Detail, operator: fn(&mut World) -> Check) -> Run {
 }
 
 impl World {
-    fn from_seed(seed: u64, detail: Detail) -> World {
+    fn from_seed(seed: u64, climate: Climate, detail: Detail) -> World {
         let mut rng = Rng::with_seed(seed);
-        World::new(Setup::draw(&mut rng), rng, detail)
+        World::new(Setup::draw(climate, &mut rng), rng, detail)
     }
 
     fn conclude(mut self, stop: Option<Stop>) -> Run {

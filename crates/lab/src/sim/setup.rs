@@ -20,6 +20,24 @@ pub struct Setup {
     pub load: Load,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Climate {
+    /// Long runs, mostly of crashes and partitions
+    #[default]
+    Usual,
+    /// Short runs, in which disks rot, fail, move and are wiped far more often
+    Harsh,
+}
+
+impl Climate {
+    pub fn episodes(self) -> &'static [u32] {
+        match self {
+            Climate::Usual => &[3, 10, 30, 60, 100],
+            Climate::Harsh => &[2, 3, 5, 10, 20],
+        }
+    }
+}
+
 /// The longest that things take when all is well.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
@@ -67,7 +85,7 @@ pub struct Load {
 }
 
 impl Setup {
-    pub fn draw(rng: &mut Rng) -> Setup {
+    pub fn draw(climate: Climate, rng: &mut Rng) -> Setup {
         let config = draw_config(rng);
         let beat = config.heartbeat_interval;
         let timing = Timing {
@@ -86,7 +104,9 @@ impl Setup {
             records: rng.percent(50),
             compaction: rng.percent(30),
         };
-        Setup { hazards: draw_hazards(&config, rng), config, timing, load }
+        let hazards = draw_hazards(&config, rng);
+        let hazards = if climate == Climate::Harsh { harshen(hazards, rng) } else { hazards };
+        Setup { hazards, config, timing, load }
     }
 
     /// The product's own timeouts, and no fault that is not asked for.
@@ -199,5 +219,16 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         full_disk: rng.pick(&[0, 0, 0, 0, 20]),
         move_disk: rng.pick(&[0, 0, 0, 0, 10]),
         hand_over: rng.pick(&[0, 0, 10, 40]),
+    }
+}
+
+fn harshen(hazards: Hazards, rng: &mut Rng) -> Hazards {
+    Hazards {
+        rot: rng.pick(&[15, 50, 80]),
+        wipe: rng.pick(&[0, 3, 15, 30]),
+        bad_disk: rng.pick(&[0, 20, 50]),
+        full_disk: rng.pick(&[0, 0, 20]),
+        move_disk: rng.pick(&[0, 10, 30]),
+        ..hazards
     }
 }

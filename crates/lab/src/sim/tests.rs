@@ -1,12 +1,19 @@
 //! The share of the simulator that every test run makes. `docs/testing.md` has the long runs.
 
-use super::{Args, Detail, run, run_seed};
+use super::{Args, Climate, Detail, run, run_seed};
 use crate::Findings;
 use std::io::Write;
 
 fn simulate(first_seed: u64, seeds: u64) -> super::Report {
-    let report =
-        run(&Args { seeds, first_seed, crashes: None, fail_fast: true, trace: Detail::Off, threads: None });
+    let report = run(&Args {
+        climate: Climate::Usual,
+        seeds,
+        first_seed,
+        crashes: None,
+        fail_fast: true,
+        trace: Detail::Off,
+        threads: None,
+    });
     assert!(report.held(), "{:?}\n{report}", report.failures);
     report
 }
@@ -53,8 +60,8 @@ fn fresh_seeds_keep_the_promises() {
 #[test]
 fn a_seed_replays_exactly_and_tracing_changes_nothing() {
     for seed in 0..8 {
-        let traced = run_seed(seed, Detail::All);
-        assert!(traced == run_seed(seed, Detail::All), "seed {seed} went another way");
-        assert_eq!(traced.tally, run_seed(seed, Detail::Off).tally);
+        let traced = run_seed(seed, Climate::Usual, Detail::All);
+        assert!(traced == run_seed(seed, Climate::Usual, Detail::All), "seed {seed} went another way");
+        assert_eq!(traced.tally, run_seed(seed, Climate::Usual, Detail::Off).tally);
     }
 }
