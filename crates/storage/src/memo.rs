@@ -37,8 +37,13 @@ impl MemoFile {
         let file = MemoFile::load(memory, member);
         memory.delete()?;
         let Some(file) = file else { return Ok(()) };
-        let head = file.kept.memo.map(|memo| Head::of(memo.chain.end())).or(file.kept.head);
-        MemoFile { kept: Remembrance { head, ..Remembrance::default() }, revoked: true, ..file }.store(memory)
+        let kept = Remembrance { head: file.head(), ..Remembrance::default() };
+        MemoFile { kept, revoked: true, ..file }.store(memory)
+    }
+
+    /// The most that the node may have acknowledged, whether it was proven or not.
+    pub fn head(&self) -> Option<Head> {
+        self.kept.memo.as_ref().map(|memo| Head::of(memo.chain.end())).or(self.kept.head)
     }
 
     /// Forgets the log if these very files have since recovered elsewhere, which may have cut its end for good.

@@ -115,6 +115,6 @@ impl Open {
     }
 
     pub(super) fn known_head(&self) -> Option<Head> {
-        self.consensus.unproven_head().or(self.storage.remembered_end().map(Head::of))
+        self.consensus.unproven_head().or(self.storage.remembered_head())
     }
 }

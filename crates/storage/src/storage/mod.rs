@@ -56,9 +56,9 @@ impl Storage {
         self.log.segments.cluster
     }
 
-    /// Where the last memo said that the log ends. Nothing past that has been acknowledged.
-    pub fn remembered_end(&self) -> Option<Identity> {
-        self.memo_file.kept.memo.as_ref().map(|memo| memo.chain.end())
+    /// By what was last left in the machine's memory. Nothing past it has been acknowledged.
+    pub fn remembered_head(&self) -> Option<Head> {
+        self.memo_file.head()
     }
 
     pub fn bytes_set_aside(&self) -> u64 {

@@ -100,6 +100,14 @@ fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
 }
 
 #[test]
+fn a_head_that_was_left_bounds_a_node_that_has_recovered_but_not_yet_written_its_memo() {
+    let mut node = filled(1);
+    let head = Some(Head::of(node.record.to_mark.end()));
+    node.write(Write::Remember(Box::new(Remembrance { head, ..Remembrance::default() }))).unwrap();
+    assert_eq!(node.storage.remembered_head(), head);
+}
+
+#[test]
 fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows() {
     let (node, mut memory) = (filled(1), TestMemory::default());
     memory.is_elsewhere = true;
