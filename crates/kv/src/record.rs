@@ -1,13 +1,17 @@
 //! One version of one key.
 //!
-//! A record is a single allocation of exactly its own size. It is copied out of the request or entry that
-//! brought it, so the store never keeps a network buffer or a batch alive, and is then shared by snapshots,
-//! responses and events.
+//! A record is copied out of the request or entry that brought it, so the store never keeps a network buffer or a
+//! batch alive, and is then shared by snapshots, responses and events.
+//!
+//! Most records are a single allocation. But the allocator rounds that up by as much as a quarter, which for a large
+//! state is all the memory that there is to spare. So where much would be wasted, most of the value lies apart, in a
+//! block that it fills exactly.
 
 use crate::api::{Event, KeyValue, LeaseId, Revision};
 use crate::codec::{Malformed, Sink, Source};
 use crate::tree::Item;
 use bytes::Bytes;
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// Where in the log an entry was written.
@@ -15,7 +19,20 @@ pub type Place = u64;
 
 /// A [`Header`], the key's length, the key, the value.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Record(Arc<[u8]>);
+pub struct Record(Body);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Body {
+    Whole(Arc<[u8]>),
+    Split(Arc<Parts>),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Parts {
+    /// At least the header and the key.
+    front: Box<[u8]>,
+    back: Box<[u8]>,
+}
 
 /// A deletion has only `modified` and `place`.
 #[derive(Clone, Copy, Default)]
@@ -29,20 +46,63 @@ pub(crate) struct Header {
 
 const KEY_AT: usize = 6 * 8;
 
+/// What `Arc` puts before its contents.
+const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+/// Two more allocations are not worth less than this.
+const LEAST_SAVING: usize = 128;
+/// A longer value stays whole, so that responses and events can share it.
+const LONGEST_SPLIT: usize = 16 << 10;
+
+/// The allocator has four sizes of block in each doubling. This is the step between those around `bytes`.
+fn step(bytes: usize) -> usize {
+    (1 << bytes.max(64).ilog2()) / 4
+}
+
+fn block_for(bytes: usize) -> usize {
+    bytes.next_multiple_of(step(bytes))
+}
+
+/// How much of the value to keep apart, if that saves memory. `bytes` is the whole record.
+fn back_bytes(bytes: usize, value_bytes: usize) -> Option<usize> {
+    let back = value_bytes - value_bytes % step(value_bytes);
+    let split = block_for(COUNTS_BYTES + size_of::<Parts>()) + block_for(bytes - back) + back;
+    (value_bytes <= LONGEST_SPLIT && split + LEAST_SAVING <= block_for(COUNTS_BYTES + bytes)).then_some(back)
+}
+
 impl Record {
     pub(crate) fn new(header: Header, key: &[u8], value: &[u8]) -> Record {
         let Header { created, modified, version, lease, place } = header;
         let words = [created.0, modified.0, version, lease.0, place.cast_signed(), key.len() as i64];
-        let mut record: Arc<[u8]> = std::iter::repeat_n(0, KEY_AT + key.len() + value.len()).collect();
+        let (words, bytes) = (words.map(i64::to_ne_bytes), KEY_AT + key.len() + value.len());
+        if let Some(back) = back_bytes(bytes, value.len()) {
+            let (first, back) = value.split_at(value.len() - back);
+            let front = [words.as_flattened(), key, first].concat().into();
+            return Record(Body::Split(Arc::new(Parts { front, back: back.into() })));
+        }
+        let mut record: Arc<[u8]> = std::iter::repeat_n(0, bytes).collect();
         let (head, rest) = Arc::get_mut(&mut record).expect("just made").split_at_mut(KEY_AT);
-        head.copy_from_slice(words.map(i64::to_ne_bytes).as_flattened());
+        head.copy_from_slice(words.as_flattened());
         rest[..key.len()].copy_from_slice(key);
         rest[key.len()..].copy_from_slice(value);
-        Record(record)
+        Record(Body::Whole(record))
+    }
+
+    fn front(&self) -> &[u8] {
+        match &self.0 {
+            Body::Whole(whole) => whole,
+            Body::Split(parts) => &parts.front,
+        }
+    }
+
+    fn back(&self) -> &[u8] {
+        match &self.0 {
+            Body::Whole(_) => &[],
+            Body::Split(parts) => &parts.back,
+        }
     }
 
     fn word(&self, at: usize) -> i64 {
-        i64::from_ne_bytes(self.0.as_chunks().0[at])
+        i64::from_ne_bytes(self.front().as_chunks().0[at])
     }
 
     fn value_at(&self) -> usize {
@@ -60,11 +120,18 @@ impl Record {
     }
 
     pub fn key(&self) -> &[u8] {
-        &self.0[KEY_AT..self.value_at()]
+        &self.front()[KEY_AT..self.value_at()]
     }
 
-    pub(crate) fn value(&self) -> &[u8] {
-        &self.0[self.value_at()..]
+    pub(crate) fn value(&self) -> Cow<'_, [u8]> {
+        match self.value_parts() {
+            [whole, []] => whole.into(),
+            parts => parts.concat().into(),
+        }
+    }
+
+    fn value_parts(&self) -> [&[u8]; 2] {
+        [&self.front()[self.value_at()..], self.back()]
     }
 
     pub fn revision(&self) -> Revision {
@@ -81,12 +148,15 @@ impl Record {
 
     /// What it takes up in memory.
     pub fn bytes(&self) -> u64 {
-        self.0.len() as u64
+        (self.front().len() + self.back().len()) as u64
     }
 
-    /// Shares the record's memory.
+    /// Shares the record's memory, if that is in one piece.
     pub fn to_key_value(&self) -> KeyValue {
-        let mut key = Bytes::from_owner(self.0.clone());
+        let mut key = match &self.0 {
+            Body::Whole(whole) => Bytes::from_owner(whole.clone()),
+            Body::Split(parts) => [&*parts.front, &*parts.back].concat().into(),
+        };
         let value = key.split_off(self.value_at());
         self.describe(key.split_off(KEY_AT), value)
     }
@@ -108,7 +178,10 @@ impl Record {
         if !self.is_deletion() {
             out.signed(header.created.0);
             out.signed(header.lease.0);
-            out.bytes(self.value());
+            let [first, rest] = self.value_parts();
+            out.number((first.len() + rest.len()) as u64);
+            out.extend_from_slice(first);
+            out.extend_from_slice(rest);
         }
     }
 
@@ -184,6 +257,28 @@ impl Change {
             deleted: self.record.is_deletion(),
             kv: self.record.to_key_value(),
             previous: previous.map(Record::to_key_value),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_of_any_length_comes_back_as_it_was_and_wastes_little() {
+        assert_eq!(size_of::<Record>(), size_of::<Arc<[u8]>>());
+        let bytes: Vec<u8> = (0..LONGEST_SPLIT + 100).map(|at| (at % 251) as u8).collect();
+        for value in (0..bytes.len()).map(|length| &bytes[..length]) {
+            let record = Record::new(Header { version: 1, ..Header::default() }, b"key", value);
+            let (shown, mut encoded) = (record.to_key_value(), Vec::new());
+            assert_eq!((&*shown.key, &*shown.value, &*record.value()), (&b"key"[..], value, value));
+            assert_eq!(record.bytes() as usize, KEY_AT + 3 + value.len());
+            record.encode(&mut encoded);
+            assert_eq!(Record::decode(&mut Source(&encoded)).as_ref(), Ok(&record));
+
+            let taken = block_for(record.front().len()) + block_for(record.back().len());
+            assert!(value.len() > LONGEST_SPLIT || taken <= value.len() * 26 / 25 + 300, "{}", value.len());
         }
     }
 }
