@@ -38,6 +38,12 @@ pub struct Config {
 }
 
 impl Config {
+    /// How far the log may get ahead of a checkpoint that is being written, before memory counts for more than time.
+    /// The checkpoint's snapshot keeps alive every version that those entries replace.
+    pub(crate) fn checkpoint_lead_bytes(&self) -> u64 {
+        64 * self.slice_bytes
+    }
+
     /// The defaults of `caulk serve`.
     pub fn new(names: Vec<String>, me: Member, address: String) -> Config {
         Config {

@@ -145,6 +145,10 @@ impl Replica {
         }
     }
 
+    pub fn is_writing_checkpoint(&self) -> bool {
+        self.opened().is_some_and(|open| open.checkpointer.is_busy())
+    }
+
     /// No peer can mend this node's checkpoint: write a fresh one at whatever is applied.
     pub fn wants_checkpoint(&self) -> bool {
         self.opened()

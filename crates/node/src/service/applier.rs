@@ -4,6 +4,9 @@
 //! the log from disk are jobs, one at a time and each of bounded size, so that the next can take the priority
 //! that the node has by then.
 //!
+//! A replay is much quicker than a checkpoint, whose snapshot would keep alive all that it replaces. So a long replay
+//! of a large state waits for the checkpoint.
+//!
 //! No write waits for applying, since its answer comes from the leader's tip. So a few entries can be put off for a
 //! few steps, to be applied while the node would otherwise wait for its peers.
 
@@ -187,6 +190,11 @@ impl Applier {
 
     fn start_job(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
+        let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
+        if replica.is_writing_checkpoint() && self.state.as_ref().is_some_and(is_far_behind) {
+            self.wake = replica.now() + config.heartbeat_interval;
+            return;
+        }
         let priority = match replica.leader() {
             Some((leader, _)) if leader == config.me => Priority::Quorum { lacking_bytes: 0 },
             Some(_) => {
@@ -273,6 +281,11 @@ impl Applier {
             _ => {}
         }
     }
+}
+
+/// Whether applying the rest of the committed log could replace too much of a snapshot of `store`, taken `at` an entry.
+fn would_keep_too_much(store: &Store, at: Identity, config: &Config, replica: &Replica) -> bool {
+    store.bytes().min(replica.commit().end.saturating_sub(at.end)) > config.checkpoint_lead_bytes()
 }
 
 impl Loading {

@@ -6,6 +6,8 @@ use crate::api::Level;
 use crate::replica::{Context, Open};
 use caulk_consensus::{Identity, Pieces, Time};
 use caulk_storage::Failure;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Writes one checkpoint at a time.
 #[derive(Default)]
@@ -14,6 +16,8 @@ pub struct Checkpointer {
     writing: bool,
     /// After a failure, none is asked for until then.
     rests_until: Time,
+    /// Where the committed log ends, for the job to see.
+    committed: Arc<AtomicU64>,
 }
 
 impl Checkpointer {
@@ -25,13 +29,18 @@ impl Checkpointer {
         self.next.is_some() && !self.writing
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.next.is_some() || self.writing
+    }
+
     pub fn is_idle(&self, now: Time) -> bool {
-        self.next.is_none() && !self.writing && self.rests_until <= now
+        !self.is_busy() && self.rests_until <= now
     }
 }
 
 impl Open {
     pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
+        self.checkpointer.committed.store(self.consensus.log().commit().end, Relaxed);
         let Some((at, chunks)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
             return;
         };
@@ -47,8 +56,10 @@ impl Open {
         self.checkpointer.writing = true;
         let is_urgent = !self.consensus.is_serving() || !self.room.is_left();
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
+        let committed = self.checkpointer.committed.clone();
+        let hurry_from = at.end + context.config.checkpoint_lead_bytes();
         self.start(context, "checkpoint", self.checkpoint_priority(), move |pace| {
-            let spend = &mut |bytes| pay(pace, bytes, is_urgent);
+            let spend = &mut |bytes| pay(pace, bytes, is_urgent || committed.load(Relaxed) > hurry_from);
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
