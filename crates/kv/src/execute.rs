@@ -167,10 +167,10 @@ impl<'a> Execution<'a> {
         let (old, new) = (self.store.keys.get(&put.key), self.header());
         let was = old.map_or(Header { created: new.modified, ..Header::default() }, Record::header);
         let lease = if put.ignore_lease { was.lease } else { put.lease };
-        let value = old.filter(|_| put.ignore_value).map_or(put.value[..].into(), Record::value);
+        let value = old.filter(|_| put.ignore_value).map_or(&put.value[..], Record::value);
         let previous = old.filter(|_| put.prev_kv).map(Record::to_key_value);
         let header = Header { created: was.created, version: was.version + 1, lease, ..new };
-        self.change(Record::new(header, &put.key, &value));
+        self.change(Record::new(header, &put.key, value));
         Outcome::Put { previous }
     }
 

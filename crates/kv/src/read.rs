@@ -5,7 +5,6 @@ use crate::past::Past;
 use crate::record::{Header, Record};
 use crate::store::Store;
 use crate::tree::Tree;
-use std::borrow::Cow;
 use std::cmp::Ordering;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -186,18 +185,17 @@ impl Compare {
     fn holds(&self, tree: &Tree<Record>) -> bool {
         let mut records = self.keys.select(tree).peekable();
         if records.peek().is_none() {
-            return !matches!(self.operand, Operand::Value(_))
-                && self.holds_for(Header::default(), Cow::default);
+            return !matches!(self.operand, Operand::Value(_)) && self.holds_for(Header::default(), &[]);
         }
-        records.all(|record| self.holds_for(record.header(), || record.value()))
+        records.all(|record| self.holds_for(record.header(), record.value()))
     }
 
-    fn holds_for<'a>(&self, header: Header, value: impl FnOnce() -> Cow<'a, [u8]>) -> bool {
+    fn holds_for(&self, header: Header, value: &[u8]) -> bool {
         let order = match &self.operand {
             Operand::Version(version) => header.version.cmp(version),
             Operand::Create(revision) => header.created.cmp(revision),
             Operand::Mod(revision) => header.modified.cmp(revision),
-            Operand::Value(other) => (*value()).cmp(other),
+            Operand::Value(other) => value.cmp(other),
             Operand::Lease(lease) => header.lease.cmp(lease),
         };
         match self.relation {
@@ -245,7 +243,7 @@ impl Range {
             SortTarget::Version => a.header().version.cmp(&b.header().version),
             SortTarget::Create => a.header().created.cmp(&b.header().created),
             SortTarget::Mod => a.revision().cmp(&b.revision()),
-            SortTarget::Value => a.value().cmp(&b.value()),
+            SortTarget::Value => a.value().cmp(b.value()),
         };
         if self.sort_order == SortOrder::Descend { order.reverse() } else { order }
     }

@@ -3,15 +3,13 @@
 //! A record is copied out of the request or entry that brought it, so the store never keeps a network buffer or a
 //! batch alive, and is then shared by snapshots, responses and events.
 //!
-//! Most records are a single allocation. But the allocator rounds that up by as much as a quarter, which for a large
-//! state is all the memory that there is to spare. So where much would be wasted, most of the value lies apart, in a
-//! block that it fills exactly.
+//! Most records are a single allocation. But values tend to be at or just under a round size, where the header and
+//! the key would push the record into a block that is a quarter larger. Such a value has a block of its own.
 
 use crate::api::{Event, KeyValue, LeaseId, Revision};
 use crate::codec::{Malformed, Sink, Source};
 use crate::tree::Item;
 use bytes::Bytes;
-use std::borrow::Cow;
 use std::sync::Arc;
 
 /// Where in the log an entry was written.
@@ -24,14 +22,23 @@ pub struct Record(Body);
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Body {
     Whole(Arc<[u8]>),
-    Split(Arc<Parts>),
+    Parted(Arc<Parts>),
 }
 
 #[derive(Debug, PartialEq, Eq)]
 struct Parts {
-    /// At least the header and the key.
+    /// All that comes before the value.
     front: Box<[u8]>,
-    back: Box<[u8]>,
+    value: Box<[u8]>,
+}
+
+/// Lends a record's value to a [`Bytes`].
+struct ValueOf(Record);
+
+impl AsRef<[u8]> for ValueOf {
+    fn as_ref(&self) -> &[u8] {
+        self.0.value()
+    }
 }
 
 /// A deletion has only `modified` and `place`.
@@ -50,36 +57,28 @@ const KEY_AT: usize = 6 * 8;
 const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 /// Two more allocations are not worth less than this.
 const LEAST_SAVING: usize = 128;
-/// A longer value stays whole, so that responses and events can share it.
-const LONGEST_SPLIT: usize = 16 << 10;
 
-/// The allocator has four sizes of block in each doubling. This is the step between those around `bytes`.
-fn step(bytes: usize) -> usize {
-    (1 << bytes.max(64).ilog2()) / 4
-}
-
+/// What the allocator gives for `bytes`: it has four sizes of block in each doubling.
 fn block_for(bytes: usize) -> usize {
-    bytes.next_multiple_of(step(bytes))
+    let step = (1 << bytes.max(64).ilog2()) / 4;
+    (bytes + step - 1) & !(step - 1)
 }
 
-/// How much of the value to keep apart, if that saves memory. `bytes` is the whole record.
-fn back_bytes(bytes: usize, value_bytes: usize) -> Option<usize> {
-    let back = value_bytes - value_bytes % step(value_bytes);
-    let split = block_for(COUNTS_BYTES + size_of::<Parts>()) + block_for(bytes - back) + back;
-    (value_bytes <= LONGEST_SPLIT && split + LEAST_SAVING <= block_for(COUNTS_BYTES + bytes)).then_some(back)
+fn is_better_parted(front_bytes: usize, value_bytes: usize) -> bool {
+    let parted = [COUNTS_BYTES + size_of::<Parts>(), front_bytes, value_bytes].map(block_for);
+    parted.iter().sum::<usize>() + LEAST_SAVING <= block_for(COUNTS_BYTES + front_bytes + value_bytes)
 }
 
 impl Record {
     pub(crate) fn new(header: Header, key: &[u8], value: &[u8]) -> Record {
         let Header { created, modified, version, lease, place } = header;
         let words = [created.0, modified.0, version, lease.0, place.cast_signed(), key.len() as i64];
-        let (words, bytes) = (words.map(i64::to_ne_bytes), KEY_AT + key.len() + value.len());
-        if let Some(back) = back_bytes(bytes, value.len()) {
-            let (first, back) = value.split_at(value.len() - back);
-            let front = [words.as_flattened(), key, first].concat().into();
-            return Record(Body::Split(Arc::new(Parts { front, back: back.into() })));
+        let words = words.map(i64::to_ne_bytes);
+        if is_better_parted(KEY_AT + key.len(), value.len()) {
+            let front = [words.as_flattened(), key].concat().into();
+            return Record(Body::Parted(Arc::new(Parts { front, value: value.into() })));
         }
-        let mut record: Arc<[u8]> = std::iter::repeat_n(0, bytes).collect();
+        let mut record: Arc<[u8]> = std::iter::repeat_n(0, KEY_AT + key.len() + value.len()).collect();
         let (head, rest) = Arc::get_mut(&mut record).expect("just made").split_at_mut(KEY_AT);
         head.copy_from_slice(words.as_flattened());
         rest[..key.len()].copy_from_slice(key);
@@ -87,17 +86,11 @@ impl Record {
         Record(Body::Whole(record))
     }
 
+    /// Begins with the header and the key.
     fn front(&self) -> &[u8] {
         match &self.0 {
             Body::Whole(whole) => whole,
-            Body::Split(parts) => &parts.front,
-        }
-    }
-
-    fn back(&self) -> &[u8] {
-        match &self.0 {
-            Body::Whole(_) => &[],
-            Body::Split(parts) => &parts.back,
+            Body::Parted(parts) => &parts.front,
         }
     }
 
@@ -123,15 +116,11 @@ impl Record {
         &self.front()[KEY_AT..self.value_at()]
     }
 
-    pub(crate) fn value(&self) -> Cow<'_, [u8]> {
-        match self.value_parts() {
-            [whole, []] => whole.into(),
-            parts => parts.concat().into(),
+    pub(crate) fn value(&self) -> &[u8] {
+        match &self.0 {
+            Body::Whole(whole) => &whole[self.value_at()..],
+            Body::Parted(parts) => &parts.value,
         }
-    }
-
-    fn value_parts(&self) -> [&[u8]; 2] {
-        [&self.front()[self.value_at()..], self.back()]
     }
 
     pub fn revision(&self) -> Revision {
@@ -148,15 +137,15 @@ impl Record {
 
     /// What it takes up in memory.
     pub fn bytes(&self) -> u64 {
-        (self.front().len() + self.back().len()) as u64
+        (self.value_at() + self.value().len()) as u64
     }
 
-    /// Shares the record's memory, if that is in one piece.
+    /// Shares the record's memory.
     pub fn to_key_value(&self) -> KeyValue {
-        let mut key = match &self.0 {
-            Body::Whole(whole) => Bytes::from_owner(whole.clone()),
-            Body::Split(parts) => [&*parts.front, &*parts.back].concat().into(),
+        let Body::Whole(whole) = &self.0 else {
+            return KeyValue { value: Bytes::from_owner(ValueOf(self.clone())), ..self.to_key_only() };
         };
+        let mut key = Bytes::from_owner(whole.clone());
         let value = key.split_off(self.value_at());
         self.describe(key.split_off(KEY_AT), value)
     }
@@ -178,10 +167,7 @@ impl Record {
         if !self.is_deletion() {
             out.signed(header.created.0);
             out.signed(header.lease.0);
-            let [first, rest] = self.value_parts();
-            out.number((first.len() + rest.len()) as u64);
-            out.extend_from_slice(first);
-            out.extend_from_slice(rest);
+            out.bytes(self.value());
         }
     }
 
@@ -265,20 +251,29 @@ impl Change {
 mod tests {
     use super::*;
 
+    fn record(value: &[u8]) -> Record {
+        Record::new(Header { version: 1, ..Header::default() }, b"key", value)
+    }
+
     #[test]
-    fn a_value_of_any_length_comes_back_as_it_was_and_wastes_little() {
-        assert_eq!(size_of::<Record>(), size_of::<Arc<[u8]>>());
-        let bytes: Vec<u8> = (0..LONGEST_SPLIT + 100).map(|at| (at % 251) as u8).collect();
-        for value in (0..bytes.len()).map(|length| &bytes[..length]) {
-            let record = Record::new(Header { version: 1, ..Header::default() }, b"key", value);
-            let (shown, mut encoded) = (record.to_key_value(), Vec::new());
-            assert_eq!((&*shown.key, &*shown.value, &*record.value()), (&b"key"[..], value, value));
+    fn a_value_of_any_length_comes_back_as_it_was_and_is_not_copied() {
+        let bytes: Vec<u8> = (0..5000).map(|at| (at % 251) as u8).collect();
+        for value in (1..bytes.len()).map(|length| &bytes[..length]) {
+            let (record, mut encoded) = (record(value), Vec::new());
+            let shown = record.to_key_value();
+            assert_eq!((&*shown.key, &*shown.value), (&b"key"[..], value));
+            assert_eq!(shown.value.as_ptr(), record.value().as_ptr());
             assert_eq!(record.bytes() as usize, KEY_AT + 3 + value.len());
             record.encode(&mut encoded);
-            assert_eq!(Record::decode(&mut Source(&encoded)).as_ref(), Ok(&record));
-
-            let taken = block_for(record.front().len()) + block_for(record.back().len());
-            assert!(value.len() > LONGEST_SPLIT || taken <= value.len() * 26 / 25 + 300, "{}", value.len());
+            assert_eq!(Record::decode(&mut Source(&encoded)), Ok(record));
         }
+    }
+
+    #[test]
+    fn only_a_large_value_that_nearly_fills_a_block_is_parted_from_its_key() {
+        let is_parted = |length| matches!(record(&vec![0; length]).0, Body::Parted(_));
+        assert_eq!([0, 512, 1900, 2049].map(is_parted), [false; 4]);
+        assert_eq!([1024, 2000, 2048, 65_536].map(is_parted), [true; 4]);
+        assert_eq!(size_of::<Record>(), size_of::<Arc<[u8]>>());
     }
 }
