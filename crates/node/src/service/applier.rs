@@ -4,8 +4,8 @@
 //! the log from disk are jobs, one at a time and each of bounded size, so that the next can take the priority
 //! that the node has by then.
 //!
-//! A replay is much quicker than a checkpoint, whose snapshot would keep alive all that it replaces. So a long replay
-//! of a large state waits for the checkpoint.
+//! A replay is much quicker than a checkpoint, whose snapshot would keep alive all that it replaces. So in a long replay
+//! of a large state, a follower waits for the checkpoint. The leader leaves it out, since the whole cluster would wait.
 //!
 //! No write waits for applying, since its answer comes from the leader's tip. So a few entries can be put off for a
 //! few steps, to be applied while the node would otherwise wait for its peers.
@@ -191,7 +191,10 @@ impl Applier {
     fn start_job(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
-        if replica.is_writing_checkpoint() && self.state.as_ref().is_some_and(is_far_behind) {
+        if !leads(config, replica)
+            && replica.is_writing_checkpoint()
+            && self.state.as_ref().is_some_and(is_far_behind)
+        {
             self.wake = replica.now() + config.heartbeat_interval;
             return;
         }
@@ -261,7 +264,11 @@ impl Applier {
         out: &mut Outbox,
     ) {
         if let Some((at, store)) = duties.checkpoint {
-            replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)));
+            if leads(config, replica) && would_keep_too_much(&store, at, config, replica) {
+                out.discard(store);
+            } else {
+                replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)));
+            }
         }
         if let Some(to) = duties.trim {
             replica.handle_trim(to);
@@ -281,6 +288,10 @@ impl Applier {
             _ => {}
         }
     }
+}
+
+fn leads(config: &Config, replica: &Replica) -> bool {
+    replica.leader().is_some_and(|(leader, _)| leader == config.me)
 }
 
 /// Whether applying the rest of the committed log could replace too much of a snapshot of `store`, taken `at` an entry.
