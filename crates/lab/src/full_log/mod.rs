@@ -4,6 +4,7 @@
 mod restart;
 mod soak;
 mod transfer;
+mod witness;
 
 use crate::Findings;
 use crate::cluster::{Cluster, Options};

@@ -1,5 +1,6 @@
 //! A long steady load: disk use and memory must level off, and no checkpoint or trim may hold up writes.
 
+use super::witness::Witness;
 use super::{Args, Figure, Subject};
 use crate::load::{NOTABLE_GAP, Pace, Window};
 use crate::page::{Page, Series};
@@ -22,16 +23,18 @@ struct Sample {
 pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Figure>> {
     let cluster = &subject.cluster;
     let mut load = subject.load(&subject.endpoints, Pace::Open { rate: args.rate }).await;
+    let mut witness = Witness::start(&args.dir)?;
     // The filling ran at full speed, and has left work behind.
     load.measure(Duration::from_secs(3)).await;
     load.take_gaps();
     let checkpoints = || anyhow::Ok(cluster[0].status()?.counters.checkpoints_written);
-    let (began, checkpoints_before, mut samples, mut gaps) = (Instant::now(), checkpoints()?, Vec::new(), 0);
+    let (began, checkpoints_before, mut samples, mut gaps) =
+        (Instant::now(), checkpoints()?, Vec::new(), Vec::new());
     while began.elapsed() < *args.soak {
-        tokio::time::sleep((*args.soak / SAMPLES).max(Duration::from_millis(200))).await;
+        witness.watch(&cluster[0], (*args.soak / SAMPLES).max(Duration::from_millis(200))).await;
         for gap in load.take_gaps() {
             eprintln!("a gap of {:.0?} ended at {}", gap.until - gap.from, gap.ended());
-            gaps += 1;
+            gaps.push(gap);
         }
         let disks: Result<Vec<_>> =
             cluster.all().iter().map(|&i| directory_bytes(&cluster[i].data_dir)).collect();
@@ -42,8 +45,13 @@ pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Fi
             window: load.take_window(),
         });
     }
+    // Only now is it known what came after each.
+    for gap in &gaps {
+        eprintln!("in the gap that ended at {}: {}", gap.ended(), witness.explain(gap));
+    }
     let mut figures = summarise(&samples);
-    figures.push(Figure::new(format!("gaps of {NOTABLE_GAP:?} or more"), gaps.into()).at_most(0.0));
+    figures.push(Figure::new(format!("gaps of {NOTABLE_GAP:?} or more"), gaps.len() as f64).at_most(0.0));
+    figures.extend(witness.figures());
     figures.push(Figure::new("checkpoints written", (checkpoints()? - checkpoints_before) as f64));
     subject.checks.watchers_behind += load.stop().await;
     if let Some(path) = &args.report {
