@@ -63,6 +63,19 @@ impl Story {
         Ok(format!("{} is on {holders:?}", args.get("at").unwrap_or_default()))
     }
 
+    /// Whose state follows the log, beside who leads and who waits for a job.
+    pub fn loaded(&self) -> String {
+        let world = &self.world;
+        let is_held =
+            |&member: &Member| world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty());
+        format!(
+            "leading: {:?}; loaded: {:?}; with a job held: {:?}",
+            world.those(|status| status.role == Role::Leader),
+            world.those(|status| status.loaded),
+            world.setup.everyone().iter().filter(is_held).collect::<Members>(),
+        )
+    }
+
     /// What `caulk inspect` would find.
     pub fn inspect(&self, member: Member) -> String {
         match self.world.oracle.damage(member).as_slice() {

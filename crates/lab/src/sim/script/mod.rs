@@ -58,6 +58,7 @@ impl Story {
             "put-together" => self.put_together(args, nodes)?,
             "get" => return self.get(args, nodes),
             "status" => return Ok(self.status()),
+            "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
