@@ -38,9 +38,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// How far the log may get ahead of a checkpoint that is being written, before memory counts for more than time.
-    /// The checkpoint's snapshot keeps alive every version that those entries replace.
-    pub(crate) fn checkpoint_lead_bytes(&self) -> u64 {
+    /// A checkpoint's snapshot keeps alive the versions that later entries replace. Where that may be more than this,
+    /// memory counts for more than time. The usual state is smaller.
+    pub(crate) fn old_version_bytes(&self) -> u64 {
         64 * self.slice_bytes
     }
 

@@ -139,9 +139,9 @@ impl Replica {
 
     /// Writes the state after the committed entry `at`, in the background. While one is being written, only
     /// the newest request waits. One that the node already has is ignored.
-    pub fn write_checkpoint(&mut self, at: Identity, chunks: Chunks) {
+    pub fn write_checkpoint(&mut self, at: Identity, chunks: Chunks, state_bytes: u64) {
         if let Life::Open(open) = &mut self.life {
-            open.checkpointer.request(at, chunks);
+            open.checkpointer.request(at, chunks, state_bytes);
         }
     }
 

@@ -151,7 +151,7 @@ impl Applier {
         {
             if now >= self.offer_at {
                 self.offer_at = now + config.election_timeout;
-                replica.write_checkpoint(state.at, Box::new(state.store.chunks(config.chunk_bytes)));
+                write_checkpoint(&state.store, state.at, config, replica);
             }
             self.wake = self.wake.min(self.offer_at);
         }
@@ -267,7 +267,7 @@ impl Applier {
             if leads(config, replica) && would_keep_too_much(&store, at, config, replica) {
                 out.discard(store);
             } else {
-                replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)));
+                write_checkpoint(&store, at, config, replica);
             }
         }
         if let Some(to) = duties.trim {
@@ -290,13 +290,17 @@ impl Applier {
     }
 }
 
+fn write_checkpoint(store: &Store, at: Identity, config: &Config, replica: &mut Replica) {
+    replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)), store.bytes());
+}
+
 fn leads(config: &Config, replica: &Replica) -> bool {
     replica.leader().is_some_and(|(leader, _)| leader == config.me)
 }
 
 /// Whether applying the rest of the committed log could replace too much of a snapshot of `store`, taken `at` an entry.
 fn would_keep_too_much(store: &Store, at: Identity, config: &Config, replica: &Replica) -> bool {
-    store.bytes().min(replica.commit().end.saturating_sub(at.end)) > config.checkpoint_lead_bytes()
+    store.bytes().min(replica.commit().end.saturating_sub(at.end)) > config.old_version_bytes()
 }
 
 impl Loading {

@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// Writes one checkpoint at a time.
 #[derive(Default)]
 pub struct Checkpointer {
-    next: Option<(Identity, Chunks)>,
+    /// With about how many bytes it will have.
+    next: Option<(Identity, Chunks, u64)>,
     writing: bool,
     /// After a failure, none is asked for until then.
     rests_until: Time,
@@ -21,8 +22,8 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn request(&mut self, at: Identity, chunks: Chunks) {
-        self.next = Some((at, chunks));
+    pub fn request(&mut self, at: Identity, chunks: Chunks, bytes: u64) {
+        self.next = Some((at, chunks, bytes));
     }
 
     pub fn is_ready(&self) -> bool {
@@ -41,7 +42,7 @@ impl Checkpointer {
 impl Open {
     pub(super) fn start_checkpoint(&mut self, context: &mut Context) {
         self.checkpointer.committed.store(self.consensus.log().commit().end, Relaxed);
-        let Some((at, chunks)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
+        let Some((at, chunks, bytes)) = self.checkpointer.next.take_if(|_| !self.checkpointer.writing) else {
             return;
         };
         let log = self.consensus.log();
@@ -56,10 +57,10 @@ impl Open {
         self.checkpointer.writing = true;
         let is_urgent = !self.consensus.is_serving() || !self.room.is_left();
         let (checkpoints, temporary) = (self.storage.checkpoints().clone(), self.storage.temporary_name());
-        let committed = self.checkpointer.committed.clone();
-        let hurry_from = at.end + context.config.checkpoint_lead_bytes();
+        let (committed, most) = (self.checkpointer.committed.clone(), context.config.old_version_bytes());
+        let keeps_too_much = move || bytes > most && committed.load(Relaxed) > at.end + most;
         self.start(context, "checkpoint", self.checkpoint_priority(), move |pace| {
-            let spend = &mut |bytes| pay(pace, bytes, is_urgent || committed.load(Relaxed) > hurry_from);
+            let spend = &mut |bytes| pay(pace, bytes, is_urgent || keeps_too_much());
             let written = checkpoints.write(at, &temporary, chunks, spend);
             Outcome::Checkpointed { at, bad: written.map(|()| checkpoints.verify(at, 0, u64::MAX, spend).0) }
         });
