@@ -236,11 +236,6 @@ impl Office {
         }
         let has_chores = cx.replica.era().is_news_to(tip) || drafting::trim_point(tip, cx).is_some();
         let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
-        let under_way = self.proposed > cx.replica.commit().index;
-        wanted.max(if under_way {
-            self.cadence.due_behind_another(self.queue.log_bytes())
-        } else {
-            self.cadence.due()
-        })
+        wanted.max(self.cadence.due())
     }
 }
