@@ -62,8 +62,12 @@ impl Retention {
         self.look_at(now + (MARK_LAG + self.congestion() * LAG_PER_WAIT).min(LONGEST_MARK_LAG));
     }
 
+    fn sync_time(&self) -> Duration {
+        self.syncs[0].min(self.syncs[1])
+    }
+
     fn congestion(&self) -> Duration {
-        self.syncs[0].min(self.syncs[1]).saturating_sub(PROMPT_SYNC)
+        self.sync_time().saturating_sub(PROMPT_SYNC)
     }
 
     pub fn synced(&mut self, took: Duration) {
@@ -103,6 +107,11 @@ impl Retention {
 }
 
 impl Consensus {
+    /// The shorter of this node's last two syncs.
+    pub fn sync_time(&self) -> Duration {
+        self.retention.sync_time()
+    }
+
     /// About how long this node's syncs wait for their turn at the disk. It is zero on a disk that keeps up.
     pub fn congestion(&self) -> Duration {
         self.retention.congestion()

@@ -98,6 +98,11 @@ impl Replica {
         self.with_open(|open, context| open.propose(context, draft))?
     }
 
+    /// How long a sync takes just now.
+    pub fn sync_time(&self) -> std::time::Duration {
+        self.consensus().map(Consensus::sync_time).unwrap_or_default()
+    }
+
     /// About how long syncs wait for their turn at the disk.
     pub fn congestion(&self) -> std::time::Duration {
         self.consensus().map(Consensus::congestion).unwrap_or_default()

@@ -6,7 +6,7 @@
 use super::super::pasts::{self, Found};
 use super::super::post::{Answer, Served};
 use super::super::{Context, Finished};
-use super::cadence::log_bytes;
+use super::cadence::{SMALL_BYTES, log_bytes};
 use super::{Drafting, Office, Owed, Work};
 use crate::api::Error;
 use crate::job::Priority;
@@ -75,6 +75,10 @@ impl Office {
         } else if let Some(proposed) = cx.replica.propose(draft) {
             self.cadence.proposed(began);
             (self.proposed, witness) = (proposed.run.last.index, proposed.run.last.index);
+            // A large batch is slow at any distance.
+            if proposed.run.bytes() < SMALL_BYTES as u64 {
+                self.distance.proposed(cx.replica.now(), self.proposed);
+            }
             self.effects.extend(effects);
             batch = Some(proposed);
         } else {

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 /// About what an entry takes beyond its keys and values. A wrong guess costs only padding.
 const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
-/// A queue of less than this lets answers leave before it is drafted.
+/// A queue of less than this waits for the commit of the last batch, for at most so many intervals if followers are near.
 pub(super) const SMALL_BYTES: usize = 64 << 10;
+const PATIENCE: u32 = 8;
 /// A batch of this many requests is worth its sync on any disk.
 const WORTH_A_SYNC: usize = 16;
 const GAP_PER_WAIT: u32 = 5;
@@ -44,6 +45,13 @@ impl Cadence {
         if self.has_spilled { self.earliest } else { self.latest }
     }
 
+    /// While the last batch is uncommitted, a small one waits for that: where disks are slow or shared its syncs
+    /// would hold up all others. If followers are far, that would add a round trip, so it waits one interval at most.
+    pub fn due_behind_another(&self, queued_bytes: usize, is_far: bool) -> Time {
+        let patience = if is_far { self.interval } else { self.interval * PATIENCE };
+        if queued_bytes < SMALL_BYTES { self.due() + patience } else { self.due() }
+    }
+
     /// Until when a batch of so many `requests` is held back, if syncs wait for `congestion`.
     pub fn spares_disk_until(&self, requests: usize, congestion: Duration, longest: Duration) -> Time {
         if requests < WORTH_A_SYNC {
@@ -54,7 +62,7 @@ impl Cadence {
     }
 
     pub fn longest_wait(&self) -> Duration {
-        self.interval * 3 / 2
+        self.interval * 3 / 2 + self.interval * PATIENCE
     }
 
     pub fn queue_grew(&mut self, now: Time, from_bytes: usize, to_bytes: usize) {
@@ -124,6 +132,14 @@ mod tests {
         assert!(can_leave(11_000, 10_600) && can_leave(12_000, 11_600));
         assert!(!can_leave(11_000, 10_500));
         assert!(!can_leave(13_000, 13_000));
+    }
+
+    #[test]
+    fn only_a_small_batch_waits_for_the_one_before_and_not_for_ever() {
+        let cadence = after_a_batch();
+        assert_eq!(cadence.due_behind_another(5000, false), at(19_500));
+        assert_eq!(cadence.due_behind_another(5000, true), at(12_500));
+        assert_eq!(cadence.due_behind_another(SMALL_BYTES, false), at(11_500));
     }
 
     #[test]

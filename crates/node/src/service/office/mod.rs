@@ -5,6 +5,7 @@
 
 mod batch;
 mod cadence;
+mod distance;
 mod drafting;
 
 pub(super) use drafting::Drafting;
@@ -19,6 +20,7 @@ use cadence::{Cadence, SMALL_BYTES, log_bytes};
 use caulk_consensus::{Identity, Index, Reign, Time};
 use caulk_kv::{Effects, Past, Store};
 use caulk_storage::MAX_PAYLOAD_BYTES;
+use distance::Distance;
 use std::collections::VecDeque;
 
 const SLICES_PER_BATCH: u64 = 2;
@@ -38,6 +40,7 @@ pub(super) struct Office {
     /// Questions about the commit, with the confirmation that each waits for once that has been requested.
     commit_questions: VecDeque<(Ticket, Option<u64>)>,
     cadence: Cadence,
+    distance: Distance,
     /// The last batch was for one request, and none came while it was under way. That is a client that waits
     /// for each answer, and holding its next request back would gain nothing.
     lone_client: bool,
@@ -98,6 +101,7 @@ impl Office {
             effects: VecDeque::new(),
             commit_questions: VecDeque::new(),
             cadence: Cadence::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
+            distance: Distance::new(cx.config.batch_interval),
             lone_client: true,
             wake: Time::ZERO,
         }
@@ -150,6 +154,7 @@ impl Office {
     pub fn step(&mut self, cx: &mut Context) {
         // Answers leave when the step ends, so a small batch waits for the next step. It takes in more that way, too.
         let gives_way = self.release(cx) && self.queue.log_bytes() < SMALL_BYTES;
+        self.distance.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time());
         self.follow_state(cx);
         if cx.now >= self.queue.retry_at {
             self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
@@ -236,6 +241,11 @@ impl Office {
         }
         let has_chores = cx.replica.era().is_news_to(tip) || drafting::trim_point(tip, cx).is_some();
         let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
-        wanted.max(self.cadence.due())
+        let under_way = self.proposed > cx.replica.commit().index;
+        wanted.max(if under_way {
+            self.cadence.due_behind_another(self.queue.log_bytes(), self.distance.is_far())
+        } else {
+            self.cadence.due()
+        })
     }
 }
