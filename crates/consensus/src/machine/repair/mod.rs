@@ -160,6 +160,10 @@ impl Consensus {
     pub(super) fn on_fetched(&mut self, from: Member, goods: Goods) {
         let asked = self.repair.fetcher.was_sent(from).is_some();
         match goods {
+            // A slice may reach past its reign's end, where a deposed leader has entries of its own.
+            Goods::Entries(batch) if asked && self.log.chain().overlap(&batch.run).is_none() => {
+                self.repair.fetcher.refused(from, self.now)
+            }
             Goods::Entries(batch) => {
                 self.fill_holes(&batch);
                 if asked {
@@ -193,7 +197,8 @@ impl Consensus {
         let is_new = |at: Identity| self.log.stage(at).is_none() && at.end >= self.log.chain().start().end;
         let has = |want: &Want| match want {
             Want::Entries { reign, span } => {
-                answer.intact().any(|run| run.reign() == *reign && run.touches(span))
+                let mut in_chain = answer.intact().filter_map(|run| self.log.chain().overlap(run));
+                in_chain.any(|run| run.reign() == *reign && run.touches(span))
             }
             Want::Pieces { at, pieces } => !lacking_everywhere(checkpoints(), *at).contains(pieces.start),
             Want::AnyCheckpoint => checkpoints().any(|held| held.is_whole() && is_new(held.at)),
