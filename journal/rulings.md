@@ -60,8 +60,16 @@ had followed only the two common kinds with a `recover`, often with members abse
 second time, for an operator who reaches everyone, so that the first run stays as it was. It found nothing: 674 such refusals in 8,000
 seeds, and the nine rare ones of the long run at 64ab23f, replayed there. Two of the three rare kinds have scripts.
 
-**Given up.** If a majority is replaced and the old majority lives on, out of reach, it can continue the old history. No
-protocol can prevent that, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
+**A fence that was forgotten.** "They halt, durably" is no more durable than the disk. A reader had two members absent but alive, and cut a third's
+power just after the ruling. It forgot its fence, the two vouched for it (R5), and the three took writes that the ruling later set aside. The simulator's
+judge allows one history for each era, and so sees nothing wrong in that. The first cure, waiting W after the fence, left the copy of the metadata that rests
+through every promise: with the other three damaged, the same happened. So a fence now records all permits. They go to every copy, they bar that row of R5, and
+their ageing is the wait, which is needed only when two are absent.
+
+The same reader found that a dead branch which reached *past* the start of the named history was dropped whole, with the commits before its fork. Those are now kept.
+
+**Given up.** If replaced machines live on, out of reach, and make a majority with the absent members, they can continue the old history. We had written that this takes
+a majority of replacements, but one is enough (`an_old_machine_and_an_absent_member_go_on`). No protocol can tell them from machines that are gone, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
 later entries hold the effects of transactions whose guards read what was lost.
 
 **Restore.** The cluster's id is a hash of the backup's digest, the members, the token and the bump, so members restored apart

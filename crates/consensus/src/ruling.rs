@@ -26,6 +26,8 @@ pub struct Testimony {
     /// The state that it has in memory. It writes that out once it is fenced.
     pub applied: Option<Identity>,
     pub fenced_for: Option<Reign>,
+    /// The permits that it recorded with its fence have yet to age.
+    pub may_forget_fence: bool,
     pub(crate) inventory: Inventory,
 }
 
@@ -147,6 +149,10 @@ impl<'a> Remains<'a> {
         self.before.is_none_or(|ruling| ruling.admits(entry))
     }
 
+    fn commits(&self) -> impl Iterator<Item = Identity> {
+        self.testimonies.iter().map(|testimony| testimony.answer.commit).filter(|&commit| self.admits(commit))
+    }
+
     fn chain_from(&self, start: Identity) -> Chain {
         Chain::piece_together(start, self.runs.iter().copied())
     }
@@ -160,8 +166,11 @@ impl<'a> Remains<'a> {
         if let Some(named) = named.filter(|named| named.end().rank() > end.rank()) {
             let living = |run: &Run| {
                 let before_it = (run.last.end <= named.start().end).then_some(*run);
-                let leading_to_it =
-                    Run::between(run.after, named.start()).filter(|_| run.contains(named.start()));
+                // Of a dead branch that reaches past that point, only a commit shows which part is alive.
+                let alive =
+                    self.commits().filter(|commit| commit.end < named.start().end).chain([named.start()]);
+                let last = alive.filter(|&entry| run.contains(entry)).max_by_key(|entry| entry.end);
+                let leading_to_it = last.and_then(|last| Run::between(run.after, last));
                 [before_it.or(leading_to_it), named.overlap(run)]
             };
             self.runs = self.runs.iter().flat_map(living).flatten().collect();
@@ -177,10 +186,9 @@ impl<'a> Remains<'a> {
     fn drop_what_may_be_dead(&mut self) {
         let (base, _) = self.best_base();
         let chain = self.chain_from(base);
-        let commits =
-            || self.testimonies.iter().map(|t| t.answer.commit).filter(|&commit| self.admits(commit));
-        if commits().any(|commit| commit.rank() > chain.end().rank()) {
-            let known = commits().filter(|&commit| chain.contains(commit)).max_by_key(|commit| commit.end);
+        if self.commits().any(|commit| commit.rank() > chain.end().rank()) {
+            let known =
+                self.commits().filter(|&commit| chain.contains(commit)).max_by_key(|commit| commit.end);
             let known = known.unwrap_or(base);
             let living =
                 |run: &Run| match run.last.end <= known.end || run.reign().term > chain.end().reign.term {

@@ -23,6 +23,7 @@ impl Consensus {
             chain: self.log.chain().clone(),
             applied,
             fenced_for: self.fenced_for,
+            may_forget_fence: self.permits.held().iter().any(|trio| !self.permits.is_aged(trio, self.now)),
             inventory: self.inventory.clone(),
         }
     }
@@ -46,6 +47,11 @@ impl Consensus {
         self.halt(Halt::Fenced);
         if self.fenced_for.replace(next) != Some(next) {
             self.take_inventory();
+            // A disk can forget a halt, but not an aged permit. Without them, two absent members could vouch for it (R5).
+            if self.config.has_trios() {
+                self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
+                self.out.save();
+            }
         }
         // If that ruling reaches only members who then vanish, the next one must still outrank it.
         self.raise_term(Term(chosen_from + 1));

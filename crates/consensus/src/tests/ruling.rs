@@ -6,14 +6,14 @@ use crate::survey::Answer;
 use crate::{Chain, Identity, PerMember, Reign, Term, Testimony, salvage};
 
 fn testimony(answer: Answer, chain: Chain) -> Option<Testimony> {
-    let (term, inventory) = (Term(2), Default::default());
-    Some(Testimony { term, ruling: None, answer, chain, applied: None, fenced_for: None, inventory })
+    let (ruling, applied, fenced_for, may_forget_fence, inventory) = Default::default();
+    Some(Testimony { term: Term(2), ruling, answer, chain, applied, fenced_for, may_forget_fence, inventory })
 }
 
 /// Entry 2 is known to be committed. The next reign's log is lost, and is named only from some later point on.
 #[test]
 fn a_branch_that_may_be_dead_is_not_kept_wherever_it_ends() {
-    for named_from in 4..=6 {
+    for named_from in 3..=6 {
         let start = Identity { reign: Reign { term: Term(2), nonce: 0 }, ..e(named_from) };
         let mut testimonies = PerMember::default();
         testimonies.0[0] = testimony(Answer { commit: e(2), ..whole(4) }, chain(4));

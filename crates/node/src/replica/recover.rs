@@ -106,7 +106,7 @@ pub struct Plan {
     pub moved: Members,
     /// The end of the history that a person has accepted.
     foreseen: Rank,
-    /// What the members must be told, or asked again, before they have offered all that they hold.
+    /// What the members must be told, or asked again, before they have offered all that they hold and can be ruled on.
     search: Option<RecoverStep>,
 }
 
@@ -186,12 +186,15 @@ impl Plan {
             testified().any(|(_, testimony)| testimony.seats_elsewhere(*member, address))
         });
         let salvage = consensus::salvage(&testimonies(statements), &addresses, era);
+        let (absent, heard) = (everyone.except(present), Vec::from_iter(testified().map(|(_, t)| t)));
+        // Two who are absent could vouch for a member that forgot its fence (R5), and go on with it.
+        let must_age = absent.len() >= 2 && heard.iter().any(|testimony| testimony.may_forget_fence);
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
             foreseen: salvage.ruling.chain.end().rank(),
-            search: next_search(&Vec::from_iter(testified().map(|(_, testimony)| testimony)), &salvage),
+            search: next_search(&heard, &salvage).or(must_age.then_some(RecoverStep::Ask)),
             salvage,
-            absent: everyone.except(present),
+            absent,
             moved: moved.map(|(member, _)| *member).collect(),
         })
     }

@@ -81,7 +81,7 @@ impl Inquiry {
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(
                     is_ready,
-                    "the members are still reading their checkpoints, and need a longer --timeout"
+                    "the members are still reading their checkpoints, or waiting out --fsync-window, and need a longer --timeout"
                 );
                 return Ok(self.plan.salvage.ruling.chain.end() == end);
             }
