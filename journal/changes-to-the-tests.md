@@ -83,3 +83,4 @@ someone who did not write the change checks it. These are the changes that could
 | An entry that the cluster was already excused from keeping may be cut, a refusal that follows is right, and a ruling need not keep it | Its committing entry was traceless, so recovery rightly cut it. More damage came before the next election, which would have ended the run as excused, and the oracle found an entry gone with no fault to blame (seed 16822890, with more damage than usual). Only entries from that excuse on are covered | Sound: the oracle already let history be rewritten from that entry on, so it could not demand a copy. Earlier entries are judged as before, and the excuse ends with the next commit |
 | The oracle reads a write before a failed sync spoils it | It never knew of those entries, and so did not see a tear before their end on a disk that then lost its metadata. An entry still counts only if its checksums hold | Sound: it learns only of entries that a node really wrote, by the same rules, and marks none as dropped or destroyed |
 | Rack drill: a node that stayed down has its 60 s *after* the time that the values written meanwhile take at its share of the budget (47 s, after 283 s at 8,000 a second) | A watch that lasts until all is verified leaves it 1.3 GB behind, and at its share of 20 MB/s that alone takes over 60 s. Two such nodes were nine tenths done when `rack-outage --clusters 4` failed at 3668ec2. The time follows from the plan, and counts values only | Accepted. The old demand was wrong: a fixed time for work that grows with the drill's own watch, and no document promises it. The new time follows from the plan, is under a second for a node that returned with the rest, and touches no limit on writes. But it is a longer limit set after a failure, and the cap is pooled, so it is not shown that no system could have met the old one |
+| Three planted bugs (trust-the-disk, stale-memo-believed, loans-judged-alone) follow the code that they edit, and the test of a node that is wiped twice passes on what the first start really remembers | The lines that they replaced are gone | The same bugs: the first still drops only the test of W, the second believes every loan, the third each loan that is confirmed by itself. The test is stricter: the same demands, now with W = 0 too |

@@ -78,6 +78,7 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A trim ended a repair, and the metadata said so only 100 ms later | `a_trim_ends_a_repair` |
 | A ruling kept a dead branch that ended at the very offset where the named history began | a unit test of consensus, in `tests/ruling.rs` |
 | With W = 0, a block of a late spare was misplaced onto the same offset of its segment, and unwrote a commit | a unit test of storage: it is two files that must not exist together |
+| (Reading) A deposed leader's entries counted as a repair's progress, so a loss was never reported | `a_deposed_leaders_entries_are_no_progress` |
 | (The oracle) It saw a tear without metadata only if the tear came first | `a_tear_after_the_metadata_went` |
 | (The oracle) It missed what a boot had completed | `lengthening_completes_an_entry`, `a_replayed_repair_covers_the_last_fill` |
 | (Fuzzing) An empty body for a streaming call of the JSON gateway caused a panic | the fuzz target's own test |

@@ -61,6 +61,6 @@ both were wiped, n2 lost power too, and n1 went back to its old machine. The abs
 | Let memos expire, and have such a ruling wait that long | Only a person would wait, but for as long as changing three disks may take, with the cluster down |
 | **The doubter must have no head above the best chain** | Chosen. Whoever acknowledged a write under the ruling, and is not back at an older memo, doubts and has such a head. It costs one case: three wiped, of which one also lost power, now refuse |
 
-What remains needs *every* member of a quorum back on a machine from before the ruling. To the absent members that is, message for message, a majority that was wiped in place, which must recover.
+On empty disks, what remains needs *every* member of a quorum back on a machine from before the ruling. To the absent members that is, message for message, a majority that was wiped in place, which must recover.
 We had called it a bug that only never lending could close. But never lending would not close it either: the same old machines, with their disks *not* wiped, are the old majority, which no
 forced reconfiguration can stop ([rulings.md](rulings.md)). So it is that limit, and `caulk recover` now prints it.

@@ -107,11 +107,14 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
     if !plan.absent.is_empty() {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", named(plan.absent)));
-        let text = "With those who are absent, a majority of them could go on with the old history.";
-        say("Keep off", format!("Any machine that a member has left. {text}"));
     }
     if !plan.moved.is_empty() {
-        say("Moved", format!("{}: the old machine is never counted again.", named(plan.moved)));
+        let text = "no member that has the ruling counts the old machine again.";
+        say("Moved", format!("{}: {text}", named(plan.moved)));
+    }
+    if !plan.absent.is_empty() || !plan.moved.is_empty() {
+        let text = "If those and the absent make a majority, they could go on with the old history.";
+        say("Keep off", format!("Any machine that a member has left. {text}"));
     }
     let text = "and all before it is compacted, so watchers and caches start afresh.";
     say("Revision", format!("Jumps to {} or more, {text}", plan.first_revision().0));
