@@ -66,6 +66,17 @@ judge allows one history for each era, and so sees nothing wrong in that. The fi
 through every promise: with the other three damaged, the same happened. So a fence now records all permits. They go to every copy, they bar that row of R5, and
 their ageing is the wait, which is needed only when two are absent.
 
+**Two rulings that know nothing of each other.** n1 and n2 take one; n1 goes off, n2 is wiped, and takes another with n3. We had thought that the later would prevail,
+by its nonce. But the term comes first, and n3's may be lower. So n1 came back, and everything written since the second ruling was set aside, unreported.
+
+| | |
+|---|---|
+| Take the era's term from the clock | One wrong clock uses up the terms, and two rulings in one night still tie |
+| Order eras by time | An entry's era is told by its term, everywhere |
+| **Halt** | Chosen. A node that has entries of its era does not submit to an earlier ruling, and the next `recover` keeps the later history. It trusts the operators' clocks to order the two |
+
+If the later does outrank the earlier, and their terms are close, the returning member's commits pass for the new era's. That too ends in a halt, for two histories.
+
 The same reader found that a dead branch which reached *past* the start of the named history was dropped whole, with the commits before its fork. Those are now kept.
 
 **Given up.** If replaced machines live on, out of reach, and make a majority with the absent members, they can continue the old history. We had written that this takes

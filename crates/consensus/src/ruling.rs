@@ -56,6 +56,14 @@ impl Testimony {
         self.inventory.brought.contains(&at)
     }
 
+    /// Its ruling, if it knows of an entry that was written under that.
+    pub(crate) fn ruling_in_use(&self) -> Option<&Ruling> {
+        let named = [self.chain.end(), self.answer.commit];
+        let newest =
+            self.answer.intact().map(|run| run.last).chain(named).map(|entry| entry.reign.term).max();
+        self.ruling.as_ref().filter(|ruling| newest >= Some(ruling.era.term))
+    }
+
     /// Whether this member knows that `member`'s seat is at another address.
     pub fn seats_elsewhere(&self, member: Member, address: &str) -> bool {
         let mut seats = Seats::default();
@@ -83,8 +91,11 @@ pub struct Salvage {
 }
 
 /// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
-pub fn next_era(testimonies: &PerMember<Option<Testimony>>, nonce: u64) -> Reign {
-    let term = testimonies.0.iter().flatten().map(|testimony| testimony.term).max().unwrap_or_default();
+pub fn next_era(testimonies: &PerMember<Option<Testimony>>, time: u64) -> Reign {
+    let all = || testimonies.0.iter().flatten();
+    let term = all().map(|testimony| testimony.term).max().unwrap_or_default();
+    let known = all().filter_map(|testimony| testimony.ruling.as_ref());
+    let nonce = known.map(|ruling| ruling.era.nonce.saturating_add(1)).fold(time, u64::max);
     Reign { term: Term(term.0.saturating_add(TERM_JUMP)), nonce }
 }
 
@@ -100,7 +111,7 @@ pub fn salvage(
     let held = remains.runs.clone();
     remains.drop_dead_branches();
     let (base, is_on_disk) = remains.best_base();
-    let trims = all().map(|testimony| testimony.answer.trim).filter(|trim| remains.admits(*trim));
+    let trims = remains.testimonies.iter().map(|t| t.answer.trim).filter(|trim| remains.admits(*trim));
     let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(Identity::GENESIS);
     let chain = remains.longest_chain_through(base, old_trim);
     let (end, trim) = (chain.end(), if chain.contains(old_trim) { old_trim } else { chain.start() });
@@ -112,10 +123,10 @@ pub fn salvage(
     let written = discarded_to.unwrap_or_default().max(end.index).0;
     let known = held.iter().map(|run| Head::of(run.last)).fold(Head::of(end), Head::max);
     let unbounded = |member: &Member| testimonies[*member].as_ref().is_none_or(|t| t.answer.head > known);
-    let earlier = remains.before.map_or(0, |ruling| ruling.ceiling);
+    let earlier = all().filter_map(|t| Some(t.ruling.as_ref()?.ceiling)).max().unwrap_or(0);
     Salvage {
         discarded_to,
-        supplanted: remains.commits_supplanted_by(&chain),
+        supplanted: remains.commits_supplanted_by(&chain, all()),
         open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
@@ -138,7 +149,12 @@ struct Remains<'a> {
 }
 
 impl<'a> Remains<'a> {
-    fn new(testimonies: Vec<&'a Testimony>) -> Remains<'a> {
+    fn new(mut testimonies: Vec<&'a Testimony>) -> Remains<'a> {
+        // Of two rulings that knew nothing of each other, the later gave up what was written under the earlier.
+        let in_use = testimonies.iter().filter_map(|testimony| testimony.ruling_in_use());
+        if let Some(latest) = in_use.max_by_key(|ruling| ruling.era.nonce) {
+            testimonies.retain(|t| t.ruling.as_ref().is_none_or(|ruling| !ruling.outranks_later(latest)));
+        }
         let before = testimonies.iter().filter_map(|t| t.ruling.as_ref()).max_by_key(|ruling| ruling.era);
         let held = testimonies.iter().flat_map(|testimony| testimony.answer.intact());
         let runs = held.filter_map(|run| before.map_or(Some(*run), |r| r.admitted_part(run))).collect();
@@ -199,8 +215,12 @@ impl<'a> Remains<'a> {
         }
     }
 
-    fn commits_supplanted_by(&self, kept: &Chain) -> Option<(Index, Index)> {
-        let supplanted = self.testimonies.iter().filter_map(|Testimony { chain, answer, .. }| {
+    fn commits_supplanted_by(
+        &self,
+        kept: &Chain,
+        all: impl Iterator<Item = &'a Testimony>,
+    ) -> Option<(Index, Index)> {
+        let supplanted = all.filter_map(|Testimony { chain, answer, .. }| {
             let fork = chain.shared(kept).filter(|&fork| fork != kept.end())?;
             let is_past_fork = chain.contains(answer.commit) && fork.end < answer.commit.end;
             (is_past_fork && self.admits(answer.commit))

@@ -90,7 +90,7 @@ impl Consensus {
     pub(super) fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
         match &message.body {
             Body::Note(Note::Ruling(Some(ruling))) if ruling.era > self.era() => {
-                self.submit_to((**ruling).clone())
+                self.on_higher_ruling(ruling, message.term)
             }
             Body::Note(Note::Ruling(_)) if message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
@@ -108,6 +108,17 @@ impl Consensus {
             }
         }
         false
+    }
+
+    /// Nobody has accepted the loss of what was written under a ruling that came after this one.
+    fn on_higher_ruling(&mut self, ruling: &Ruling, term: Term) {
+        if self.testimony(None).ruling_in_use().is_some_and(|own| ruling.outranks_later(own)) {
+            self.halt(Halt::Diverged(self.log.commit().index));
+            // The next ruling must outrank both.
+            self.raise_term(term);
+        } else {
+            self.submit_to(ruling.clone());
+        }
     }
 
     /// Gives up what a newer ruling leaves out. A node that has run, fenced, since before the ruling was made

@@ -112,7 +112,7 @@ pub struct Plan {
 
 impl Plan {
     /// From the answers to `Ask`. `nonce` should be the time: of two rulings that know nothing of each other,
-    /// the later then prevails.
+    /// the earlier then never undoes what was written under the later.
     pub fn new(statements: &[Statement], nonce: u64) -> Result<Plan, RecoverError> {
         let plan = Plan::for_era(statements, consensus::next_era(&testimonies(statements), nonce))?;
         let count = |outlook| statements.iter().filter(|statement| statement.outlook == outlook).count();
