@@ -64,7 +64,7 @@ seeds, and the nine rare ones of the long run at 64ab23f, replayed there. Two of
 power just after the ruling. It forgot its fence, the two vouched for it (R5), and the three took writes that the ruling later set aside. The simulator's
 judge allows one history for each era, and so sees nothing wrong in that. The first cure, waiting W after the fence, left the copy of the metadata that rests
 through every promise: with the other three damaged, the same happened. So a fence now records all permits. They go to every copy, they bar that row of R5, and
-their ageing is the wait, which is needed only when two are absent.
+their ageing is the wait, which is needed only when two machines miss the ruling.
 
 **Two rulings that know nothing of each other.** n1 and n2 take one; n1 goes off, n2 is wiped, and takes another with n3. We had thought that the later would prevail,
 by its nonce. But the term comes first, and n3's may be lower. So n1 came back, and everything written since the second ruling was set aside, unreported.

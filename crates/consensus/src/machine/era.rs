@@ -16,6 +16,7 @@ impl Consensus {
     }
 
     pub fn testimony(&self, applied: Option<Identity>) -> Testimony {
+        let is_aged = |trio| self.permits.is_aged(trio, self.now);
         Testimony {
             term: self.term,
             ruling: self.ruling.clone(),
@@ -23,7 +24,7 @@ impl Consensus {
             chain: self.log.chain().clone(),
             applied,
             fenced_for: self.fenced_for,
-            may_forget_fence: self.permits.held().iter().any(|trio| !self.permits.is_aged(trio, self.now)),
+            may_forget_fence: self.config.has_trios() && !self.permits.held().iter().all(is_aged),
             inventory: self.inventory.clone(),
         }
     }

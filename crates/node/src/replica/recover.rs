@@ -187,15 +187,17 @@ impl Plan {
         });
         let salvage = consensus::salvage(&testimonies(statements), &addresses, era);
         let (absent, heard) = (everyone.except(present), Vec::from_iter(testified().map(|(_, t)| t)));
-        // Two who are absent could vouch for a member that forgot its fence (R5), and go on with it.
-        let must_age = absent.len() >= 2 && heard.iter().any(|testimony| testimony.may_forget_fence);
+        let moved: Members = moved.map(|(member, _)| *member).collect();
+        // Two machines that miss the ruling could vouch for a member that forgot its fence (R5), and go on with it.
+        let must_age =
+            absent.len() + moved.len() >= 2 && heard.iter().any(|testimony| testimony.may_forget_fence);
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
             foreseen: salvage.ruling.chain.end().rank(),
             search: next_search(&heard, &salvage).or(must_age.then_some(RecoverStep::Ask)),
             salvage,
             absent,
-            moved: moved.map(|(member, _)| *member).collect(),
+            moved,
         })
     }
 }
