@@ -15,6 +15,8 @@ use std::fmt;
 
 /// How many clusters' stories a terminal is told.
 const STORIES: usize = 5;
+/// How many times its usual a bystander's p99 may be while the others recover.
+const MOST_RISE: f64 = 2.0;
 
 type Time = fn(&Verdict) -> Option<f64>;
 type Bytes = fn(&Traffic) -> u64;
@@ -40,6 +42,37 @@ const LINK: [(&str, Bytes); 3] = [
 struct Bystander {
     usual_p99_ms: f64,
     meanwhile: Window,
+}
+
+impl Bystander {
+    /// A call that failed has no latency, and must not pass for a fast one.
+    fn rise(&self) -> f64 {
+        if self.meanwhile.failed_calls > 0 {
+            f64::INFINITY
+        } else {
+            self.meanwhile.p99_ms / self.usual_p99_ms
+        }
+    }
+
+    fn was_spared(&self) -> bool {
+        self.rise() <= MOST_RISE
+    }
+}
+
+impl fmt::Display for Bystander {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Bystander { usual_p99_ms, meanwhile } = self;
+        writeln!(
+            f,
+            "the bystander's usual p99 is {usual_p99_ms:.2} ms. While the others recover:\n{meanwhile}"
+        )?;
+        let (times, verdict) =
+            (meanwhile.p99_ms / usual_p99_ms, if self.was_spared() { "met" } else { "MISSED" });
+        write!(
+            f,
+            "that is {times:.2} times its usual. The limit of {MOST_RISE} times, with no failed call, is {verdict}"
+        )
+    }
 }
 
 /// A cluster that should have reached a milestone and did not counts with the whole time that it was watched.
@@ -110,7 +143,6 @@ impl Report {
         let bystander = clients.filter_map(|client| {
             Some(Bystander { usual_p99_ms: client.usual_p99_ms, meanwhile: client.meanwhile.clone()? })
         });
-        let rise = |one: &Bystander| one.meanwhile.p99_ms / one.usual_p99_ms;
         Ok(Report {
             clusters: plan.clusters,
             outages: completed,
@@ -127,7 +159,7 @@ impl Report {
                 + count(Outcome::WroteInTheDark)
                 + count(Outcome::UnreportedLoss),
             checks: all_checks(&outages),
-            bystander: bystander.max_by(|a, b| rise(a).total_cmp(&rise(b))),
+            bystander: bystander.max_by(|a, b| a.rise().total_cmp(&b.rise())),
             problems: outages.iter().flat_map(|outage| outage.problems.clone()).collect(),
             plan,
             verdicts,
@@ -227,11 +259,7 @@ impl Report {
             ),
             self.checks.to_string(),
         ];
-        lines.extend(self.bystander.as_ref().map(|Bystander { usual_p99_ms, meanwhile }| {
-            format!(
-                "the bystander's usual p99 is {usual_p99_ms:.2} ms. While the others recover:\n{meanwhile}"
-            )
-        }));
+        lines.extend(self.bystander.as_ref().map(Bystander::to_string));
         lines.extend(self.problems.iter().cloned());
         lines
     }
@@ -309,8 +337,25 @@ impl fmt::Display for Report {
 
 impl Findings for Report {
     fn held(&self) -> bool {
-        // The naive way is measured to show that it is too slow.
-        let in_time = self.plan.naive || self.slowest_first_write_s <= PROMISED_RECOVERY.as_secs_f64();
-        in_time && self.checks.held() && self.needless_refusals + self.violations + self.problems.len() == 0
+        let in_limits = self.slowest_first_write_s <= PROMISED_RECOVERY.as_secs_f64()
+            && self.bystander.as_ref().is_none_or(Bystander::was_spared);
+        // The naive way is measured to show that it misses them.
+        (in_limits || self.plan.naive)
+            && self.checks.held()
+            && self.needless_refusals + self.violations + self.problems.len() == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bystander_may_take_twice_as_long_and_must_not_fail() {
+        let spared = |p99_ms, failed_calls| {
+            let meanwhile = Window { p99_ms, failed_calls, ..Window::default() };
+            Bystander { usual_p99_ms: 10.0, meanwhile }.was_spared()
+        };
+        assert_eq!([spared(20.0, 0), spared(20.1, 0), spared(10.0, 1)], [true, false, false]);
     }
 }
