@@ -77,8 +77,9 @@ fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<(
 
 #[test]
 fn one_returning_node_that_lacks_three_segments_is_enough() -> Result<()> {
-    let report =
-        lab("rack-outage --clusters 2 --log-size 8MB --rate 100 --worst-case --bystander --patience 60s")?;
+    let report = lab(
+        "rack-outage --clusters 2 --log-size 8MB --rate 100 --worst-case --bystander --bystander-limit 0 --patience 60s",
+    )?;
     assert_eq!(
         [&report["lost_writes"], &report["needless_refusals"], &report["correct_refusals"]],
         [0, 0, 0]

@@ -51,6 +51,10 @@ pub struct Plan {
     /// shares, so the returning nodes can draw on more than their own
     #[arg(long)]
     pub bystander: bool,
+    /// The drill fails if the bystander's p99 is over this many times its usual, or a call of its fails. 0: it
+    /// is only measured
+    #[arg(long, value_name = "TIMES", default_value_t = 2)]
+    pub bystander_limit: u8,
     /// Clusters that lose every copy of an entry in the last outage [default: a few, from 50 clusters on]
     #[arg(long)]
     doomed: Option<usize>,

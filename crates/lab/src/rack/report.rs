@@ -15,8 +15,6 @@ use std::fmt;
 
 /// How many clusters' stories a terminal is told.
 const STORIES: usize = 5;
-/// How many times its usual a bystander's p99 may be while the others recover.
-const MOST_RISE: f64 = 2.0;
 
 type Time = fn(&Verdict) -> Option<f64>;
 type Bytes = fn(&Traffic) -> u64;
@@ -42,6 +40,8 @@ const LINK: [(&str, Bytes); 3] = [
 struct Bystander {
     usual_p99_ms: f64,
     meanwhile: Window,
+    /// In times its usual p99. Zero is none.
+    limit: u8,
 }
 
 impl Bystander {
@@ -55,23 +55,22 @@ impl Bystander {
     }
 
     fn was_spared(&self) -> bool {
-        self.rise() <= MOST_RISE
+        self.limit == 0 || self.rise() <= self.limit.into()
     }
 }
 
 impl fmt::Display for Bystander {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Bystander { usual_p99_ms, meanwhile } = self;
-        writeln!(
-            f,
-            "the bystander's usual p99 is {usual_p99_ms:.2} ms. While the others recover:\n{meanwhile}"
-        )?;
-        let (times, verdict) =
-            (meanwhile.p99_ms / usual_p99_ms, if self.was_spared() { "met" } else { "MISSED" });
-        write!(
-            f,
-            "that is {times:.2} times its usual. The limit of {MOST_RISE} times, with no failed call, is {verdict}"
-        )
+        let Bystander { usual_p99_ms, meanwhile, limit } = self;
+        let times = meanwhile.p99_ms / usual_p99_ms;
+        write!(f, "the bystander's usual p99 is {usual_p99_ms:.2} ms, and {times:.2} times that ")?;
+        write!(f, "while the others recover:\n{meanwhile}")?;
+        let verdict = if self.was_spared() { "met" } else { "MISSED" };
+        if *limit > 0 {
+            write!(f, "\nits limit, of {limit} times and no failed call, is {verdict}")
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -141,7 +140,11 @@ impl Report {
         };
         let clients = outages.iter().flat_map(|outage| &outage.clients);
         let bystander = clients.filter_map(|client| {
-            Some(Bystander { usual_p99_ms: client.usual_p99_ms, meanwhile: client.meanwhile.clone()? })
+            Some(Bystander {
+                usual_p99_ms: client.usual_p99_ms,
+                meanwhile: client.meanwhile.clone()?,
+                limit: plan.bystander_limit,
+            })
         });
         Ok(Report {
             clusters: plan.clusters,
@@ -354,7 +357,7 @@ mod tests {
     fn a_bystander_may_take_twice_as_long_and_must_not_fail() {
         let spared = |p99_ms, failed_calls| {
             let meanwhile = Window { p99_ms, failed_calls, ..Window::default() };
-            Bystander { usual_p99_ms: 10.0, meanwhile }.was_spared()
+            Bystander { usual_p99_ms: 10.0, meanwhile, limit: 2 }.was_spared()
         };
         assert_eq!([spared(20.0, 0), spared(20.1, 0), spared(10.0, 1)], [true, false, false]);
     }
