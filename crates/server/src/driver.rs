@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::task::{LocalSet, yield_now};
 
-/// How long a start may wait for the budget, to verify more than it must.
-const VERIFY_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a start may wait for the budget.
+const START_PATIENCE: Duration = Duration::from_millis(500);
 /// The node steps at least this often, so that a longer silence shows that it is stuck.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// After a longer step, the node must hear its peers before it looks at the time again.
@@ -41,7 +41,7 @@ impl Launch {
     /// Opens the node and drives it on the calling thread, until it is told to stop.
     pub fn run(self, runtime: &Runtime, understudy: &Understudy) -> Result<()> {
         let Launch { config, machine, budget, greeter, ports, handle } = self;
-        let node = Node::open(config, machine, &mut budget.brief_claim(VERIFY_PATIENCE))?;
+        let node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
         // These stay on this thread, whichever drives the runtime.
         let mut link_tasks = LocalSet::new();
         let _context = (runtime.enter(), link_tasks.enter());

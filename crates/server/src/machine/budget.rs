@@ -4,10 +4,11 @@
 //! bytes locks it for a moment, takes a ticket, and sleeps until its turn. Whatever else a node moves on its
 //! disk is put down to its clients.
 
-use super::ledger::{Ledger, class_of};
+use super::ledger::{Ledger, STARTING, class_of};
 use super::{Monotonic, RunDir};
 use crate::meters::{Meters, priority_class};
 use caulk_node::{Clock, Pace, Priority};
+use parking_lot::Mutex;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Named for the ledger's layout, since a run directory outlasts an upgrade.
-const FILE_NAME: &str = "budget-2";
+const FILE_NAME: &str = "budget-3";
 /// More than any ledger needs, and less than a page, so that a killed process cannot tear one.
 const FILE_BYTES: usize = 512;
 /// A sleeper looks again this often, in case the run directory was emptied.
@@ -38,23 +39,53 @@ pub(crate) struct Budget {
     bytes_per_second: u64,
     /// What the disk has moved and the ledger has not been told of. Negative while jobs have paid ahead.
     unpaid: Arc<AtomicI64>,
+    /// Set while the node opens its files: until when its reads will wait for their turns.
+    starting_until: Arc<Mutex<Option<Instant>>>,
     meters: Arc<Meters>,
 }
 
 impl Budget {
     pub fn new(run_dir: RunDir, bytes_per_second: u64, meters: Arc<Meters>) -> Budget {
-        Budget { run_dir, bytes_per_second, unpaid: Arc::default(), meters }
+        Budget { run_dir, bytes_per_second, unpaid: Arc::default(), starting_until: Arc::default(), meters }
+    }
+
+    /// Runs a node's start, whose reads take turns as the most urgent work. A whole rack starts at once, and would
+    /// otherwise put a read from every node in front of each write of a healthy neighbour. Nothing waits beyond
+    /// `patience` from now, and `open` is given a claim for optional work.
+    pub fn start<T>(&self, patience: Duration, open: impl FnOnce(&mut dyn Pace) -> T) -> T {
+        let mut optional = self.brief_claim(patience);
+        *self.starting_until.lock() = optional.give_up;
+        let opened = open(&mut optional);
+        *self.starting_until.lock() = None;
+        opened
+    }
+
+    /// The disk is about to read these bytes.
+    pub fn note_read(&self, bytes: usize) {
+        let give_up = *self.starting_until.lock();
+        let patience = give_up.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()));
+        if patience.is_zero() || self.bytes_per_second == 0 {
+            self.note_moved(bytes);
+        } else if self.add_unpaid(bytes) {
+            // However low the budget, a start leaves no debt that outlasts its own patience.
+            self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up);
+        }
     }
 
     /// The disk has moved these bytes, for anyone. This never waits, not even for the ledger's lock.
     pub fn note_moved(&self, bytes: usize) {
-        let unpaid = self.unpaid.fetch_add(bytes as i64, Relaxed) + bytes as i64;
-        if unpaid >= PORTION_BYTES && self.bytes_per_second > 0 {
-            self.try_ledger(1, |ledger| {
-                let portion = self.unpaid.fetch_min(0, Relaxed).max(0);
-                ledger.charge_clients(self.cost(portion as u64));
-            });
+        if self.add_unpaid(bytes) && self.bytes_per_second > 0 {
+            self.try_ledger(1, |ledger| ledger.charge_clients(self.take_unpaid()));
         }
+    }
+
+    /// Returns whether a whole portion is now unpaid.
+    fn add_unpaid(&self, bytes: usize) -> bool {
+        self.unpaid.fetch_add(bytes as i64, Relaxed) + bytes as i64 >= PORTION_BYTES
+    }
+
+    fn take_unpaid(&self) -> Duration {
+        self.cost(self.unpaid.fetch_min(0, Relaxed).max(0) as u64)
     }
 
     /// One mistyped rate must not put a whole machine in debt for days.
@@ -73,7 +104,7 @@ impl Budget {
     }
 
     /// For optional work: no `spend` waits beyond `patience` from now.
-    pub fn brief_claim(&self, patience: Duration) -> Claim<'_> {
+    fn brief_claim(&self, patience: Duration) -> Claim<'_> {
         Claim { give_up: Some(Instant::now() + patience), ..self.claim(Priority::Scrub) }
     }
 
@@ -222,6 +253,22 @@ mod tests {
         let budget = budget(&folder, 1000);
         let mut claim = budget.brief_claim(Duration::from_secs(60));
         assert!(claim.allows(1000) && !claim.allows(60_000));
+    }
+
+    #[test]
+    fn a_starts_reads_take_turns_for_no_longer_than_its_patience() {
+        let folder = tempfile::tempdir().unwrap();
+        let read = |budget: &Budget| (0..6).for_each(|_| budget.note_read(PORTION_BYTES as usize));
+        let (brisk, began) = (budget(&folder, 100 * PORTION_BYTES as u64), Instant::now());
+        brisk.start(Duration::from_secs(60), |_| read(&brisk));
+        assert!(began.elapsed() >= Duration::from_millis(40));
+        // Each read would cost a minute.
+        let (slow, patience) = (budget(&folder, 1), Duration::from_millis(10));
+        slow.start(patience, |_| read(&slow));
+        read(&slow);
+        assert!(
+            slow.with_ledger(|ledger| ledger.wait(ledger.next_ticket(STARTING))).unwrap() < 10 * patience
+        );
     }
 
     #[test]

@@ -11,11 +11,14 @@
 use caulk_node::{Priority, Time};
 use std::time::Duration;
 
+/// What a node must read before it says a word. It is little, and all its other work waits for it.
+pub(super) const STARTING: usize = 0;
+const QUORUM: usize = STARTING + 1;
 /// Work for a quorum is ranked by what its node lacks: under 1 MiB, under 2 MiB, and so on to 1 GiB and over.
 const QUORUM_CLASSES: usize = 12;
 /// The last of those is also for loading the state, which no election waits for.
-const LOADING: usize = QUORUM_CLASSES - 1;
-const REPAIR: usize = QUORUM_CLASSES;
+const LOADING: usize = REPAIR - 1;
+const REPAIR: usize = QUORUM + QUORUM_CLASSES;
 /// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
 /// over. The first of these classes is that of repair, so that a stumble is soon made up.
 const FOLLOWER_CLASSES: usize = 6;
@@ -35,7 +38,7 @@ const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 pub(super) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
         Priority::Batch | Priority::Client => None,
-        Priority::Quorum { lacking_bytes } => Some(rank(lacking_bytes >> 20, QUORUM_CLASSES)),
+        Priority::Quorum { lacking_bytes } => Some(QUORUM + rank(lacking_bytes >> 20, QUORUM_CLASSES)),
         Priority::Repair => Some(REPAIR),
         Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),
         Priority::Checkpoint => Some(CHECKPOINT),
@@ -82,7 +85,7 @@ impl Ledger {
     pub fn advance(&mut self, now: Time) {
         let now = now.as_nanos() as u64;
         let passed = now.saturating_sub(std::mem::replace(&mut self.at, now));
-        let for_quorum: u64 = (0..LOADING).map(|class| self.backlog(class)).sum();
+        let for_quorum: u64 = (QUORUM..LOADING).map(|class| self.backlog(class)).sum();
         if for_quorum > 0 {
             self.kept_until = now - passed + for_quorum.min(passed) + KEPT_FOR_QUORUM.as_nanos() as u64;
         }
@@ -216,7 +219,7 @@ mod tests {
     #[test]
     fn a_quorums_turn_is_kept_between_its_slices_and_no_longer() {
         let mut ledger = Ledger::default();
-        ledger.enqueue(0, SLICE);
+        ledger.enqueue(QUORUM, SLICE);
         ledger.enqueue(REPAIR, 20 * SLICE);
         let ticket = ledger.next_ticket(REPAIR);
         ledger.advance(KEPT_FOR_QUORUM / 2);

@@ -64,7 +64,7 @@ impl Disk for MeteredDisk {
 
 impl File for MeteredFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
-        self.budget.note_moved(into.len());
+        self.budget.note_read(into.len());
         self.file.read(offset, into).inspect(|&bytes| self.meters.disk_read_bytes.add(bytes as u64))
     }
 
