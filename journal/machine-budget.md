@@ -25,6 +25,7 @@ or be paused at any moment.
   wasted on a cluster that is down. Now whatever a node's disk moves that no job paid for is entered as its clients', afterwards and without
   waiting, and served first. The default is 900 MB/s. Clients are served three quarters at most, so a budget set too low cannot stop a repair.
   Yielding when syncs get slow was rejected on paper: by then the neighbour's p99 has already risen.
+- What a node reads as it starts takes turns too, above all other recovery and for at most half a second: [a rack's starts filled the disk's queue](the-neighbour.md).
 - Scrubbing pays double, so that it takes half of what is left and the disk's queue stays short.
 
 **Measured**, before clients were counted, with `caulk dev -- --recovery-budget RATE`, five nodes with 152 MB of log each, one run each, on a busy
