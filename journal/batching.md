@@ -33,5 +33,35 @@ eight intervals. It could not have been committed before that one anyway.
 | Writes a second from 16, 100 and 1,000 clients that wait for each answer, one run | 6,000, 19,300, 48,600 | 6,000, 19,200, 51,000 |
 
 It is kept because crowded machines are the usual case; alone it costs about 0.1 ms. The first trial among 45 nodes, at 500 writes a second,
-halved the p99, and its repeat showed only 28 against 22 ms. Followers far from the leader were not measured: there it should add up to a round trip,
-and never more than the eight intervals.
+halved the p99, and its repeat showed only 28 against 22 ms.
+
+## Across a network
+
+On five machines the p99 was only 1.6 times better than etcd's, and we blamed that wait: with a round trip in each commit, a write pays for
+half of the batch before and then for its own. So batches that **overlap**, none waiting for a commit, were built (43ab4de). The rules took turns by the clock, every
+half second within one run of 15 to 28 s, without LTO. All but the last row are from one virtual machine of 8 cores, where a proxy held back what the
+peers sent. The rate is 8,000 writes a second; p50 and p99 in ms.
+
+| | Wait for the commit | Overlap (43ab4de) | **By distance** (3ab852a) |
+|---|---|---|---|
+| Loopback | 2.22, 3.74 | 2.30, 4.56 | 2.19, 3.74 |
+| Every sync 2 ms slower | 11.8, 20.4 | 13.6, 22.7 | 11.7, 19.3 |
+| 45 nodes, 1,000 writes a second a cluster | 11.0, 44.0 | 15.1, 46.8 | 11.8, 42.1 |
+| 1 ms added to a round trip | 6.47, 9.36 | 5.81, 9.33 | 5.71, 8.77 |
+| 4 ms | 14.5, 19.4 | 11.7, 15.1 | 11.7, 14.6 |
+| 20 ms | 47.2, 52.6 | 43.8, 47.7 | 43.7, 46.7 |
+| Five machines of 3 cores | 10.2, 19.5 | 8.97, 20.2 | 8.99, 19.7, with the rule for far followers forced |
+
+Each wins somewhere, so the leader finds out where it is. Followers are *far* if the quickest of 64 commits took over two intervals, and over four times
+its own quickest sync; a small batch then waits one interval, not eight. A queue is empty now and then, and a distance never is. The verdict was right for all
+batches in the rows from one machine, but for a tenth among the 45 nodes. Far away it costs batches: 13 requests share one, where 26 to 69 did.
+
+| Also tried | |
+|---|---|
+| Always wait one interval at most | As good when far, but a p50 of 20.2 against 16.2 among 45 nodes, and 16.1 against 13.9 with the slow sync |
+| Wait at most four times the leader's own sync | Nothing gained on five machines: 10.3 against 10.2 |
+| Far, if every commit takes an interval more than two syncs | It took the slow disk for a distance: 16.1 against 13.9 |
+| Not waiting at all when far | No quicker than one interval, with a third more batches |
+
+**Wrong guess:** that this wait was why the lead goes on five machines. It was an eighth of the p50 there, and none of the p99. A commit took 3.5 ms either way,
+and a write through a follower makes two more round trips, as in etcd.

@@ -54,7 +54,21 @@ batch belonged in one step of the node: the simulator's oracle lost sight of ent
 
 With LTO on a quiet host, 3668ec2 had a p50 of 2.45 ms and a p99 of 4.42, where 02f2e74 had 2.72 and 4.7 on another such machine. That is less than the switches
 showed, and **the p99 is still only 7 times better than etcd's.** CPU for a write was 298 µs against 278; the further steps may be why, but that was not measured apart.
-All of the above is on loopback. Across a network, where a turn holds a round trip, overlapping may well win, and was not tried.
+All of the above is on loopback. Across a network overlapping wins, and [there it is used](batching.md#across-a-network).
+
+**What the slowest 1% are near.** One run of 90 s at 3ab852a on 8 cores, without LTO, and with a log of 300 MB, which makes checkpoints and removals frequent:
+
+| While any node is at | Share of all writes | Of the slowest 1% | p99 meanwhile, ms |
+|---|---|---|---|
+| Removing a file | 8% | 42% | 5.21 |
+| A fill | 22% | 48% | 4.60 |
+| A checkpoint | 33% | 54% | 4.42 |
+| Scrubbing | 3% | 4% | 4.28 |
+| A compaction (50 ms from its call) | 0.5% | 0.3% | 3.98 |
+| None of these | 45% | | **3.59**, against 4.17 in all |
+
+So with no background work at all the p99 would fall by a seventh, and it must fall by 30%. Removing in steps of 256 kB was tried again, in turns of 9 s:
+4.98 ms without and 4.92 with, and 5.30 with the fill in writes of 64 kB as well. Neither was kept.
 
 The wait for a batch is up to 1.5 ms because a block of 4 kB takes 1 ms to fill, and padding is written twice on five disks
 ([disk-bytes.md](disk-bytes.md)). So the p99 can be traded for disk bytes, and we found no way to cut both. Sending before the leader's own
