@@ -33,7 +33,7 @@ The two old misses were on other machines and were not traced, so that they had 
 
 So the start no longer touches the neighbour, and the figure over 30 s hardly moved: fills set it. Longer pauses showed no gain, and were dropped. The quorum's class was wrong
 on paper: it keeps lesser work out for 200 ms after each slice, and so would keep a small log from being verified at its start. The price is a start of about 0.5 s under the cap, not 0.4.
-The worst case took 4.04, 4.17 and 5.24 s before and 4.80, 3.56 and 4.80 s after (300 MB, on the busy machine).
+The worst case took 4.04, 4.17 and 5.24 s before and 4.80, 3.56 and 4.80 s after (300 MB, on the busy machine). Five outages with the standard damage had a median of 1.43 s and a slowest of 2.43 before, and 1.38 and 2.27 after.
 
 *Not done:* reusing trimmed segments, which would end the fills, and slowing recovery when the device itself is slow. The budget knows only the rate that it was told, and not other programs' use of the disk.
 
