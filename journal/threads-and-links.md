@@ -45,3 +45,21 @@ client's writes through a follower (`caulk dev`, a put after each answer):
 
 A dead leader's last messages can be read *after* its other connection was seen to close, and would make a follower
 believe in it again. So the hint is repeated when the inbound connection ends.
+
+## Clients' traffic crowded out the log
+
+On two cores, the test of overload failed: a follower's watchers made no progress for 10 s. It was offered ten times what its links carry, and `/status` showed that it got no entries for
+seconds on end. Forwarded requests and their answers waited in the same queue as appends and acknowledgements.
+
+Our first guess was that its acknowledgements were stuck behind its own forwarded writes. That was a part. The larger one ran the other way: a follower that lags sends its reads to the
+leader, and their answers then kept the entries from it, so that it lagged more. Each row is 27 runs of that test, three at a time on two cores of a busy machine.
+
+| | Watches that the follower closed as stuck | Longest stall of its watchers after the load |
+|---|---|---|
+| One queue | 25 | 6.1 s |
+| A follower forwards at most 8 MB without an answer | 5 | 6.6 s |
+| and refuses what has waited half its time (da4a164) | 8 | 6.7 s |
+| **At most 1 MB of parcels in each write to the socket; the log's messages pass the rest** (`peer/queue.rs`) | 0 | under 1 s |
+| All three | 0 | under 1 s |
+
+So the window went again. A third connection would also spare the log the kernel's buffers, but an acknowledgement and a parcel now leave in one call, and would take two.

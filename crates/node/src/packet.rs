@@ -35,26 +35,36 @@ pub struct Outgoing(Form);
 
 enum Form {
     Encoded(Bytes),
+    Parcel(Bytes),
     Laden(Packet),
 }
 
 impl Outgoing {
     pub(crate) fn new(packet: Packet) -> Outgoing {
-        let is_laden = matches!(&packet, Packet::Consensus { message, .. } if message.batch().is_some());
-        Outgoing(if is_laden { Form::Laden(packet) } else { Form::Encoded(packet.encode()) })
+        Outgoing(match &packet {
+            Packet::Consensus { message, .. } if message.batch().is_some() => Form::Laden(packet),
+            Packet::Parcel { .. } => Form::Parcel(packet.encode()),
+            _ => Form::Encoded(packet.encode()),
+        })
+    }
+
+    /// Whether it carries clients' requests or their answers. There can be any amount of those, so they must not
+    /// keep the log from moving.
+    pub fn is_parcel(&self) -> bool {
+        matches!(self.0, Form::Parcel(_))
     }
 
     /// About how long it will be.
     pub fn size(&self) -> usize {
         match &self.0 {
-            Form::Encoded(bytes) => bytes.len(),
+            Form::Encoded(bytes) | Form::Parcel(bytes) => bytes.len(),
             Form::Laden(packet) => packet.size(),
         }
     }
 
     pub fn into_bytes(self) -> Bytes {
         match self.0 {
-            Form::Encoded(bytes) => bytes,
+            Form::Encoded(bytes) | Form::Parcel(bytes) => bytes,
             Form::Laden(packet) => packet.encode(),
         }
     }

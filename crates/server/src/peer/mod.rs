@@ -8,6 +8,7 @@ pub(crate) mod frame;
 mod handshake;
 mod inbound;
 mod outbound;
+mod queue;
 #[cfg(test)]
 mod tests;
 

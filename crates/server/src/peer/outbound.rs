@@ -1,6 +1,7 @@
-//! Connections that this node dials and sends on, and the queues in front of them.
+//! Connections that this node dials and sends on.
 
 use super::handshake::Lane;
+use super::queue::Queue;
 use super::{Links, PATIENCE, frame};
 use crate::net::{self, Stream};
 use caulk_node::{Member, Outgoing};
@@ -11,10 +12,6 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 
-/// A queue that holds this much drops what comes next. The node's own flow control stays well below it.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// What a queued message costs beyond its bytes.
-const OVERHEAD_BYTES: usize = 64;
 /// To copy, hash and write this much takes longer than to wake another thread for it.
 const ASIDE_BYTES: usize = 128 << 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -26,8 +23,7 @@ type Writer = WriteHalf<Box<dyn Stream>>;
 /// One lane to one peer.
 #[derive(Default)]
 pub(super) struct Outbound {
-    queue: RefCell<Vec<Outgoing>>,
-    queued_bytes: Cell<usize>,
+    queue: RefCell<Queue<Outgoing>>,
     queued: Notify,
     /// The process at the other end, while there is a connection.
     process: Cell<Option<u64>>,
@@ -39,13 +35,9 @@ pub(super) struct Outbound {
 impl Outbound {
     /// Messages wait for the next attempt to connect, so that the answer to a peer's first words is not lost.
     pub fn push(&self, message: Outgoing) -> bool {
-        if self.queued_bytes.get() >= MAX_QUEUED_BYTES {
-            return false;
-        }
-        self.queued_bytes.update(|bytes| bytes + message.size() + OVERHEAD_BYTES);
-        self.queue.borrow_mut().push(message);
+        let (size, is_parcel) = (message.size(), message.is_parcel());
         self.queued.notify_one();
-        true
+        self.queue.borrow_mut().push(message, size, is_parcel)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -71,11 +63,6 @@ impl Outbound {
             self.queued.notified().await;
         }
     }
-
-    fn take(&self) -> Vec<Outgoing> {
-        self.queued_bytes.set(0);
-        self.queue.take()
-    }
 }
 
 /// Keeps a lane connected, for ever. The bulk lane is dialled only when there is something to send.
@@ -93,7 +80,7 @@ pub(super) async fn maintain(links: Rc<Links>, to: Member, lane: Lane) {
             error = converse(&links, to, lane) => complain(&links, to, error),
         }
         if outbound.process.take().is_none() {
-            links.meters(to).sent_failures.add(outbound.take().len() as u64);
+            links.meters(to).sent_failures.add(outbound.queue.take().len() as u64);
         } else if began.elapsed() > LONGEST_PAUSE {
             pause = FIRST_PAUSE;
         }
@@ -114,7 +101,7 @@ async fn converse(links: &Links, to: Member, lane: Lane) -> io::Error {
     let sending = async {
         loop {
             outbound.has_messages().await;
-            let messages = outbound.take();
+            let messages = outbound.queue.borrow_mut().take_turn();
             let (count, size) = (messages.len() as u64, messages.iter().map(Outgoing::size).sum::<usize>());
             let sent = if size < ASIDE_BYTES {
                 send(writer, messages).await

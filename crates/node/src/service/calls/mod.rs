@@ -15,16 +15,12 @@ use bytes::Bytes;
 use caulk_consensus::{Index, Member, PerMember, Reign, Time};
 use caulk_kv::{Command, Past, Revision};
 use reads::Reads;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The most requests that wait on one node, and their size; also the most that wait for a leader's batches.
 pub(super) const MAX_CALLS: usize = 1 << 15;
 pub(super) const MAX_BYTES: usize = 64 << 20;
-
-/// How much a follower has forwarded at most without an answer. Its acknowledgements share the link, and behind all
-/// of `MAX_BYTES` they would be dropped, or so late that it got no more entries.
-const FORWARDED_SLICES: usize = 8;
 
 /// For how many election timeouts a node expects a leader to turn up.
 const PATIENCE: u32 = 4;
@@ -36,9 +32,6 @@ pub(super) struct Calls {
     bytes: usize,
     /// To be routed at the next step.
     fresh: Vec<u64>,
-    /// The size of the calls that are in doubt, and the writes that wait for that to fall, oldest first.
-    forwarded_bytes: usize,
-    queued: VecDeque<u64>,
     reads: Reads,
     /// The leader as last seen, and since when.
     leader: Option<(Member, Reign)>,
@@ -80,8 +73,6 @@ struct Call {
 enum Stage {
     /// To be routed: at once if it is in `fresh`, otherwise at the next sweep.
     Held,
-    /// A write that waits in `queued`.
-    Queued,
     Sent(Member, Reign),
     /// A read that waits to hear how far the log is committed,
     AskingCommit,
@@ -113,10 +104,6 @@ impl Call {
     /// Whether it may have taken effect, and so cannot be tried again.
     fn is_in_doubt(&self) -> bool {
         matches!(self.stage, Stage::Sent(..)) && !self.is_repeatable()
-    }
-
-    fn bytes_in_doubt(&self) -> usize {
-        if self.is_in_doubt() { self.bytes } else { 0 }
     }
 }
 
@@ -249,15 +236,12 @@ impl Calls {
                 self.sweep(number, cx);
             }
             self.reads.tidy(&self.calls);
-            self.queued
-                .retain(|number| self.calls.get(number).is_some_and(|call| call.stage == Stage::Queued));
         }
         for number in std::mem::take(&mut self.fresh) {
             if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Held) {
                 self.route(number, cx);
             }
         }
-        self.forward_queued(cx);
         self.ask_commit(cx);
     }
 
@@ -278,10 +262,6 @@ impl Calls {
         }
         match call.stage {
             Stage::Held => self.fresh.push(number),
-            // Sent any later, it would time out on the way, and so make room that the link does not have.
-            Stage::Queued if waited >= config.request_timeout / 2 => {
-                self.finish(number, Err(Error::Overloaded), cx)
-            }
             Stage::Sent(to, reign) if call.is_in_doubt() => {
                 // A deposed leader that is alive settles its answers as soon as its successor has committed.
                 let grace = config.election_timeout * if self.leader.is_some() { 1 } else { PATIENCE };
@@ -309,7 +289,6 @@ impl Calls {
         if cx.replica.is_lost() {
             return self.finish(number, Err(Error::Lost), cx);
         }
-        let must_queue = !self.queued.is_empty() || !self.may_forward(cx);
         match (call.caller, &*call.request) {
             (Caller::Peer(ticket), _) if !leading || call.is_write() => {
                 self.remove(number);
@@ -321,36 +300,16 @@ impl Calls {
                 cx.replica.hand_over(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
             }
-            _ if must_queue && !call.is_repeatable() => {
-                self.enter(number, Stage::Queued, cx);
-                self.queued.push_back(number);
-            }
             _ if call.is_write() => self.forward(number, |request| Question::Write(Order::new(request)), cx),
             _ => self.route_read(number, leading, cx),
         }
     }
 
-    fn may_forward(&self, cx: &Context) -> bool {
-        self.forwarded_bytes < FORWARDED_SLICES * cx.config.slice_bytes as usize
-            || self.leader.is_some_and(|(leader, _)| leader == cx.config.me)
-    }
-
-    fn forward_queued(&mut self, cx: &mut Context) {
-        while self.may_forward(cx)
-            && let Some(number) = self.queued.pop_front()
-        {
-            if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Queued) {
-                self.enter(number, Stage::Held, cx);
-                self.forward(number, |request| Question::Write(Order::new(request)), cx);
-            }
-        }
-    }
-
     fn forward(&mut self, number: u64, question: fn(Arc<Request>) -> Question, cx: &mut Context) {
         let Some((to, reign)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
-        self.enter(number, Stage::Sent(to, reign), cx);
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
+        (call.stage, call.stage_since) = (Stage::Sent(to, reign), cx.now);
         cx.post.ask((to, reign), number, call.attempt, question(call.request.clone()));
     }
 
@@ -372,9 +331,7 @@ impl Calls {
 
     fn enter(&mut self, number: u64, stage: Stage, cx: &Context) {
         let call = self.calls.get_mut(&number).expect("the caller has just seen it");
-        self.forwarded_bytes -= call.bytes_in_doubt();
         (call.stage, call.stage_since) = (stage, cx.now);
-        self.forwarded_bytes += call.bytes_in_doubt();
     }
 
     fn try_again(&mut self, number: u64, cx: &Context) {
@@ -385,7 +342,6 @@ impl Calls {
     fn remove(&mut self, number: u64) -> Call {
         let call = self.calls.remove(&number).expect("the caller has just seen it");
         self.bytes -= call.bytes;
-        self.forwarded_bytes -= call.bytes_in_doubt();
         call
     }
 
@@ -402,10 +358,8 @@ impl Calls {
             && let Some(record) = call.then_append.take()
         {
             if verdict != Verdict::Contradicted {
-                self.try_again(number, cx);
-                let call = self.calls.get_mut(&number).expect("it is to be tried again");
                 call.request = Request::Append { record, after: None }.into();
-                return;
+                return self.try_again(number, cx);
             }
             result = Err(Error::Contradicted);
         }
