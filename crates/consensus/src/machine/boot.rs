@@ -163,12 +163,15 @@ fn is_own_record(config: &Config, found: &Found, record: &Record, remembered: &R
         && !matches!(remembered, Remembered::AnotherDisk(_))
 }
 
-/// For a disk with no metadata. If it still has some of the log that the memo names, the memo's end serves as
-/// its mark: the node did finish writing that entry, and may be the only one left that can say so.
+/// For a disk with no metadata. If it is damaged rather than wiped, the memo's end serves as its mark: the node did
+/// finish writing that entry, and may be the only one left that can say so.
 fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
     let has_some_of = |memo: &Memo| found.holdings.runs().iter().any(|run| memo.chain.overlap(run).is_some());
+    // With no record, it counts as moved just if the metadata's files are still there.
     match remembered.memo_of_another_disk() {
-        Some(memo) if has_some_of(memo) => Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) },
+        Some(memo) if found.moved || has_some_of(memo) => {
+            Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) }
+        }
         _ => Record::founding(&[]),
     }
 }

@@ -25,6 +25,10 @@ impl Story {
             "truncate" => at_each(Harm::Truncate)?,
             "unreadable" => self.aim(member, args)?.into_iter().map(Injury::Unreadable).collect(),
             "add-bad-block" => vec![Injury::Unreadable(self.add_block(member, args)?)],
+            "remove-log" => {
+                let segments = Files::Segments.on(&*self.world[member].host.disk)?.into_iter();
+                segments.map(|(file, _)| Injury::At(Harm::Remove, Spot { file, offset: 0 })).collect()
+            }
             "ruin-metadata" => vec![Injury::AllMetadata],
             "wipe" => vec![Injury::Wipe],
             "restore" if args.get("file").is_some() => return self.restore_file(member, args),
