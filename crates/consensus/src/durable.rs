@@ -149,6 +149,9 @@ pub struct Found {
     pub term_may_be_old: bool,
     pub holdings: Holdings,
     pub leftovers: Leftovers,
+    /// The highest entry that follows an intact one, and of which only the header is left. It shows a ruling which
+    /// branch a later leader went on from, so only a second look seeks it.
+    pub ruined_next: Option<Run>,
     /// How far past the mark the log may have been acknowledged.
     pub head: Head,
     /// Up to here no intact entry can have been overlooked.

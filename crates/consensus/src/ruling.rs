@@ -23,6 +23,8 @@ pub struct Testimony {
     pub(crate) answer: Answer,
     /// The history that it can name, whether or not it holds it.
     pub(crate) chain: Chain,
+    /// See [`crate::Found::ruined_next`].
+    pub(crate) ruined_next: Option<Run>,
     /// The state that it has in memory. It writes that out once it is fenced.
     pub applied: Option<Identity>,
     pub fenced_for: Option<Reign>,
@@ -176,9 +178,12 @@ impl<'a> Remains<'a> {
     /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
     /// told that they failed, so they must not take the place of what was lost.
     fn drop_dead_branches(&mut self) {
-        let chains = self.testimonies.iter().map(|testimony| &testimony.chain);
+        let base = self.best_base().0;
+        let ruined = self.testimonies.iter().filter_map(|testimony| testimony.ruined_next);
+        let if_whole = Chain::piece_together(base, self.runs.iter().copied().chain(ruined));
+        let chains = [&if_whole].into_iter().chain(self.testimonies.iter().map(|testimony| &testimony.chain));
         let named = chains.filter(|chain| self.admits(chain.end())).max_by_key(|chain| chain.end().rank());
-        let end = self.chain_from(self.best_base().0).end();
+        let end = self.chain_from(base).end();
         if let Some(named) = named.filter(|named| named.end().rank() > end.rank()) {
             let living = |run: &Run| {
                 let before_it = (run.last.end <= named.start().end).then_some(*run);

@@ -176,6 +176,17 @@ impl Scan {
         Tail { head: known.into_iter().map(Head::of).fold(tail.head, Head::max), ..tail }
     }
 
+    /// See [`caulk_consensus::Found::ruined_next`].
+    pub fn ruined_next(&self, segments: &Segments) -> Option<Run> {
+        let cursor = &mut Cursor::new(segments);
+        let ends = self.holdings.runs().iter().map(|run| run.last);
+        let named = ends.filter(|&end| self.holdings.after(end).is_none()).filter_map(|after| {
+            let header = cursor.header(after.end).filter(|header| header.parent_hash == after.hash)?;
+            Some(Run { after, last: header.identity }).filter(Run::is_well_formed)
+        });
+        named.max_by_key(|run| run.last.rank())
+    }
+
     /// Collects every intact entry that begins in `span`, of whatever history.
     fn search(&mut self, segments: &Segments, span: Range<Offset>, depth: Depth) {
         let (cursor, mut at) = (&mut Cursor::new(segments), span.start);

@@ -63,6 +63,7 @@ impl Consensus {
             refilling: record.refilling,
             term_may_be_old: found.term_may_be_old && memo.is_none(),
             proposed_trim: found.trim,
+            ruined_next: found.ruined_next,
             log: Log::new(
                 record.to_mark,
                 found.holdings,

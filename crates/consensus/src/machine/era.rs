@@ -22,6 +22,7 @@ impl Consensus {
             ruling: self.ruling.clone(),
             answer: self.answer(),
             chain: self.log.chain().clone(),
+            ruined_next: self.ruined_next,
             applied,
             fenced_for: self.fenced_for,
             may_forget_fence: self.config.has_trios() && !self.permits.held().iter().all(is_aged),

@@ -25,7 +25,7 @@ use crate::ruling::Inventory;
 use crate::stays::Stays;
 use crate::strain::Strain;
 use crate::{
-    Config, Head, Identity, Log, Loss, Member, Members, PerMember, Reign, Rng, Ruling, Seats, Term, Time,
+    Config, Head, Identity, Log, Loss, Member, Members, PerMember, Reign, Rng, Ruling, Run, Seats, Term, Time,
 };
 use election::Campaign;
 use greeting::Greeting;
@@ -64,6 +64,8 @@ pub struct Consensus {
     term_may_be_old: bool,
     /// See [`crate::Found::trim`].
     proposed_trim: Identity,
+    /// See [`crate::Found::ruined_next`].
+    ruined_next: Option<Run>,
     role: Role,
     rounds: Rounds,
     /// Set from the first survey until the node serves again. Meanwhile it acknowledges nothing.

@@ -14,6 +14,7 @@ fn disk() -> Found {
     (record.promises.term, record.to_mark, record.holdings) = (Term(1), chain(3), holdings(&[1, 2, 3]));
     Found {
         unnamed: Vec::new(),
+        ruined_next: None,
         other_disks_head: None,
         holdings: record.holdings.clone(),
         leftovers: Default::default(),

@@ -3,11 +3,21 @@
 use super::survey::whole;
 use super::{chain, e};
 use crate::survey::Answer;
-use crate::{Chain, Identity, PerMember, Reign, Term, Testimony, salvage};
+use crate::{Chain, Holdings, Identity, PerMember, Reign, Run, Term, Testimony, salvage};
 
 fn testimony(answer: Answer, chain: Chain) -> Option<Testimony> {
-    let (ruling, applied, fenced_for, may_forget_fence, inventory) = Default::default();
-    Some(Testimony { term: Term(2), ruling, answer, chain, applied, fenced_for, may_forget_fence, inventory })
+    let (ruling, ruined_next, applied, fenced_for, may_forget_fence, inventory) = Default::default();
+    Some(Testimony {
+        term: Term(2),
+        ruling,
+        answer,
+        chain,
+        ruined_next,
+        applied,
+        fenced_for,
+        may_forget_fence,
+        inventory,
+    })
 }
 
 /// Entry 2 is known to be committed. The next reign's log is lost, and is named only from some later point on.
@@ -20,4 +30,20 @@ fn a_branch_that_may_be_dead_is_not_kept_wherever_it_ends() {
         testimonies.0[1] = testimony(Answer { commit: start, ..whole(0) }, Chain::at(start));
         assert_eq!(salvage(&testimonies, &[], Reign::default()).ruling.chain.end(), e(2));
     }
+}
+
+/// Term 2 forked after entry 2 and went nowhere. Term 3 went on from entry 4, and only a header of it is left.
+#[test]
+fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
+    let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
+    let mut dead = whole(2).holdings;
+    dead.insert(Run { after: e(2), last: entry(2, 3) });
+    let kept = |ruined_next, holdings: Holdings| {
+        let mut testimonies = PerMember::default();
+        testimonies.0[0] = testimony(Answer { holdings, ..whole(2) }, chain(2));
+        testimonies.0[1] = testimony(whole(4), chain(2)).map(|told| Testimony { ruined_next, ..told });
+        salvage(&testimonies, &[], Reign::default()).ruling.chain.end()
+    };
+    assert_eq!(kept(None, dead.clone()), entry(2, 3));
+    assert_eq!(kept(Some(Run { after: e(4), last: entry(3, 5) }), dead), e(4));
 }

@@ -105,7 +105,9 @@ impl Storage {
         let head = left_head.filter(|_| is_same_disk && !moved).map_or(head, |left| head.min(left));
         let listed = record.map_or(&[][..], |record| &record.checkpoints);
         let (checkpoints, unnamed) = storage.find_checkpoints(files, listed);
+        let is_second_look = storage.settings.effort == Effort::SecondLook;
         let found = Found {
+            ruined_next: is_second_look.then(|| scan.ruined_next(&segments)).flatten(),
             copied,
             moved,
             term_may_be_old,
