@@ -84,3 +84,7 @@ someone who did not write the change checks it. These are the changes that could
 | The oracle reads a write before a failed sync spoils it | It never knew of those entries, and so did not see a tear before their end on a disk that then lost its metadata. An entry still counts only if its checksums hold | Sound: it learns only of entries that a node really wrote, by the same rules, and marks none as dropped or destroyed |
 | Rack drill: a node that stayed down has its 60 s *after* the time that the values written meanwhile take at its share of the budget (47 s, after 283 s at 8,000 a second) | A watch that lasts until all is verified leaves it 1.3 GB behind, and at its share of 20 MB/s that alone takes over 60 s. Two such nodes were nine tenths done when `rack-outage --clusters 4` failed at 3668ec2. The time follows from the plan, and counts values only | Accepted. The old demand was wrong: a fixed time for work that grows with the drill's own watch, and no document promises it. The new time follows from the plan, is under a second for a node that returned with the rest, and touches no limit on writes. But it is a longer limit set after a failure, and the cap is pooled, so it is not shown that no system could have met the old one |
 | Three planted bugs (trust-the-disk, stale-memo-believed, loans-judged-alone) follow the code that they edit, and the test of a node that is wiped twice passes on what the first start really remembers | The lines that they replaced are gone | The same bugs: the first still drops only the test of W, the second believes every loan, the third each loan that is confirmed by itself. The test is stricter: the same demands, now with W = 0 too |
+| Rack drill: it fails if the bystander's p99 is over twice its usual, or one of its calls fails. The drill's own test passes `--bystander-limit 0` | It only measured | Stricter by default, by another reader. With 0 it demands what it did before, so no test run checks that limit: only the drill does |
+| Soak: probes say what else stalled during each gap | It was not wrong, only silent about causes | As strict, by another reader: every gap still counts. But the conditions differ. A thread on each processor wakes, and another syncs a block on the nodes' disk, up to 200 times a second. Their effect on gaps was not measured, so runs from before d4fdbcc are not like for like |
+| The simulator has `--climate harsh` | It adds to the usual one, and replaces raising the chances by hand | As strict, by another reader: the oracle is unchanged, and a usual seed draws the same numbers. `cargo xtask test` runs no harsh seeds |
+| The unit test of a branch that may be dead also starts the named history inside that branch | It missed a ruling that dropped commits | Stricter, by another reader: one more case, and the same demand |
