@@ -6,6 +6,7 @@
 //!
 //! A replay is much quicker than a checkpoint, whose snapshot would keep alive all that it replaces. So in a long replay
 //! of a large state, a follower waits for the checkpoint. The leader leaves it out, since the whole cluster would wait.
+//! A follower waits for the first only: if marks come faster than it writes checkpoints, it would never catch up.
 //!
 //! No write waits for applying, since its answer comes from the leader's tip. So a few entries can be put off for a
 //! few steps, to be applied while the node would otherwise wait for its peers.
@@ -47,6 +48,8 @@ pub(super) struct Applier {
     offer_at: Time,
     complained: bool,
     steps_put_off: u32,
+    /// How many marks have been passed since the state was last `loaded`.
+    marks_replayed: u32,
 }
 
 pub(super) struct Loading {
@@ -82,6 +85,7 @@ impl Applier {
             offer_at: Time::ZERO,
             complained: false,
             steps_put_off: 0,
+            marks_replayed: 0,
         }
     }
 
@@ -139,7 +143,9 @@ impl Applier {
             self.adopt(State::new(Store::default(), Identity::GENESIS));
         }
         let follows = self.apply_from_memory(config, replica, out, known);
-        if !follows {
+        if follows {
+            self.marks_replayed = 0;
+        } else {
             self.start_job(config, replica, out);
         }
         if self.loaded != follows {
@@ -192,6 +198,7 @@ impl Applier {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
         if !leads(config, replica)
+            && self.marks_replayed <= 1
             && replica.is_writing_checkpoint()
             && self.state.as_ref().is_some_and(is_far_behind)
         {
@@ -264,6 +271,7 @@ impl Applier {
         out: &mut Outbox,
     ) {
         if let Some((at, store)) = duties.checkpoint {
+            self.marks_replayed = self.marks_replayed.saturating_add(1);
             if leads(config, replica) && would_keep_too_much(&store, at, config, replica) {
                 out.discard(store);
             } else {
