@@ -8,7 +8,7 @@ use crate::{MAX_MEMBERS, Member, Members, PerMember, Time, Want};
 use std::time::Duration;
 
 /// Enough to pass over a long stretch that one peer lacks and another has.
-const MAX_REFUSALS: usize = 64;
+pub const MAX_REFUSALS: usize = 128;
 /// How far a peer's time limit may grow, as a multiple of the first.
 const MAX_PATIENCE: u32 = 16;
 

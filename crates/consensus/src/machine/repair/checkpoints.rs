@@ -6,8 +6,8 @@ use crate::message::{Note, Offer, Pin};
 use crate::{Checkpoint, Event, Identity, Member, Pieces, Stage, Task, Term, Time, Want, Write};
 use std::ops::Range;
 
-/// Unfinished checkpoints that are kept for their chunks.
-const MAX_UNFINISHED: usize = 3;
+/// Unfinished checkpoints that are kept for their chunks, or mended at a time.
+pub(super) const MAX_UNFINISHED: usize = 3;
 
 impl Consensus {
     /// A piece of a checkpoint is not intact on disk after all.

@@ -1,5 +1,7 @@
 //! What repair should fetch next, in slices, and what it concludes when nobody has it.
 
+use super::checkpoints::MAX_UNFINISHED;
+use crate::fetch::MAX_REFUSALS;
 use crate::machine::Consensus;
 use crate::message::Pin;
 use crate::{Identity, Pieces, Run, Stage, Want};
@@ -7,6 +9,8 @@ use std::ops::Range;
 
 /// How many slices of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
+// Otherwise a peer's first refusal is forgotten before its last, and the wants after those are never asked for.
+const _: () = assert!((MAX_UNFINISHED + 2) * LOOKAHEAD < MAX_REFUSALS);
 
 impl Consensus {
     /// About how much repair has yet to fetch.
@@ -24,11 +28,9 @@ impl Consensus {
         if self.log.rebuild_from().is_none() && !self.has_hope() {
             wants.push(Want::AnyCheckpoint);
         }
-        for checkpoint in
-            self.log.checkpoints().iter().rev().filter(|held| self.log.chain().contains(held.at))
+        let in_chain = self.log.checkpoints().iter().rev().filter(|held| self.log.chain().contains(held.at));
+        for (at, lacking) in in_chain.filter_map(|held| Some((held.at, held.lacking()?))).take(MAX_UNFINISHED)
         {
-            let Some(lacking) = checkpoint.lacking() else { continue };
-            let at = checkpoint.at;
             if lacking.contains(0) {
                 wants.push(Want::Pieces { at, pieces: 0..1 });
                 continue;
