@@ -100,6 +100,11 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
             "A damaged checkpoint has later writes. They are kept too, if a search finds the rest of it.";
         say("Maybe kept", text.into());
     }
+    if let Some((first, last)) = salvage.rival.filter(|_| salvage.supplanted.is_none()) {
+        let text =
+            "of an earlier leader, in whose place others are kept. Nobody can tell which were committed.";
+        say("Maybe lost", format!("{} {text}", entries(first.0, last.0)));
+    }
     if !salvage.open_ended.is_empty() {
         let who = named(salvage.open_ended);
         say("Maybe lost", format!("Later writes that {who} may have acknowledged, and can no longer show."));

@@ -82,6 +82,8 @@ pub struct Salvage {
     pub discarded_to: Option<Index>,
     /// R7's second history: entries that a member knows were committed, in whose place others are kept.
     pub supplanted: Option<(Index, Index)>,
+    /// An earlier leader's entries, in whose place others are kept. Their holder may have lost one that committed them.
+    pub rival: Option<(Index, Index)>,
     /// Members that may have acknowledged more than anyone can name.
     pub open_ended: Members,
     /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
@@ -129,6 +131,7 @@ pub fn salvage(
     Salvage {
         discarded_to,
         supplanted: remains.commits_supplanted_by(&chain, all()),
+        rival: remains.rival_of(&chain),
         open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
@@ -232,6 +235,18 @@ impl<'a> Remains<'a> {
                 .then_some((Index(fork.index.0 + 1), answer.commit.index))
         });
         supplanted.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+    }
+
+    /// The higher branch is the likelier, but a later leader may have gone on from the lower one (Raft's figure 8).
+    fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
+        let unsure = self.testimonies.iter().filter(|testimony| testimony.answer.head > Head::of(kept.end()));
+        let runs = unsure.flat_map(|testimony| testimony.answer.intact());
+        let strays = runs.filter(|run| self.admits(run.last) && !kept.allows(run.last));
+        let spans = strays.map(|run| {
+            let fork = kept.overlap(run).map_or(run.after, |shared| shared.last);
+            (Index(fork.index.0 + 1), run.last.index)
+        });
+        spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).filter(|&(first, _)| first <= kept.end().index)
     }
 
     fn hopes_beyond(&self, end: Identity) -> Vec<Identity> {

@@ -3,7 +3,7 @@
 use super::survey::whole;
 use super::{chain, e};
 use crate::survey::Answer;
-use crate::{Chain, Holdings, Identity, PerMember, Reign, Run, Term, Testimony, salvage};
+use crate::{Chain, Head, Holdings, Identity, Index, PerMember, Reign, Run, Term, Testimony, salvage};
 
 fn testimony(answer: Answer, chain: Chain) -> Option<Testimony> {
     let (ruling, ruined_next, applied, fenced_for, may_forget_fence, inventory) = Default::default();
@@ -38,12 +38,15 @@ fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
     let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
     let mut dead = whole(2).holdings;
     dead.insert(Run { after: e(2), last: entry(2, 3) });
+    let head = Head::of(entry(3, 5));
     let kept = |ruined_next, holdings: Holdings| {
         let mut testimonies = PerMember::default();
         testimonies.0[0] = testimony(Answer { holdings, ..whole(2) }, chain(2));
-        testimonies.0[1] = testimony(whole(4), chain(2)).map(|told| Testimony { ruined_next, ..told });
-        salvage(&testimonies, &[], Reign::default()).ruling.chain.end()
+        testimonies.0[1] =
+            testimony(Answer { head, ..whole(4) }, chain(2)).map(|told| Testimony { ruined_next, ..told });
+        let salvage = salvage(&testimonies, &[], Reign::default());
+        (salvage.ruling.chain.end(), salvage.rival)
     };
-    assert_eq!(kept(None, dead.clone()), entry(2, 3));
-    assert_eq!(kept(Some(Run { after: e(4), last: entry(3, 5) }), dead), e(4));
+    assert_eq!(kept(None, dead.clone()), (entry(2, 3), Some((Index(3), Index(4)))));
+    assert_eq!(kept(Some(Run { after: e(4), last: entry(3, 5) }), dead), (e(4), None));
 }
