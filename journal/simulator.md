@@ -69,6 +69,9 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 | A disk failed between the end of a recovery and the first memo, and the node forgot the head that it knew (harsh seed 40126505) | A unit test: `a_head_that_was_left_bounds_…` |
 | A disk that had lost its segments and its metadata passed for a wiped one, so its memo was no witness, and history was rewritten (harsh seeds 41132607 and 41156942) | `a_ruined_disks_memo_is_a_witness` |
 | A ruling kept a dead branch of a higher term, when only a header was left of the entry that committed the other (harsh seed 41162623) | A unit test: `the_header_of_a_ruined_entry_…` |
+| With fifteen damaged checkpoints, a repair forgot a peer's first refusal before its last, and never got to the log (harsh seed 42030854) | None: the build asserts that all wants fit |
+| A ruling could not tell which of two branches had been committed, and did not say so (harsh seed 42056223) | The same unit test as the last ruling's |
+| (The oracle) It looked for a hidden end only on a disk that had been injured, though a tear or a failed sync can hide one (seed 31052355, harsh seed 42039460) | None |
 | A ruling kept a dead branch, where the fork had been trimmed | `no_branch_that_may_be_dead` |
 | (Writing that script) A node that served far behind counted as a way to rebuild the state, so no loss was ever reported | `an_old_state_stands_for_no_checkpoint` |
 | A memo that a disk had left behind raised its head, though it had recovered since | `a_disk_that_recovered_elsewhere_outdates_its_memo` |

@@ -31,7 +31,7 @@ pub use cluster::ClusterId;
 pub use directory::Directory;
 pub use disk::{Disk, File, Memory, Origin};
 pub use draft::Draft;
-pub use entry::{Content, Entry, HEADER_BYTES, MAX_PAYLOAD_BYTES, entries, verify};
+pub use entry::{Content, Entry, HEADER_BYTES, Header, MAX_PAYLOAD_BYTES, entries, verify};
 pub use failure::Failure;
 pub use inspect::{Inspection, inspect};
 pub use metadata::ANY_MEMBER;

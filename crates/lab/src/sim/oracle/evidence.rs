@@ -3,7 +3,7 @@
 use super::{Oracle, Written, format, platter};
 use crate::sim::setup::BLOCK_BYTES;
 use caulk_consensus::{Head, Index, Member, Members, Offset, Rank};
-use caulk_storage::HEADER_BYTES;
+use caulk_storage::{HEADER_BYTES, Header};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -49,8 +49,12 @@ impl Oracle {
 
     /// Its header is there, and its payload is neither intact nor visibly unfinished.
     pub(super) fn has_ruined_copy(&self, member: Member, entry: &Written) -> bool {
-        let header = platter::read_log(self.host(member), entry.start()..entry.start() + HEADER_BYTES as u64);
-        entry.bytes.starts_with(&header) && !self.holds(member, entry) && !self.shows_fill(member, entry)
+        self.has_header(member, entry) && !self.holds(member, entry) && !self.shows_fill(member, entry)
+    }
+
+    pub(super) fn has_header(&self, member: Member, entry: &Written) -> bool {
+        let header = entry.start()..entry.start() + HEADER_BYTES as u64;
+        entry.bytes.starts_with(&platter::read_log(self.host(member), header))
     }
 
     pub(super) fn shows_fill(&self, member: Member, entry: &Written) -> bool {
@@ -78,7 +82,13 @@ impl Oracle {
         let is_torn = |entry: &Rc<Written>| {
             entry.start() == end && log[(end - start) as usize..].starts_with(&entry.bytes[..HEADER_BYTES])
         };
+        // The ledger does not know an entry whose write was cut short.
+        let is_unfinished = || {
+            let header = Header::read(self.cluster(), end, &log[(end - start) as usize..]);
+            !self.nodes[member].injured && header.is_some_and(|header| fill < header.identity.end)
+        };
         fill < end + HEADER_BYTES as u64
+            || is_unfinished()
             || fill / BLOCK_BYTES == end / BLOCK_BYTES
             || self.ledger.ending_in(fill..Offset::MAX).any(is_torn)
     }

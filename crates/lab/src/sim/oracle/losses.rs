@@ -7,7 +7,6 @@ use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::sim::mishap::Injury;
 use crate::sim::outcome::{Excuse, Stop};
 use caulk_consensus::{Head, Identity, Index, Member, Offset, Rank};
-use caulk_storage::HEADER_BYTES;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -164,6 +163,7 @@ impl Oracle {
         known.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
         known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
         known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
+        known.write_spoiled |= matches!(cause, Cause::PowerLoss { torn: true, .. });
         known.injured_while_running |= matches!(cause, Cause::Injury(_));
         self.look_for_metadata(member);
         if self.nodes[member].injured {
@@ -205,7 +205,8 @@ impl Oracle {
     /// Looks at what the evidence now is, after some of it was lost.
     fn reconsider(&mut self, member: Member) {
         let known = &self.nodes[member];
-        self.nodes[member].end_hidden = known.end_hidden || known.injured && !self.shows_its_end(member);
+        let may_be_hidden = known.injured || known.write_spoiled;
+        self.nodes[member].end_hidden = known.end_hidden || may_be_hidden && !self.shows_its_end(member);
         self.forgive_the_traceless();
     }
 
@@ -245,8 +246,7 @@ impl Oracle {
     /// A ruined header beyond a write that the disk dropped is, byte for byte, damage to unwritten space.
     fn is_hidden_by_a_drop(&self, member: Member, entry: &Written) -> bool {
         let host = self.host(member);
-        let header = platter::read_log(host, entry.start()..entry.start() + HEADER_BYTES as u64);
-        if !self.nodes[member].unproven || entry.bytes.starts_with(&header) {
+        if !self.nodes[member].unproven || self.has_header(member, entry) {
             return false;
         }
         let Some(mark) = platter::mark(host) else { return false };

@@ -81,6 +81,8 @@ struct Known {
     /// It has been damaged, and has not since read its whole disk and mended it.
     injured: bool,
     injured_while_running: bool,
+    /// Since it last served, a tear or a failed sync has spoiled a write. That too can leave no word of the fill.
+    write_spoiled: bool,
     /// How many entries its injured disk held before the boot that is under way.
     intact_at_start: Option<usize>,
     /// Since it last served, a fault has hidden where its log ended.
@@ -227,6 +229,7 @@ impl Oracle {
     }
 
     pub fn handle_activity(&mut self, member: Member, activity: &Activity) {
+        self.nodes[member].write_spoiled |= !activity.spoiled.is_empty();
         for (name, bytes) in &activity.spoiled {
             format::segment(name)
                 .into_iter()
@@ -270,7 +273,7 @@ impl Oracle {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
-            (known.taken_back, known.torn_unseen, known.has_lied) = Default::default();
+            (known.taken_back, known.torn_unseen, known.has_lied, known.write_spoiled) = Default::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
         if has_failed {

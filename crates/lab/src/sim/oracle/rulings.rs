@@ -2,7 +2,7 @@
 
 use super::{Oracle, platter};
 use crate::sim::outcome::{Check, Stop, require};
-use caulk_consensus::{Identity, Index};
+use caulk_consensus::{Identity, Index, Members};
 use caulk_node::kv::{Effects, Response, Store};
 use caulk_node::{Plan, Request};
 use caulk_storage::Content;
@@ -15,6 +15,13 @@ impl Oracle {
         let present = self.setup.everyone().except(*absent);
         let marks = present.iter().filter_map(|member| platter::mark(self.host(member)));
         let newest_mark = marks.max_by_key(Identity::rank).filter(|&mark| self.ledger.is_committed(mark));
+        if let Some(fork) = fork.filter(|_| !self.shows_a_commit_above(present, kept))
+            && salvage.supplanted.is_none()
+            && salvage.rival.is_some_and(|(first, _)| first <= fork)
+        {
+            self.tally.add("rulings that kept the wrong one of two branches, and said that they might", 1);
+            return Ok(());
+        }
         require!(
             fork.is_none_or(|fork| newest_mark.is_none_or(|mark| mark.index < fork)),
             "a ruling keeps {kept:?}, which a mark at {newest_mark:?} shows is not of the history"
@@ -38,6 +45,15 @@ impl Oracle {
             "a ruling keeps only {kept:?}, though {reachable:?} can be pieced together"
         );
         Ok(())
+    }
+
+    /// Whether these disks have a mark, or so much as a header, of a committed entry that outranks `kept`.
+    fn shows_a_commit_above(&self, present: Members, kept: Identity) -> bool {
+        let above = self.ledger.committed_after(Index(0)).iter().filter(|e| e.identity.rank() > kept.rank());
+        present.iter().any(|member| {
+            platter::mark(self.host(member)).is_some_and(|mark| mark.rank() > kept.rank())
+                || above.clone().any(|entry| self.has_header(member, entry))
+        })
     }
 
     pub fn leads_to(&self, ancestor: Identity, mut entry: Identity) -> bool {
