@@ -76,7 +76,7 @@ impl Effects {
         if let Deed::Opaque(record) = &self.deed { Some(record) } else { None }
     }
 
-    /// Whether every node is to write a checkpoint of the state after this entry.
+    /// Whether this entry marks where a checkpoint is to be cut.
     pub fn calls_for_checkpoint(&self) -> bool {
         matches!(self.deed, Deed::Epoch { checkpoint: true, .. })
     }
