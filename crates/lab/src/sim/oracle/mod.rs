@@ -305,12 +305,23 @@ impl Oracle {
         if !entries.is_empty() && self.forgiven.take().is_some() {
             self.forgive_the_traceless();
         }
-        if self.ledger.trim.index < seen.trim.index && seen.trim.index <= self.trim_without_metadata.index {
+        if self.ledger.trim.index < seen.trim.index && self.may_take_for_committed(seen.trim) {
             self.ledger.trim = seen.trim;
         }
         let decided = self.ledger.trim;
         require!(seen.trim.index <= decided.index, "{member:?} trims to {:?}, beyond {decided:?}", seen.trim);
         Ok(entries)
+    }
+
+    /// R9. Even a trim that was written after a member's wipe counts, if the log breaks off before it: nobody can tell
+    /// that the member did not commit it, and delete the last copy.
+    fn may_take_for_committed(&self, trim: Identity) -> bool {
+        let owed = self.ledger.committed_after(self.ledger.trim.index).iter();
+        let mut below = owed.take_while(|entry| entry.identity.index <= trim.index);
+        trim.index <= self.trim_without_metadata.index
+            || trim.index <= self.ledger.written_trim.index
+                && self.nodes.0.iter().any(|known| known.lost_metadata)
+                && below.any(|entry| self.copies(entry).is_empty())
     }
 
     /// A node reports this loss, and by the oracle there is none.
