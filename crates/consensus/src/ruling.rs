@@ -181,11 +181,16 @@ impl<'a> Remains<'a> {
     /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
     /// told that they failed, so they must not take the place of what was lost.
     fn drop_dead_branches(&mut self) {
+        // A reign that began before the latest commit, in a later term than that entry's, was deposed without it.
+        let commit = self.commits().max_by_key(Identity::rank).unwrap_or_default();
+        let is_deposed = |run: &Run| run.reign().term > commit.reign.term && run.after.end < commit.end;
+        self.runs.retain(|run| !is_deposed(run));
         let base = self.best_base().0;
         let ruined = self.testimonies.iter().filter_map(|testimony| testimony.ruined_next);
         let if_whole = Chain::piece_together(base, self.runs.iter().copied().chain(ruined));
         let chains = [&if_whole].into_iter().chain(self.testimonies.iter().map(|testimony| &testimony.chain));
-        let named = chains.filter(|chain| self.admits(chain.end())).max_by_key(|chain| chain.end().rank());
+        let may_live = |chain: &&Chain| self.admits(chain.end()) && !chain.runs().any(|run| is_deposed(&run));
+        let named = chains.filter(may_live).max_by_key(|chain| chain.end().rank());
         let end = self.chain_from(base).end();
         if let Some(named) = named.filter(|named| named.end().rank() > end.rank()) {
             let living = |run: &Run| {
@@ -237,7 +242,7 @@ impl<'a> Remains<'a> {
         supplanted.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
-    /// The higher branch is the likelier, but a later leader may have gone on from the lower one (Raft's figure 8).
+    /// Raft would go on from the higher branch, but a later leader may have gone on from the lower one (Raft's figure 8).
     fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
         let unsure = self.testimonies.iter().filter(|testimony| testimony.answer.head > Head::of(kept.end()));
         let runs = unsure.flat_map(|testimony| testimony.answer.intact());

@@ -50,3 +50,15 @@ fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
     assert_eq!(kept(None, dead.clone()), (entry(2, 3), Some((Index(3), Index(4)))));
     assert_eq!(kept(Some(Run { after: e(4), last: entry(3, 5) }), dead), (e(4), None));
 }
+
+#[test]
+fn a_known_commit_shows_which_branch_is_alive() {
+    let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
+    let mut dead = whole(2).holdings;
+    dead.insert(Run { after: e(2), last: entry(2, 3) });
+    let mut testimonies = PerMember::default();
+    testimonies.0[0] = testimony(Answer { holdings: dead, commit: e(2), ..whole(2) }, chain(2));
+    testimonies.0[1] = testimony(Answer { head: Head::of(entry(3, 5)), commit: e(4), ..whole(4) }, chain(4));
+    let salvage = salvage(&testimonies, &[], Reign::default());
+    assert_eq!((salvage.ruling.chain.end(), salvage.supplanted, salvage.rival), (e(4), None, None));
+}

@@ -1,6 +1,6 @@
 //! Whether a ruling keeps what it could, says what it gives up, and leads to the state that it should.
 
-use super::{Oracle, platter};
+use super::{Oracle, format, platter};
 use crate::sim::outcome::{Check, Stop, require};
 use caulk_consensus::{Identity, Index, Members};
 use caulk_node::kv::{Effects, Response, Store};
@@ -16,6 +16,7 @@ impl Oracle {
         let marks = present.iter().filter_map(|member| platter::mark(self.host(member)));
         let newest_mark = marks.max_by_key(Identity::rank).filter(|&mark| self.ledger.is_committed(mark));
         if let Some(fork) = fork.filter(|_| !self.shows_a_commit_above(present, kept))
+            && !self.has_a_checkpoint_from(present, fork)
             && salvage.supplanted.is_none()
             && salvage.rival.is_some_and(|(first, _)| first <= fork)
         {
@@ -54,6 +55,18 @@ impl Oracle {
             platter::mark(self.host(member)).is_some_and(|mark| mark.rank() > kept.rank())
                 || above.clone().any(|entry| self.has_header(member, entry))
         })
+    }
+
+    /// Only what is committed is checkpointed, so an intact checkpoint past a fork shows which branch that was.
+    fn has_a_checkpoint_from(&self, present: Members, fork: Index) -> bool {
+        let mut found = false;
+        for member in present.iter() {
+            platter::visit(self.host(member), |name, bytes| {
+                found |= format::checkpoint(name).is_some_and(|at| at >= fork)
+                    && self.ledger.checkpoints.get(name).is_some_and(|whole| whole[..] == *bytes);
+            });
+        }
+        found
     }
 
     pub fn leads_to(&self, ancestor: Identity, mut entry: Identity) -> bool {
