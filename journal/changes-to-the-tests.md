@@ -89,4 +89,4 @@ someone who did not write the change checks it. These are the changes that could
 | The simulator has `--climate harsh` | It adds to the usual one, and replaces raising the chances by hand | As strict, by another reader: the oracle is unchanged, and a usual seed draws the same numbers. `cargo xtask test` runs no harsh seeds |
 | The unit test of a branch that may be dead also starts the named history inside that branch | It missed a ruling that dropped commits | Stricter, by another reader: one more case, and the same demand |
 | The oracle looks for a hidden end also after a tear or a failed sync, and not only on an injured disk | Either can spoil a block and leave no word of its fill. A lone member cannot tell that from an acknowledged entry that rotted, since the mark lags (seed 31052355, harsh seed 42039460) | Sound, by another reader: the bytes must still show no end, and a majority must be in doubt. A tear with fill in its header's block, or in the payload of a header that checks, earns nothing on an uninjured disk. That is by reading: no planted bug takes a visible tear for damage |
-| A ruling may keep the wrong one of two branches, if it says that it might, and no disk present has a mark or a header of a committed entry above it | It took a mark on the committed branch for proof. A mark shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no ruling can be sure](excuses.md). **Not yet as strict as it can be:** it takes the ruling's word that no member knows of a commit on the other branch, and does not look for a checkpoint there |
+| A ruling may keep the wrong one of two branches, if it says that it might, and no disk present has a mark or a header of a committed entry above it | It took a mark on the committed branch for proof. A mark shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no ruling can be sure](excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the ruling's word that no member knows of a commit there |

@@ -27,8 +27,8 @@ whoever heard them there has forgotten.
 - *The fourth and the last row with `--fsync-window 0` or one member*, where no write can have been dropped. We refuse all the same: a mark, or an
   entry past a gap, is then the only thing that shows a disk wrongly declared honest.
 - *Which branch a ruling keeps.* No choice is always right, but the higher need not be the likelier. In harsh seed 42056223 it was one entry on
-  one disk, and two members that had reached a later term held the ten of the other. It keeps the higher even if a member knows of a commit on
-  the lower, and then reports two histories. The oracle does not excuse that.
+  one disk, and two members that had reached a later term held the ten of the other. It used to keep the higher even if a member knew of a commit on
+  the lower. Now that commit decides.
 - *The memos* could be confirmed more often, if nodes kept what they have heard on disk. That was the first design, and a reader kept breaking it.
 
 **Shrunk.** A restart in mid-recovery, or after a failed sync, used to cost a node what it knew of its log's end. It now leaves that in the
