@@ -90,3 +90,4 @@ someone who did not write the change checks it. These are the changes that could
 | The unit test of a branch that may be dead also starts the named history inside that branch | It missed a ruling that dropped commits | Stricter, by another reader: one more case, and the same demand |
 | The oracle looks for a hidden end also after a tear or a failed sync, and not only on an injured disk | Either can spoil a block and leave no word of its fill. A lone member cannot tell that from an acknowledged entry that rotted, since the mark lags (seed 31052355, harsh seed 42039460) | Sound, by another reader: the bytes must still show no end, and a majority must be in doubt. A tear with fill in its header's block, or in the payload of a header that checks, earns nothing on an uninjured disk. That is by reading: no planted bug takes a visible tear for damage |
 | A ruling may keep the wrong one of two branches, if it says that it might, and no disk present has a mark or a header of a committed entry above it | It took a mark on the committed branch for proof. A mark shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no ruling can be sure](excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the ruling's word that no member knows of a commit there |
+| A survey may act on an uncommitted trim that was written *after* a member's wipe, if a committed entry below it has no copy left | It allowed that only for a trim written before the wipe, and no disk shows which came first (harsh seed 43013417). It demanded a refusal here, and service in `a_trim_that_only_a_wiped_node_knew_of`, where the disks say the same | Accepted, by another reader, but **it accepts more**. One demand had to go, and refusing in both would have been safe too. Going on guesses at no write: a checkpoint must hold the entry's effect, and a leader had already chosen to trim it. Clients see only that the log's history ends one trim early. Added to the README. It could be stricter: it takes any point up to the highest trim ever written, without looking for that entry on a disk, and any member without metadata, whatever its head |

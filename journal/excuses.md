@@ -28,7 +28,7 @@ whoever heard them there has forgotten.
   entry past a gap, is then the only thing that shows a disk wrongly declared honest.
 - *Which branch a ruling keeps.* No choice is always right, but the higher need not be the likelier. In harsh seed 42056223 it was one entry on
   one disk, and two members that had reached a later term held the ten of the other. It used to keep the higher even if a member knew of a commit on
-  the lower. Now that commit decides.
+  the lower. Now that commit decides, if it is the highest that anyone knows of.
 - *The memos* could be confirmed more often, if nodes kept what they have heard on disk. That was the first design, and a reader kept breaking it.
 
 **Shrunk.** A restart in mid-recovery, or after a failed sync, used to cost a node what it knew of its log's end. It now leaves that in the
