@@ -54,6 +54,7 @@ batch belonged in one step of the node: the simulator's oracle lost sight of ent
 
 With LTO on a quiet host, 3668ec2 had a p50 of 2.45 ms and a p99 of 4.42, where 02f2e74 had 2.72 and 4.7 on another such machine. That is less than the switches
 showed, and **the p99 is still only 7 times better than etcd's.** CPU for a write was 298 µs against 278; the further steps may be why, but that was not measured apart.
+At 592f208 they were 2.51 ms, 4.45 ms and 302 µs: no change. etcd's p99 was 42 ms that day, so the ratio reads 9.4.
 All of the above is on loopback. Across a network overlapping wins, and [there it is used](batching.md#across-a-network).
 
 **What the slowest 1% are near.** One run of 90 s at 3ab852a on 8 cores, without LTO, and with a log of 300 MB, which makes checkpoints and removals frequent:
