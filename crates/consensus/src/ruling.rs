@@ -181,9 +181,11 @@ impl<'a> Remains<'a> {
     /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
     /// told that they failed, so they must not take the place of what was lost.
     fn drop_dead_branches(&mut self) {
-        // A reign that began before the latest commit, in a later term than that entry's, was deposed without it.
-        let commit = self.commits().max_by_key(Identity::rank).unwrap_or_default();
-        let is_deposed = |run: &Run| run.reign().term > commit.reign.term && run.after.end < commit.end;
+        // A reign that began before a commit, in a later term than that entry's, was deposed without it.
+        let commits = self.binding_commits();
+        let is_deposed = |run: &Run| {
+            commits.iter().any(|commit| run.reign().term > commit.reign.term && run.after.end < commit.end)
+        };
         self.runs.retain(|run| !is_deposed(run));
         let base = self.best_base().0;
         let ruined = self.testimonies.iter().filter_map(|testimony| testimony.ruined_next);
@@ -208,6 +210,14 @@ impl<'a> Remains<'a> {
                 self.drop_what_may_be_dead();
             }
         }
+    }
+
+    /// Those that are below one which the highest chain reaches are in that chain too, or of a second history.
+    fn binding_commits(&self) -> Vec<Identity> {
+        let highest = self.chain_from(self.best_base().0);
+        let reached = self.commits().filter(|&commit| highest.contains(commit)).map(|commit| commit.rank());
+        let reached = reached.fold(highest.start().rank(), Ord::max);
+        self.commits().filter(|commit| commit.rank() >= reached).collect()
     }
 
     /// Nobody can name the stretch in which a later reign took over. If commits are lost beyond that anyway, only
@@ -246,7 +256,8 @@ impl<'a> Remains<'a> {
     fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
         let unsure = self.testimonies.iter().filter(|testimony| testimony.answer.head > Head::of(kept.end()));
         let runs = unsure.flat_map(|testimony| testimony.answer.intact());
-        let strays = runs.filter(|run| self.admits(run.last) && !kept.allows(run.last));
+        let is_earlier = |run: &&Run| run.last.rank() < kept.end().rank();
+        let strays = runs.filter(is_earlier).filter(|run| self.admits(run.last) && !kept.allows(run.last));
         let spans = strays.map(|run| {
             let fork = kept.overlap(run).map_or(run.after, |shared| shared.last);
             (Index(fork.index.0 + 1), run.last.index)

@@ -62,3 +62,22 @@ fn a_known_commit_shows_which_branch_is_alive() {
     let salvage = salvage(&testimonies, &[], Reign::default());
     assert_eq!((salvage.ruling.chain.end(), salvage.supplanted, salvage.rival), (e(4), None, None));
 }
+
+/// Term 2 forked after entry 2 and went nowhere. One member knows that entry 4 is committed, another that entry 6 is.
+#[test]
+fn a_known_commit_counts_though_a_later_one_is_lost() {
+    let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
+    let (stray, lost) = (entry(2, 3), entry(3, 6));
+    let mut dead = whole(2).holdings;
+    dead.insert(Run { after: e(2), last: stray });
+    let kept = |named: Chain| {
+        let mut testimonies = PerMember::default();
+        let deposed = Answer { holdings: dead.clone(), head: Head::of(stray), commit: e(2), ..whole(2) };
+        testimonies.0[0] = testimony(deposed, Chain::piece_together(e(0), dead.runs().iter().copied()));
+        testimonies.0[1] = testimony(Answer { commit: e(4), ..whole(4) }, chain(4));
+        testimonies.0[2] = testimony(Answer { head: Head::of(lost), commit: lost, ..whole(0) }, named);
+        let salvage = salvage(&testimonies, &[], Reign::default());
+        (salvage.ruling.chain.end(), salvage.supplanted)
+    };
+    assert_eq!([kept(chain(2)), kept(Chain::at(lost))], [(e(4), None); 2]);
+}
