@@ -37,6 +37,9 @@ Waiting bounds the memory whatever the pattern of writes, but only the leader's 
 If every node left the checkpoint out, nothing could be trimmed until the next one. Cutting one wherever each node has got to would give five that cannot mend each other.
 Writing the overwritten chunks first is no use either: a quarter of the keys, at random, is in nearly every chunk.
 
+**A mistake.** At first a follower waited at every mark. One whose budget wrote checkpoints more slowly than marks came then never caught up: on real processes,
+scaled down, it was 13,000 entries behind after 5 s and 22,000 after 75 s. It now waits at the first mark only (35b2889), and was loaded within 30 s.
+
 The price: until the next mark that leader keeps more log, and once its peers have deleted its older checkpoint, a bad chunk of it costs a whole new one.
 A waiting follower serves no watches. None of this happens unless both the state and the rest of the replay are over 64 MiB, which the usual state is not.
 
@@ -62,6 +65,9 @@ store would then cost more than all that was saved. The usual state's writes too
 
 - Values that are all just over a block size leave 55 MB of margin, which a checkpoint under load can use up.
 - Clients that overwrite faster than the disk takes a checkpoint. With the budget above, filling at full speed peaked at 2,664 MB; without it, at 2,544 MB.
-- A node that is elected while it waits for a checkpoint goes on at once, under the snapshot.
+- A node that is elected while it waits for a checkpoint goes on at once, under the snapshot. So does a follower at the second mark of one replay.
 
-Under the steady load, five such nodes on one disk also had a p99 of 170 to 185 ms, and gaps of 72 and 273 ms. That was not looked into.
+Under the steady load, five such nodes on one disk also had a p99 of 170 to 185 ms, and gaps of 72 and 273 ms. At 592f208, on a virtual machine of 6 cores, the same load
+peaked at 1,577 MB, with a p99 of 23 ms and a longest gap of 19 ms (one run). Nothing was changed for that, so the machine is the likely difference. The disk's counters
+show what the log is up against: every 42 s, all five write their checkpoints together for 9 s and read them back for 10 s, with the disk at the whole budget of 900 MB/s.
+On a disk that cannot do that with ease, lower `--recovery-budget`; we did not measure how much that helps.

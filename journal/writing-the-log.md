@@ -34,6 +34,10 @@ else on the machine had none over 9 ms. Longer ones came from outside:
 
 So sync the machine before a soak, and leave it alone.
 
+An hour at fb6c77e then had four gaps of 58 to 88 ms, at multiples of two minutes from each other, and nothing to say why. So the soak now has a witness: a sleeping
+thread on each processor, a probe of the disk, and the times of checkpoints and trims. Tried with a pause of 200 ms, it tells a stopped machine from stopped nodes. The next hour
+(592f208) had no gap over 26 ms; a processor stalled for up to 21 ms, and the probe for 15 ms. So those four gaps remain unexplained, and no change was aimed at them.
+
 ## Buffered against direct, and the fourth acknowledgement
 
 Three runs of 30 s each, in turn. The second direct run met a busy host.
