@@ -14,7 +14,7 @@ write's latency, and the kernel's counts for the device. The machine was shared 
 | The same, with the files in memory | 24 | 20 | 3.6, 2.5 | 0.2, 0.2 |
 
 **Wrong guess: recovery makes the cap's queue long.** The wait for the cap was about the same in runs that met the limit and in runs that missed it. What differed lay beneath it.
-In the worst second but one of the run with wiped nodes, the device wrote 1,258 MB/s, where the drill by itself peaks at about 550. A later run in memory missed (45, then 191) with
+In the second-worst second of the run with wiped nodes, the device wrote 1,258 MB/s, where the drill by itself peaks at about 550. A later run in memory missed (45, then 191) with
 neither the cap nor the disk slow, so we put it down to the processors, at a load of 70 on 32. A write passes through several steps that each block on a disk, and a wait of 5 ms at each shows as 35 ms.
 The two old misses were on other machines and were not traced, so that they had such a cause is a guess.
 
@@ -38,3 +38,7 @@ The worst case took 4.04, 4.17 and 5.24 s before and 4.80, 3.56 and 4.80 s after
 *Not done:* reusing trimmed segments, which would end the fills, and slowing recovery when the device itself is slow. The budget knows only the rate that it was told, and not other programs' use of the disk.
 
 The drill now exits with 1 when the limit is missed, or a call of the neighbour's fails.
+
+**The final runs** ([docs/fleet.md](../docs/fleet.md)) had 41, 37 and 41 ms during the recovery, against a usual 104, 34 and 322. We had sampled the device. For one second *before* the outage, in the first and the third,
+its mean write took 0.7 and 2.1 ms in place of 0.1 to 0.2, while it wrote 380 MB/s, probably fills. So a p99 like the old misses' needs no recovery at all, and this limit is a ratio of two noisy
+figures: it can be met, or missed, by where one stall falls. A longer usual window would steady it.
