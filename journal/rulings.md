@@ -79,6 +79,11 @@ If the later does outrank the earlier, and their terms are close, the returning 
 
 The same reader found that a dead branch which reached *past* the start of the named history was dropped whole, with the commits before its fork. Those are now kept.
 
+**Which branch is alive.** We had kept the highest, as Raft would. But in its figure 8 a later leader commits the *lower*, and if that leader's one entry is lost, rank points the wrong way.
+Harsh seeds found this twice and readers twice more, each time with other evidence lying unused. So now, in this order: any commit that a member knows of decides; then the header of a ruined
+entry that follows one branch; and with neither, the higher is kept and `recover` says that the other may have been the one. Keeping only what the two share would never keep a dead entry,
+but after a loss that is none it would give up acknowledged writes that are intact.
+
 **Given up.** If replaced machines live on, out of reach, and make a majority with the absent members, they can continue the old history. We had written that this takes
 a majority of replacements, but one is enough (`an_old_machine_and_an_absent_member_go_on`). No protocol can tell them from machines that are gone, and the runbook says so. A loss takes all that follows it, unless a running node still has the state:
 later entries hold the effects of transactions whose guards read what was lost.

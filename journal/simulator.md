@@ -154,3 +154,4 @@ was the scrubber's first pass over 2 MB in 65 late jobs; that pass now takes 16,
   failing seed without the bug was not enough either, since the bug changes the run. All seeds up to it must now pass.
 - *More of the same seeds is the quickest way to the next bug.* Ten million crashes gave two. With the chances of damage raised, and
   short runs, 7 million gave six, of which three were mistakes in our own fix for a forgotten trim, an hour old.
+  That is now `--climate harsh`. Its first 10 million crashes failed eight seeds, where 20 million usual ones beside them failed two.
