@@ -61,6 +61,8 @@ So a million equal values missed the limit with no restart at all. One real node
 The second is better for memory, but a value in two pieces must be copied into every answer, before the bound on unread answers applies. A few small requests for the whole
 store would then cost more than all that was saved. The usual state's writes took 49 to 51 µs of user time after these changes, and 50 to 58 before (three runs each, on a busy machine).
 
+At 241efba, on a real disk, two runs of the whole trial peaked at 2,630 and 2,617 MB in the restart, and at 2,525 and 2,527 MB before it.
+
 ## What is still not bounded
 
 - Values that are all just over a block size leave 55 MB of margin, which a checkpoint under load can use up.
