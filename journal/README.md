@@ -40,11 +40,11 @@ that decision. For caulk as it is now, see [docs/](../docs).
 
 **Checking**
 
-- [The simulator and its oracle](simulator.md), and [what reading found that it had not](what-reading-found.md)
+- [The simulator and its oracle](simulator.md), and [what reading found that it had not](findings/what-reading-found.md)
 - [The cases that the oracle excuses](excuses.md)
 - [Judging what real clients saw](checking-real-clusters.md)
 - [A real etcd as the oracle](comparing-with-etcd.md)
 - [A load that checks every answer](checked-load.md)
 - [The rack drill](rack-drill.md)
-- [What following the runbook found](following-the-runbook.md)
-- [Changes to the tests](changes-to-the-tests.md)
+- [What following the runbook found](findings/following-the-runbook.md)
+- [Changes to the tests](findings/changes-to-the-tests.md)

@@ -40,7 +40,7 @@ recorded a dropped permit again, which the simulator found at the same time, wou
 the survivors were always there to be asked. With rounds that bring a forgetful majority back alone, 920 and 986 crashes gave
 3 and 12 failures.
 
-**What it found** is listed in [docs/promises.md](../docs/promises.md).
+**What it found** is listed in [docs/results/promises.md](../docs/results/promises.md).
 
 **The harness.**
 - A port from the kernel is free only while it is held, and a crashed node holds nothing. So a cluster claims a loopback

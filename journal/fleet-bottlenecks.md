@@ -1,6 +1,6 @@
 # Where a rack outage's time went
 
-The final runs are in [docs/fleet.md](../docs/fleet.md). Every figure here is from one run. Changes were made in groups, so few have a figure of their own.
+The final runs are in [docs/results/fleet.md](../docs/results/fleet.md). Every figure here is from one run. Changes were made in groups, so few have a figure of their own.
 
 ## Density: a disk that is short of bytes
 

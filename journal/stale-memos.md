@@ -26,7 +26,7 @@ against it, and evidence on these disks can always be lost.
 | Make the machine part of the seat (R7) | A move must be committed, so three disks that are moved after a rack outage would never get a quorum |
 | Let only nodes with whole disks confirm | Two of them are too few: a moved disk may recover by the word of the *other* two |
 
-**Chosen: the memo is doubted unless peers confirm it** ([the rule](../docs/protocol.md#r6-the-memo), `stays.rs`). What they know is only in memory, so there is no disk
+**Chosen: the memo is doubted unless peers confirm it** ([the rule](../docs/internals/protocol.md#r6-the-memo), `stays.rs`). What they know is only in memory, so there is no disk
 to forget it or bring an old version back, and losing it can only cause a refusal. That also took away the terms, the machine ids, a field of the metadata,
 and a wait of W for every blank node. The argument fits in four lines, which the sightings' never did.
 

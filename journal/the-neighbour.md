@@ -39,6 +39,6 @@ The worst case took 4.04, 4.17 and 5.24 s before and 4.80, 3.56 and 4.80 s after
 
 The drill now exits with 1 when the limit is missed, or a call of the neighbour's fails.
 
-**The final runs** ([docs/fleet.md](../docs/fleet.md)) had 41, 37 and 41 ms during the recovery, against a usual 104, 34 and 322. We had sampled the device. For one second *before* the outage, in the first and the third,
+**The final runs** ([docs/results/fleet.md](../docs/results/fleet.md)) had 41, 37 and 41 ms during the recovery, against a usual 104, 34 and 322. We had sampled the device. For one second *before* the outage, in the first and the third,
 its mean write took 0.7 and 2.1 ms in place of 0.1 to 0.2, while it wrote 380 MB/s, probably fills. So a p99 like the old misses' needs no recovery at all, and this limit is a ratio of two noisy
 figures: it can be met, or missed, by where one stall falls. A longer usual window would steady it.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 const MAX_LINES: usize = 700;
 
-/// Each crate, and the crates that it may use (docs/architecture.md). Arrows point down only.
+/// Each crate, and the crates that it may use (docs/internals/code-map.md). Arrows point down only.
 const ARROWS: [(&str, &[&str]); 7] = [
     ("consensus", &[]),
     ("kv", &[]),

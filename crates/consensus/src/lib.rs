@@ -4,7 +4,7 @@
 //! and gives back writes for the disk, messages for peers and tasks that take a while. It holds every
 //! message until the writes before it are synced, so a caller cannot promise too early.
 //!
-//! `docs/protocol.md` states the rules; comments here cite them as R1 to R10.
+//! `docs/internals/protocol.md` states the rules; comments here cite them as R1 to R10.
 
 mod config;
 mod durable;

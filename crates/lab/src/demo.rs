@@ -164,7 +164,11 @@ impl Demo {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.violations.iter().try_for_each(|violation| writeln!(f, "VIOLATION: {violation}"))?;
-        write!(f, "That took {:.0} s. docs/runbook.md says what to do in each of these states.", self.seconds)
+        write!(
+            f,
+            "That took {:.0} s. docs/operating/runbook.md says what to do in each of these states.",
+            self.seconds
+        )
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Storage decides nothing. It carries out consensus's writes, and reports exactly which entries it can
 //! still prove and how far its log may have reached. Damage is a finding here, never an error.
-//! `docs/format.md` has the byte layouts.
+//! `docs/internals/format.md` has the byte layouts.
 
 mod aside;
 mod checkpoint;

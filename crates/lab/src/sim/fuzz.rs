@@ -100,7 +100,7 @@ fn edit(bytes: &mut Vec<u8>, edits: &[u8]) {
     }
 }
 
-/// Makes the hash of each envelope in a file good again, as `docs/format.md` defines it.
+/// Makes the hash of each envelope in a file good again, as `docs/internals/format.md` defines it.
 fn reseal(bytes: &mut [u8], name: &str, cluster: ClusterId) {
     let (key, place) = match name.split_once('-') {
         Some(("meta", copy)) => (ClusterId(0), 1 + 8 * copy.parse::<u64>().expect("a copy has a number")),

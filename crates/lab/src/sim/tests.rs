@@ -1,4 +1,4 @@
-//! The share of the simulator that every test run makes. `docs/testing.md` has the long runs.
+//! The share of the simulator that every test run makes. `docs/internals/testing.md` has the long runs.
 
 use super::{Args, Climate, Detail, run, run_seed};
 use crate::Findings;

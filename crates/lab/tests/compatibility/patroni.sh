@@ -2,7 +2,7 @@
 # Patroni keeps PostgreSQL's primary through a rack outage of caulk, and fails over when the primary dies.
 #
 # Run by hand, as a user other than root, with `caulk`, `patroni` and PostgreSQL's programs on the PATH.
-# docs/compatibility.md has the commands.
+# docs/operating/compatibility.md has the commands.
 set -euo pipefail
 
 base=${BASE_PORT:-23790}

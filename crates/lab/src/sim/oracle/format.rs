@@ -1,4 +1,4 @@
-//! What the oracle reads of `docs/format.md`: enough to name what was written, and to find it again.
+//! What the oracle reads of `docs/internals/format.md`: enough to name what was written, and to find it again.
 
 use bytes::Bytes;
 use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Rng, Run, Term};

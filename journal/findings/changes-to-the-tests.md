@@ -27,22 +27,22 @@ someone who did not write the change checks it. These are the changes that could
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | **Undone** |
 | A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Sound, by a second reader: it only ends a run in which that loss was already excused |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
-| The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone.** It hid an endless election, and [more faults](simulator.md#slow-jobs) |
-| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](simulator.md#racing-the-trim) | **Undone.** Stricter: the exception is gone, and nothing has taken its place |
+| The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone.** It hid an endless election, and [more faults](../simulator.md#slow-jobs) |
+| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](../simulator.md#racing-the-trim) | **Undone.** Stricter: the exception is gone, and nothing has taken its place |
 | The scrubber's jobs are no later than others | It was not wrong | **Undone.** It hid a pass that never ended |
 | A node doubts an entry that its own tear has left looking like damage | The tightening above overlooked that node. In a lone member, six bytes of fill were left in a header; one or two cannot be told from flipped bits | Sound: the entry must show no word of fill, and a majority must doubt |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
 | The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails. It is back since 8b3e9dc, whose check catches it |
 | R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
 | Chaos: a `lost` for an unacknowledged entry is counted apart | R5's third row | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the README |
-| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone.** The survivors now [remember the drop](four-node-quorums-and-permits.md), and the simulator has a stage for it |
+| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone.** The survivors now [remember the drop](../four-node-quorums-and-permits.md), and the simulator has a stage for it |
 | The story of a vote during a repair has smaller slices | The node became unproven, which bars its vote anyway | Stricter |
 | The stories of rulings wait for a node to apply the log | A serializable read may be stale | **Tightened.** What a ruling gave up must not show before the wait either |
 | Rack drill: a doomed write that was not acknowledged no longer ends the drill | It hid every other cluster's result | Sound: the drill still fails |
 | Rack drill: the cut may be late by half the dark, not a quarter | It was not: the kills were slow | **Undone.** A quarter again, timed after the kills, which are now one system call |
 | Rack drill: a permit held before the cut excuses no refusal, nor does silence with all five back; a write sent and acknowledged in the dark fails | It passed needless refusals as right ones, and did not look at the dark | Stricter |
 | Rack drill: four copies of the metadata, not three | The format changed | Stricter: more nodes must recover |
-| Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/compatibility.md` |
+| Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/operating/compatibility.md` |
 | The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | **Tightened.** The old check was wrong. But the new one allowed any trim that anyone wrote while that disk was failed. Now only one that is intact on it |
 | The old machine goes for good only once a majority of the others is proven, for which the two get up to four more turns | A node that had crashed in mid-recovery needed the old machine's word, and no seat moves without a leader. One member of three was healthy (seed 5165482) | **Tightened.** The old test was wrong. But the old machine came back whenever too few were proven, and that hid a real bug: on 67afea0, seeds 5143229 and 5166355 passed with this change alone. Now the cluster must first do without it for 30 s. It comes back only if too few serve, and each of the rest lacks a target or some of its log, and has no two witnesses. Those two seeds fail again there, and 5165482 passes |
 | An excused refusal whose report names a committed entry is watched for the full 30 s | It was judged 1.3 s after its disk's reads had stopped failing, by a shortcut meant for reports that are right (seed 6003862) | **Tightened.** The old check was wrong: the report was put right after 5 s. But any report that was too wide got that time. Now only after a read has failed |
@@ -65,7 +65,7 @@ someone who did not write the change checks it. These are the changes that could
 | The three tightenings above: the bounded search in the stories, the tree's two kinds of key, and striking the rack before all five serve | As above | Sound, by another reader. Each only adds a case or a bound, or takes away a wait |
 | The script of R5's first row now shows the wiped node still `recovering` after a second | A blank node now waits W after its target, on purpose. The script's times are unchanged | **Tightened.** The old output was out of date, but the new one no longer showed that n5 serves while n4 is down. Now it looks again W later |
 | The story of a chunk in an unnamed file waits until no log holds the value | It assumed so once all had heard of the trim. A node that had not yet deleted its log let `recover` keep everything without the search that the story is about | Sound: the wait is bounded and comes before any fault, and every demand is as it was. It makes sure that the chunk is the last copy |
-| A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
+| A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](../stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
 | The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
 | Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Sound: a watch from a compacted revision must be cancelled, so the old test demanded a wrong answer. The flag skips one call and no check. Reads at old revisions race with compaction less often in that run; every other test still compacts |
 | The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Sound: it reads the same bytes by the same rules, at more moments |
@@ -89,5 +89,5 @@ someone who did not write the change checks it. These are the changes that could
 | The simulator has `--climate harsh` | It adds to the usual one, and replaces raising the chances by hand | As strict, by another reader: the oracle is unchanged, and a usual seed draws the same numbers. `cargo xtask test` runs no harsh seeds |
 | The unit test of a branch that may be dead also starts the named history inside that branch | It missed a ruling that dropped commits | Stricter, by another reader: one more case, and the same demand |
 | The oracle looks for a hidden end also after a tear or a failed sync, and not only on an injured disk | Either can spoil a block and leave no word of its fill. A lone member cannot tell that from an acknowledged entry that rotted, since the mark lags (seed 31052355, harsh seed 42039460) | Sound, by another reader: the bytes must still show no end, and a majority must be in doubt. A tear with fill in its header's block, or in the payload of a header that checks, earns nothing on an uninjured disk. That is by reading: no planted bug takes a visible tear for damage |
-| A ruling may keep the wrong one of two branches, if it says that it might, and no disk present has a mark or a header of a committed entry above it | It took a mark on the committed branch for proof. A mark shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no ruling can be sure](excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the ruling's word that no member knows of a commit there |
+| A ruling may keep the wrong one of two branches, if it says that it might, and no disk present has a mark or a header of a committed entry above it | It took a mark on the committed branch for proof. A mark shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no ruling can be sure](../excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the ruling's word that no member knows of a commit there |
 | A survey may act on an uncommitted trim that was written *after* a member's wipe, if a committed entry below it has no copy left | It allowed that only for a trim written before the wipe, and no disk shows which came first (harsh seed 43013417). It demanded a refusal here, and service in `a_trim_that_only_a_wiped_node_knew_of`, where the disks say the same | Accepted, by another reader, but **it accepts more**. One demand had to go, and refusing in both would have been safe too. Going on guesses at no write: a checkpoint must hold the entry's effect, and a leader had already chosen to trim it. Clients see only that the log's history ends one trim early. Added to the README. It could be stricter: it takes any point up to the highest trim ever written, without looking for that entry on a disk, and any member without metadata, whatever its head |
