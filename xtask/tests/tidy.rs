@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 const MAX_LINES: usize = 700;
 
 /// Each crate, and the crates that it may use (docs/internals/code-map.md). Arrows point down only.
-const ARROWS: [(&str, &[&str]); 7] = [
+const ARROWS: [(&str, &[&str]); 8] = [
     ("consensus", &[]),
     ("kv", &[]),
+    ("model", &[]),
     ("storage", &["consensus"]),
     ("node", &["consensus", "kv", "storage"]),
     ("server", &["node"]),

@@ -1,0 +1,60 @@
+//! What a node is given besides its messages (the clock, nonces, rack labels), and where it leaves its output.
+
+use crate::switch::Switch;
+use crate::types::*;
+
+/// What the checker is told.
+#[derive(Debug)]
+pub enum Event {
+    Voted,
+    /// With the directories that were counted.
+    Elected(Names),
+    Committed(EntryId, Names),
+    Read(EntryId),
+    Recovered {
+        by_all: bool,
+    },
+    /// It took a target, from these serving nodes or from everyone.
+    Target {
+        witnesses: Option<u32>,
+        voters: u32,
+    },
+}
+
+pub struct Environment {
+    pub switch: Switch,
+    pub now: u32,
+    pub tree: Tree,
+    pub out: Vec<Message>,
+    pub events: Vec<Event>,
+    pub nonces: u32,
+    /// Each node's rack label.
+    pub racks: [u8; N],
+}
+
+impl Environment {
+    /// Whether this run is of the variant `s`.
+    pub fn on(&self, s: Switch) -> bool {
+        self.switch == s
+    }
+    /// Stands for a random number: it is only ever compared for equality.
+    pub fn nonce(&mut self) -> u32 {
+        self.nonces += 1;
+        self.nonces
+    }
+    pub fn share_a_rack(&self, set: NodeSet) -> bool {
+        members(set).all(|n| self.racks[n] == self.racks[set.trailing_zeros() as usize])
+    }
+    /// Whether the directory `name` may be counted at address `n`.
+    pub fn counts(&self, config: &Config, n: usize, name: u8) -> bool {
+        config.names[n] == name || self.on(Switch::NoDirectories) || self.switch.counts_unnamed()
+    }
+    /// The trios worth a permit in advance: those left by one rack's outage, and the return of one node.
+    pub fn standing(&self, voters: NodeSet) -> Trios {
+        let wanted = |t: NodeSet| {
+            let apart = !self.share_a_rack(t);
+            self.share_a_rack(voters & !t) && apart || self.on(Switch::AllTriosStand)
+        };
+        if self.on(Switch::NoStanding) || !self.switch.is_next() { 0 } else { trios(voters, wanted) }
+    }
+}

@@ -1,0 +1,85 @@
+//! An executable model of caulk's recovery protocol, run under a seeded hostile scheduler.
+//!
+//! It shares no code with caulk. It is small enough to run tens of millions of schedules, so a rule is tried here
+//! before it is built. README.md says what is modelled, and RULES.md what breaks without each rule.
+
+mod environment;
+mod liveness;
+mod node;
+mod rng;
+mod schedule;
+mod search;
+mod switch;
+#[cfg(test)]
+mod tests;
+mod types;
+mod world;
+
+use std::process::ExitCode;
+
+use search::search;
+use switch::SWITCHES;
+use world::Stats;
+
+const USAGE: &str = "usage: caulk-model check VARIANT COUNT [FIRST_SEED]
+       caulk-model weaken COUNT [VARIANT...]
+       caulk-model trace VARIANT SEED [strict]";
+
+/// Returns whether every check held, or `None` if the arguments make no sense.
+fn command(args: &[&str]) -> Option<bool> {
+    let named = |name: &str| SWITCHES.iter().map(|s| s.0).find(|s| format!("{s:?}") == name);
+    match args {
+        ["check", switch, count, first @ ..] => {
+            let first: u64 = first.first().unwrap_or(&"1").parse().ok()?;
+            let (failure, stats) = search(named(switch)?, true, first..first + count.parse::<u64>().ok()?);
+            stats.0.iter().for_each(|(what, n)| println!("{n:>14}  {what}"));
+            println!(
+                "{}",
+                failure.map_or("ok".into(), |(seed, why)| format!("FAILED at seed {seed}: {why}"))
+            );
+            Some(failure.is_none())
+        }
+        ["weaken", count, only @ ..] => {
+            let count: u64 = count.parse().ok()?;
+            for &(switch, what) in
+                SWITCHES[1..].iter().filter(|s| only.is_empty() || only.iter().any(|o| named(o) == Some(s.0)))
+            {
+                println!("{switch:?}: {what}");
+                for (strict, label) in [(true, "with the invariant"), (false, "properties only")] {
+                    match search(switch, strict, 1..count + 1).0 {
+                        Some((seed, why)) => println!("    {label}: schedule {seed}, {why}"),
+                        None => {
+                            println!("    {label}: survived {count}");
+                            break;
+                        }
+                    }
+                }
+            }
+            Some(true)
+        }
+        ["trace", switch, seed, strict @ ..] => {
+            let result = schedule::run(
+                seed.parse().ok()?,
+                named(switch)?,
+                !strict.is_empty(),
+                true,
+                &mut Stats::default(),
+            );
+            println!("{result:?}");
+            Some(result.is_ok())
+        }
+        _ => None,
+    }
+}
+
+fn main() -> ExitCode {
+    let args: Vec<String> = std::env::args().skip(1).collect();
+    match command(&args.iter().map(String::as_str).collect::<Vec<_>>()) {
+        Some(true) => ExitCode::SUCCESS,
+        Some(false) => ExitCode::FAILURE,
+        None => {
+            eprintln!("{USAGE}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The protocol. A node sees only its own state and the messages that it is handed.
+//!
+//! This file has a node's state, its boot, and the nonces that keep old messages from being counted. `quorum` decides
+//! which replies are enough, `raft` elects and replicates, and `recovery` brings back a node that may have forgotten.
+
+mod quorum;
+mod raft;
+mod recovery;
+
+use crate::environment::Environment;
+use crate::switch::Switch;
+use crate::types::*;
+
+#[derive(Clone, Copy, PartialEq, Default, Debug)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+}
+
+#[derive(Clone, Default)]
+pub struct Node {
+    pub me: usize,
+    pub disk: Disk,
+    /// The disk at each sync, with its time. The first is beyond the reach of a power loss.
+    pub synced: Vec<(u32, Disk)>,
+    pub proven: bool,
+    pub role: Role,
+    pub lost: bool,
+    pub trio: NodeSet,
+    /// The trios that this leader asks permits for in advance.
+    standing: Trios,
+    /// For how many turns each voter has been the one that was missing.
+    missed: [u32; N],
+    /// The voters that this leader or candidate reaches, and the one that it holds to be away.
+    present: NodeSet,
+    away: NodeSet,
+    /// When `Absence::Back` is aged.
+    back_at: u32,
+    /// Used only by `Switch::UnnamedCounts`: four nodes hold an entry that names this directory.
+    announced: bool,
+    pub memo: Option<TermIndex>,
+    pub heard: NodeSet,
+    pub quiet: u32,
+    pub target: Option<(EntryId, bool)>,
+    pub reading: Option<EntryId>,
+    recovery: Option<u32>,
+    receiver_nonce: u32,
+    request_nonce: u32,
+    receiver_nonces: [u32; N],
+    recoveries: [u32; N],
+    promises: [Option<Promise>; N],
+    answers: [Option<Answer>; N],
+    next: [u8; N],
+    /// When each permit is aged, by trio.
+    aged_at: Vec<u32>,
+    /// Since when each slot has held its entry.
+    held_since: [u32; SLOTS],
+    /// The newest entry of this term that has aged on a quorum.
+    pub aged_commit: EntryId,
+    owed: TermIndex,
+    commit: EntryId,
+    wide: u8,
+    read: u16,
+}
+
+impl Node {
+    pub fn boot(
+        me: usize,
+        disk: Disk,
+        synced: Vec<(u32, Disk)>,
+        proven: bool,
+        env: &mut Environment,
+    ) -> Node {
+        let mut n = Node { me, disk, synced, proven, held_since: [env.now; SLOTS], ..Node::default() };
+        let aged = match env.switch {
+            Switch::AgedAtBoot => disk.permits,
+            Switch::AgeAfterBoot => 0,
+            _ => disk.aged,
+        };
+        n.aged_at = (0..1 << N).map(|t| env.now + if aged >> t & 1 == 1 { 0 } else { W }).collect();
+        n.back_at = env.now + if env.on(Switch::ClearedAtBoot) { 0 } else { W };
+        n.announced = env.tree.config(0).names[me] == disk.name && env.now == 0;
+        let newest = disk.log.id.iter().fold(disk.synced_to, |a, &b| env.tree.max(a, b));
+        n.raise_term(env.tree.term_index(newest).0.max(disk.released.0));
+        n.owe_everything(env);
+        n.new_receiver_nonce(env);
+        let trusting = env.on(Switch::TrustDisk) || env.switch.trusts_disks();
+        let whole = !disk.open_ended && disk.log.holes == 0 && env.tree.extends(n.end(env), disk.synced_to);
+        if trusting && whole || env.on(Switch::TruncateAtDamage) && proven {
+            n.proven = true;
+            n.cut_at_damage(env);
+        }
+        n.sync(env);
+        n
+    }
+
+    pub fn serving(&self) -> bool {
+        self.proven && self.disk.log.holes == 0
+    }
+
+    pub fn end(&self, env: &Environment) -> EntryId {
+        self.disk.log.end(&env.tree)
+    }
+
+    /// As in Raft, it is the last one in the log, committed or not.
+    pub fn config(&self, env: &Environment) -> Config {
+        env.tree.config(self.end(env))
+    }
+
+    pub fn is_voter(&self, env: &Environment) -> bool {
+        self.votes_in(&self.config(env), env)
+    }
+
+    fn votes_in(&self, config: &Config, env: &Environment) -> bool {
+        config.voters >> self.me & 1 == 1 && env.counts(config, self.me, self.disk.name)
+    }
+
+    /// How far the log, up to `upto`, is beyond the reach of a power loss.
+    fn aged_upto(&self, upto: u8, env: &Environment) -> u8 {
+        let window = if env.switch.trusts_disks() { 0 } else { W };
+        (1..=upto).take_while(|&i| self.held_since[i as usize] + window <= env.now).last().unwrap_or(0)
+    }
+
+    pub fn sync(&mut self, env: &Environment) {
+        let last = self.synced.last().map(|s| &s.1);
+        if last != Some(&self.disk) {
+            for i in (1..SLOTS).filter(|&i| last.is_some_and(|d| d.log.id[i] != self.disk.log.id[i])) {
+                self.held_since[i] = env.now;
+            }
+            self.synced.push((env.now, self.disk));
+        }
+    }
+
+    fn raise_term(&mut self, term: u16) {
+        if term > self.disk.term {
+            (self.disk.term, self.disk.vote) = (term, None);
+            self.step_down();
+        }
+    }
+
+    fn step_down(&mut self) {
+        (self.role, self.reading, self.trio) = (Role::Follower, None, 0);
+    }
+
+    // Nonces.
+
+    pub fn new_request_nonce(&mut self, env: &mut Environment) {
+        self.request_nonce = env.nonce();
+        self.promises = [None; N];
+        self.answers = [None; N];
+    }
+
+    fn new_receiver_nonce(&mut self, env: &mut Environment) {
+        self.receiver_nonce = env.nonce();
+        self.receiver_nonces_changed(env);
+    }
+
+    fn receiver_nonces_changed(&mut self, env: &mut Environment) {
+        let loose = env.on(Switch::LooseSurvey) && self.role == Role::Follower && self.request_nonce != 0;
+        if !loose {
+            self.new_request_nonce(env);
+        }
+    }
+
+    fn send(&self, to: usize, body: Body, env: &mut Environment) {
+        let (term, request_nonce, receiver_nonce) =
+            (self.disk.term, self.request_nonce, self.receiver_nonces[to]);
+        env.out.push(Message { from: self.me, to, term, request_nonce, receiver_nonce, body });
+    }
+
+    fn reply(&self, m: &Message, body: Body, env: &mut Environment) {
+        let (term, receiver_nonce) = (self.disk.term, self.receiver_nonce);
+        env.out.push(Message {
+            from: self.me,
+            to: m.from,
+            term,
+            request_nonce: m.request_nonce,
+            receiver_nonce,
+            body,
+        });
+    }
+
+    pub fn receive(&mut self, m: &Message, env: &mut Environment) {
+        match m.body {
+            Body::Fetch => self.reply(m, Body::Data(self.disk.log), env),
+            Body::Data(log) => self.on_data(&log, env),
+            Body::Vote { .. } | Body::Append { .. } | Body::Survey { .. } => self.on_request(m, env),
+            Body::Stale if self.receiver_nonces[m.from] != m.receiver_nonce => {
+                self.receiver_nonces[m.from] = m.receiver_nonce;
+                self.receiver_nonces_changed(env);
+                self.contact(m.from, SLOTS, env);
+            }
+            Body::Stale => {}
+            _ if m.request_nonce != self.request_nonce => {}
+            Body::Answer(a) => {
+                self.answers[m.from] = Some(a);
+                self.choose_target(env);
+            }
+            _ if self.role == Role::Follower => {}
+            _ if m.term > self.disk.term => self.raise_term(m.term),
+            Body::Refusal => {
+                self.heard |= 1 << m.from;
+                self.next[m.from] = 0;
+            }
+            Body::Promise(y) => {
+                self.heard |= 1 << m.from;
+                self.promises[m.from] = Some(y);
+                self.next[m.from] = y.upto;
+                self.tally(env);
+            }
+        }
+    }
+
+    fn is_called(&self, name: u8, env: &Environment) -> bool {
+        name == self.disk.name || env.on(Switch::NoDirectories) || env.switch.counts_unnamed()
+    }
+
+    fn on_request(&mut self, m: &Message, env: &mut Environment) {
+        if let Body::Survey { recovery } = m.body {
+            let news = std::mem::replace(&mut self.recoveries[m.from], recovery) != recovery;
+            if news && recovery != 0 && !env.on(Switch::NoStamps) {
+                self.new_receiver_nonce(env);
+            }
+        }
+        let stale = m.receiver_nonce != self.receiver_nonce;
+        let body = match m.body {
+            _ if stale && !env.on(Switch::ObeyStale) => Body::Stale,
+            Body::Survey { .. } => Body::Answer(self.answer(env)),
+            _ if !self.proven || self.recovery.is_some() => return,
+            Body::Vote { attendance, .. } | Body::Append { attendance, .. }
+                if !self.is_called(attendance.name, env) =>
+            {
+                return;
+            }
+            _ if m.term < self.disk.term => Body::Refusal,
+            Body::Vote { last, trio, attendance } => {
+                self.raise_term(m.term);
+                self.on_vote(m, last, trio, attendance, env)
+            }
+            Body::Append { prev, last, trio, standing, wide, read, attendance } => {
+                self.raise_term(m.term);
+                if self.on_append(prev, last, env) {
+                    let upto = env.tree.index(last) as u8;
+                    self.drop_permits(trio, standing, wide, env);
+                    let promise = self.promise(upto, trio, attendance, read, env);
+                    self.sync(env);
+                    Body::Promise(Promise { aged: self.aged_upto(upto, env), ..promise })
+                } else {
+                    Body::Refusal
+                }
+            }
+            _ => unreachable!("not a request"),
+        };
+        self.reply(m, if stale { Body::Stale } else { body }, env);
+    }
+}

@@ -1,0 +1,154 @@
+//! Which replies make a quorum, and the records on disk that decide it: permits, and members that are away.
+
+use super::{Node, Role};
+use crate::environment::Environment;
+use crate::switch::Switch;
+use crate::types::*;
+
+impl Node {
+    /// Records the permit, and returns whether it has aged.
+    pub fn record_permit(&mut self, trio: NodeSet, env: &Environment) -> bool {
+        if trio >> self.me & 1 == 0 || env.on(Switch::NoTrios) {
+            return false;
+        }
+        if self.disk.permits >> trio & 1 == 0 {
+            self.disk.permits |= 1 << trio;
+            self.aged_at[trio as usize] = env.now + W;
+        }
+        self.aged_at[trio as usize] <= env.now || env.on(Switch::NoAgeing) || env.switch.trusts_disks()
+    }
+
+    fn record_standing(&mut self, mut standing: Trios, env: &Environment) {
+        while standing != 0 {
+            let trio = standing.trailing_zeros() as NodeSet;
+            standing &= standing - 1;
+            self.disk.aged |= (self.record_permit(trio, env) as Trios) << trio;
+        }
+    }
+
+    /// Records the permit. Returns it, once aged, for a promise that reaches index `upto`.
+    fn use_permit(&mut self, trio: NodeSet, upto: u8, env: &Environment) -> NodeSet {
+        if !self.record_permit(trio, env) || env.switch.counts_unnamed() && !self.announced {
+            return 0;
+        }
+        self.owed = self.owed.max((self.disk.term, upto));
+        trio
+    }
+
+    /// A leader or candidate reaches only `present`, and chooses which permits to ask for.
+    pub fn reach(&mut self, present: NodeSet, env: &Environment) {
+        let voters = self.config(env).voters;
+        let present = present & voters;
+        self.trio = if voters.count_ones() == 5 && present.count_ones() == 3 { present } else { 0 };
+        // A member is away once the other four have gone on without it for a while. A rack's outage is not that.
+        let goes_on = present.count_ones() == 4;
+        for n in members(voters) {
+            self.missed[n] = if present >> n & 1 == 1 { 0 } else { self.missed[n] + goes_on as u32 };
+        }
+        let patience = if env.on(Switch::HastyAway) { 1 } else { 3 };
+        self.standing = env.standing(voters);
+        self.present = present;
+        self.away =
+            if present.count_ones() == 4 { voters & set_of(|n| self.missed[n] >= patience) } else { 0 };
+    }
+
+    pub(super) fn attendance(&self, to: usize, env: &Environment) -> Attendance {
+        let config = self.config(env);
+        let silent = config.voters & !self.present;
+        let leads_five = self.role == Role::Leader && config.voters.count_ones() == 5;
+        Attendance { name: config.names[to], silent, away: if leads_five { self.away & silent } else { 0 } }
+    }
+
+    /// Records that a member is away, or takes it back. Returns whom the next promise must not be counted with.
+    fn note_attendance(&mut self, attendance: Attendance, env: &Environment) -> NodeSet {
+        let records = env.switch.is_next() && !env.on(Switch::NoAway) && !env.on(Switch::UnnamedNoAway);
+        match self.disk.absence {
+            Absence::None if records && attendance.away != 0 && attendance.away >> self.me & 1 == 0 => {
+                self.disk.absence = Absence::Away(attendance.away);
+                if !env.on(Switch::NoAwayFloor) {
+                    self.disk.released = self.disk.released.max(self.promised(env));
+                }
+            }
+            Absence::Away(member) if member & attendance.silent == 0 && !env.on(Switch::NeverBack) => {
+                (self.disk.absence, self.back_at) = (Absence::Back(member), env.now + W);
+            }
+            _ => {}
+        }
+        let aged = self.back_at <= env.now || env.on(Switch::UnagedReturn) || env.switch.trusts_disks();
+        match self.disk.absence {
+            Absence::Back(_) if aged => self.disk.absence = Absence::None,
+            Absence::Away(member) | Absence::Back(member) => return member,
+            Absence::None => {}
+        }
+        0
+    }
+
+    /// A vote, or an acknowledgement up to `upto`.
+    pub(super) fn promise(
+        &mut self,
+        upto: u8,
+        trio: NodeSet,
+        attendance: Attendance,
+        read: u16,
+        env: &Environment,
+    ) -> Promise {
+        let (without, trio) = (self.note_attendance(attendance, env), self.use_permit(trio, upto, env));
+        Promise { name: self.disk.name, without, upto, aged: 0, trio, read }
+    }
+
+    /// A bound on every promise so far.
+    fn promised(&self, env: &Environment) -> TermIndex {
+        env.tree.term_index(self.end(env)).max((self.disk.term, 0))
+    }
+
+    pub(super) fn owe_everything(&mut self, env: &Environment) {
+        self.owed = self.promised(env);
+    }
+
+    /// `wide` is the newest entry of this term that was committed without permits, or 0.
+    pub(super) fn drop_permits(&mut self, trio: NodeSet, standing: Trios, wide: u8, env: &Environment) {
+        let covered = wide > 0 && (self.disk.term, wide) >= self.owed && !env.on(Switch::KeepPermits);
+        if trio == 0 && (covered || env.on(Switch::EarlyDrop)) && self.disk.permits & !standing != 0 {
+            self.disk.permits &= standing;
+            self.disk.aged &= standing;
+            if env.switch.is_next() && !env.on(Switch::NoReleased) {
+                self.disk.released = self.disk.released.max((self.disk.term, wide));
+            }
+        }
+        self.record_standing(standing, env);
+        let names = env.tree.config(self.disk.log.id[wide as usize]).names;
+        self.announced |=
+            wide > 0 && self.disk.log.id[wide as usize] != 0 && names[self.me] == self.disk.name;
+    }
+
+    /// The largest quorum among the replies that pass `test`.
+    pub(super) fn quorum(
+        &self,
+        config: &Config,
+        any_majority: bool,
+        env: &Environment,
+        test: impl Fn(Promise) -> bool,
+    ) -> Option<NodeSet> {
+        let voters = config.voters;
+        let set =
+            voters & set_of(|n| self.promises[n].is_some_and(|y| test(y) && env.counts(config, n, y.name)));
+        if set.count_ones() < majority(voters) || any_majority {
+            return (set.count_ones() >= majority(voters)).then_some(set);
+        }
+        let promise = |n: usize| self.promises[n].as_ref().unwrap();
+        let is_quorum = |&q: &NodeSet| {
+            let permitted =
+                q.count_ones() == 3 && voters.count_ones() == 5 && members(q).all(|n| promise(n).trio == q);
+            (q.count_ones() >= wide_quorum(voters) || permitted)
+                && members(q).all(|n| promise(n).without & q == 0)
+        };
+        if members(set).all(|n| promise(n).without & set == 0) {
+            return Some(set).filter(is_quorum);
+        }
+        (1..=set).filter(|q| q & set == *q).filter(is_quorum).max_by_key(|q| q.count_ones())
+    }
+
+    pub(super) fn counted(&self, quorum: NodeSet) -> Names {
+        std::array::from_fn(|n| self.promises[n].filter(|_| quorum >> n & 1 == 1).map_or(NOBODY, |y| y.name))
+    }
+}

@@ -1,0 +1,219 @@
+//! How a damaged or unproven node serves again: it surveys its peers, chooses a target log, and fetches what it lacks.
+
+use super::Node;
+use crate::environment::{Environment, Event};
+use crate::switch::Switch;
+use crate::types::*;
+
+impl Node {
+    pub fn found_damage(&mut self, env: &mut Environment) {
+        self.step_down();
+        if !env.on(Switch::QuietDamage) {
+            self.new_receiver_nonce(env);
+        }
+        if env.on(Switch::TruncateAtDamage) && self.proven {
+            self.cut_at_damage(env);
+        }
+    }
+
+    pub(super) fn cut_at_damage(&mut self, env: &Environment) {
+        let first_hole = self.disk.log.holes.trailing_zeros() as usize;
+        self.disk.log.keep_up_to(env.tree.index(self.end(env)).min(first_hole - 1));
+        self.disk.synced_to = self.end(env);
+    }
+
+    /// Starts a survey, or starts it afresh. From here on the node acknowledges nothing.
+    pub fn survey(&mut self, env: &mut Environment) {
+        if self.serving() {
+            return;
+        }
+        if self.recovery.is_none() {
+            self.disk.boots += env.on(Switch::IdsFromDisk) as u32;
+            self.recovery = Some(match env.switch {
+                Switch::IdsFromDisk => self.disk.boots,
+                Switch::QuietCut if self.proven => 0,
+                _ => env.nonce(),
+            });
+        }
+        (self.target, self.quiet) = (None, 0);
+        self.new_request_nonce(env);
+    }
+
+    pub fn surveying(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    pub fn answer(&self, env: &Environment) -> Answer {
+        let (d, end) = (&self.disk, env.tree.term_index(self.end(env)));
+        let written_at_least = if self.proven { end } else { env.tree.term_index(d.synced_to) };
+        let acked_at_most = if d.open_ended { (u16::MAX, 0) } else { end.max(written_at_least) };
+        let Disk { name, term, permits, absence, released, log, .. } = *d;
+        Answer {
+            name,
+            term,
+            serving: self.serving(),
+            permits,
+            absence,
+            released,
+            acked_at_most,
+            memo: self.memo,
+            written_at_least,
+            log,
+        }
+    }
+
+    pub(super) fn choose_target(&mut self, env: &mut Environment) {
+        if self.recovery.is_none() || self.target.is_some() {
+            return;
+        }
+        self.answers[self.me] = Some(self.answer(env));
+        let vouched = self.by_witnesses(env).filter(|&t| self.may_take(t, env)).map(|t| (t, false));
+        let Some(target) =
+            vouched.or_else(|| self.by_all(env).filter(|&t| self.may_take(t, env)).map(|t| (t, true)))
+        else {
+            return;
+        };
+        let trio = set_of(|n| n == self.me || self.answers[n].is_some_and(|a| a.serving));
+        let voters = env.tree.config(target.0).voters.count_ones();
+        env.events.push(Event::Target { witnesses: (!target.1).then_some(trio.count_ones() - 1), voters });
+        if env.on(Switch::InstantReturner) && trio.count_ones() == 3 {
+            self.record_permit(trio, env);
+            self.aged_at[trio as usize] = env.now;
+        }
+        if !env.on(Switch::KeepOwnTerm) {
+            self.raise_term(self.answers.iter().flatten().map(|a| a.term).max().unwrap());
+        }
+        if !env.on(Switch::VoteAgain) {
+            self.disk.vote = Some(N as u8);
+        }
+        if self.proven || !env.tree.extends(target.0, self.disk.synced_to) {
+            self.lower_synced_to(self.shared_with(target.0, env), env);
+        }
+        (self.proven, self.lost, self.target, self.quiet) = (false, false, Some(target), 0);
+        self.on_data(&Log::default(), env);
+    }
+
+    fn may_take(&self, target: EntryId, env: &Environment) -> bool {
+        self.votes_in(&env.tree.config(target), env) || env.on(Switch::LearnersServe)
+    }
+
+    /// The sets of voters that a recovery to `target` must satisfy.
+    fn voter_sets(&self, target: EntryId, env: &Environment) -> [NodeSet; 2] {
+        let c = if env.on(Switch::OwnConfig) { self.config(env) } else { env.tree.config(target) };
+        [c.voters, if env.on(Switch::OneSidedRecovery) { c.voters } else { c.other }]
+    }
+
+    /// Serving nodes answered, and one of them is in every quorum that can have formed.
+    fn by_witnesses(&self, env: &Environment) -> Option<EntryId> {
+        let witnesses = set_of(|n| self.answers[n].is_some_and(|a| a.serving));
+        let ends = members(witnesses).map(|n| self.answers[n].unwrap().log.end(&env.tree));
+        let target = ends.reduce(|a, b| env.tree.max(a, b))?;
+        let (config, term_index) = (env.tree.config(target), env.tree.term_index(target));
+        let name = |n: usize| self.answers[n].map_or(NOBODY, |a| a.name);
+        let witnesses =
+            witnesses & set_of(|n| env.counts(&config, n, name(n)) || env.on(Switch::StrangersVouch));
+        // A member's records show that this quorum has promised nothing that the target lacks.
+        let rules_out = |n: usize, q: NodeSet| {
+            let Some(a) = self.answers[n] else { return false };
+            let believed = config.names[n] == a.name
+                || env.on(Switch::NoDirectories)
+                || env.on(Switch::StrangersRuleOut);
+            let excused = env.on(Switch::StandingExcused) && env.standing(config.voters) >> q & 1 == 1;
+            let no_permit = q.count_ones() == 3 && (a.permits >> q & 1 == 0 || excused);
+            believed
+                && term_index >= a.released
+                && (no_permit || matches!(a.absence, Absence::Away(m) if m & q != 0))
+        };
+        let enough = |voters: NodeSet| {
+            let rest = voters & !witnesses;
+            let no_permit = self.disk.permits >> rest & 1 == 0 || env.on(Switch::IgnorePermits);
+            let matters =
+                |q: NodeSet| q >> self.me & 1 == 1 || !env.on(Switch::OwnQuorums) || rest.count_ones() == 3;
+            match (voters.count_ones(), rest.count_ones()) {
+                (5, 3 | 4) if env.switch.is_next() => (1..=rest)
+                    .filter(|&q| q & rest == q && q.count_ones() >= 3 && matters(q))
+                    .all(|q| members(q).any(|n| rules_out(n, q))),
+                (5, 4) => env.on(Switch::OneWitness) && self.disk.permits == 0,
+                (5, 3) => rest >> self.me & 1 == 1 && no_permit && !env.on(Switch::ThreeWitnesses),
+                (_, size) => size < majority(voters),
+            }
+        };
+        self.voter_sets(target, env).into_iter().all(enough).then_some(target)
+    }
+
+    /// Everyone answered: take the best log that can be assembled, unless more may be owed.
+    fn by_all(&mut self, env: &Environment) -> Option<EntryId> {
+        let any = |test: &dyn Fn(Answer) -> bool| set_of(|n| self.answers[n].is_some_and(test));
+        let answered = any(&|_| true);
+        if !env.switch.is_next() && answered.count_ones() < 3 {
+            return None;
+        }
+        let mut logs = self.answers.map(|a| a.map_or(Log::default(), |a| a.log));
+        if env.on(Switch::NoSpares) {
+            logs.iter_mut().for_each(|l| l.keep_up_to(env.tree.index(l.end(&env.tree))));
+        }
+        let best = env.tree.best_whole(&logs);
+        let (term_index, sets) = (env.tree.term_index(best), self.voter_sets(best, env));
+        let finished = any(&|a| a.written_at_least > term_index) != 0 && !env.on(Switch::NoFloor);
+        let above = any(&|a| {
+            a.acked_at_most > term_index && !(env.on(Switch::BlankDenies) && a.acked_at_most.0 == u16::MAX)
+        });
+        // Another directory knows nothing of what the named one promised.
+        let config = env.tree.config(best);
+        let strangers = set_of(|n| self.answers[n].is_some_and(|a| a.name != config.names[n]));
+        let denies = env.on(Switch::StrangersDeny) || env.on(Switch::NoDirectories);
+        let above = if denies { above } else { above | strangers };
+        let counted = set_of(|n| self.answers[n].is_some_and(|a| env.counts(&config, n, a.name)));
+        let no_permit = |trio: NodeSet| any(&|a| a.permits >> trio & 1 == 0) & trio != 0;
+
+        let silent = (sets[0] | sets[1]) & !answered;
+        if silent != 0 && env.switch.assumes_one_liar() {
+            // Every quorum that can have formed needs two members that deny holding more, since one may be wrong.
+            let denying = answered & !above;
+            let unexcluded = |t: NodeSet| (t & denying).count_ones() < 2 && !no_permit(t);
+            let trios_excluded = trios(FIVE, unexcluded) == 0 || env.on(Switch::OneLiarNoPermits);
+            return (!finished && denying.count_ones() >= 3 && trios_excluded).then_some(best);
+        } else if silent.count_ones() > env.on(Switch::FourAnswers) as u32 {
+            return None;
+        }
+
+        let by_memos = env.switch.believes_memos()
+            && above & !any(&|a| a.memo.is_some_and(|end| end <= term_index)) == 0;
+        let excused =
+            by_memos || env.on(Switch::PermitsExcuse) && above.count_ones() == 3 && no_permit(above);
+        let heads = sets.iter().any(|&voters| (above & voters).count_ones() >= majority(voters));
+        let too_few =
+            env.switch.is_next() && (counted & config.voters).count_ones() < majority(config.voters);
+        self.lost = finished || too_few || heads && !excused && !env.on(Switch::NoHeads);
+        (!self.lost).then_some(best)
+    }
+
+    /// Repair: any intact copy with the wanted entry id will do, whoever holds it.
+    pub(super) fn on_data(&mut self, theirs: &Log, env: &mut Environment) {
+        let mut wanted = self.disk.log.id;
+        if let Some((target, _)) = self.target {
+            env.tree.chain(target).for_each(|e| wanted[env.tree.index(e)] = e);
+        }
+        for i in (1..SLOTS).filter(|&i| theirs.intact(i) && theirs.id[i] == wanted[i]) {
+            self.disk.log.put(i, wanted[i]);
+        }
+        if let Some((target, by_all)) = self.target {
+            let last = env.tree.index(target);
+            if (1..=last).all(|i| self.disk.log.intact(i) && self.disk.log.id[i] == wanted[i]) {
+                self.disk.log.keep_up_to(last);
+                self.sync(env);
+                (self.disk.synced_to, self.disk.open_ended, self.proven, self.target) =
+                    (target, false, true, None);
+                self.memo = None;
+                if env.on(Switch::LostPermitsEmpty) && self.disk.permits == Trios::MAX {
+                    self.disk.permits = 0;
+                }
+                self.owe_everything(env);
+                env.events.push(Event::Recovered { by_all });
+            }
+        }
+        if self.serving() && self.recovery.take().is_some() {
+            (self.lost, self.quiet) = (false, 0);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The variants of the protocol that the model can run.
+//!
+//! A search that finds nothing proves little unless it finds the bug in a broken protocol. So most variants remove or
+//! weaken one rule, and must fail. `None` and `Next` are the two complete protocols. The variants that are listed
+//! before `Next` change `None`, and those after it change `Next`. RULES.md tells how each one fails.
+
+macro_rules! switches {
+    ($($name:ident: $what:literal,)*) => {
+        #[derive(Clone, Copy, PartialEq, Debug)]
+        pub enum Switch { $(#[doc = $what] $name,)* }
+        pub const SWITCHES: &[(Switch, &str)] = &[$((Switch::$name, $what),)*];
+    };
+}
+
+switches! {
+    None: "the base rules, for five fixed members",
+    Majority: "any three nodes are a quorum",
+    MajorityElects: "any three nodes elect",
+    MajorityReads: "any three nodes confirm a read",
+    PairReads: "any two nodes confirm a read",
+    NoTrios: "only four nodes are a quorum",
+    KeepPermits: "permits are never dropped",
+    ThreeWitnesses: "two witnesses are never enough",
+    NoAgeing: "a permit is usable at once",
+    EarlyDrop: "permits are dropped as soon as the leader stops asking",
+    LostPermitsEmpty: "an unreadable permit record counts as full only until the node recovers",
+    NoStamps: "old votes and acknowledgements are counted (no crash vectors)",
+    IdsFromDisk: "recovery ids are a counter kept on disk",
+    ObeyStale: "a request with an old receiver nonce is obeyed, though its reply is not counted",
+    LooseSurvey: "survey answers to different request nonces are combined",
+    QuietDamage: "finding damage does not change the receiver nonce",
+    QuietCut: "a node that never rebooted recovers without a new recovery id",
+    TrustDisk: "an undamaged disk is trusted after power loss",
+    TruncateAtDamage: "a damaged node truncates at its first hole and carries on",
+    DamagedVotes: "a damaged node votes",
+    OneWitness: "one witness is enough",
+    IgnorePermits: "two witnesses are always enough",
+    FourAnswers: "four answers do for five",
+    KeepOwnTerm: "recovery does not adopt the highest term",
+    VoteAgain: "recovery does not spend the vote",
+    NoSpares: "recovery adopts one node's log rather than assembling one",
+    NoFloor: "unproven nodes may deny an entry that someone finished writing",
+    NoHeads: "a damaged last entry always counts as torn",
+    PermitsExcuse: "three unprovable tails are ignored if one of the three holds no permit",
+    BlankDenies: "a wiped node's empty log counts as evidence",
+    NoMarkLowering: "`synced_to` is not lowered before a cut",
+    HonestDisks: "variant: no fsync is ever dropped, so W is 0 and a whole disk is trusted",
+    LiteralPromise: "checker only: an entry must survive even if the entry that committed it did not",
+
+    OneLiar: "variant: only one disk drops fsyncs, and three answers may do for five",
+    TwoLiars: "that variant, on two disks that drop fsyncs",
+    OneLiarNoPermits: "that variant, ignoring permits",
+
+    Next: "the extended rules: racks, away records, directory ids and changes of members",
+    HonestNext: "variant: those rules with W = 0, as in HonestDisks",
+    NoStanding: "racks are ignored",
+    AgeAfterBoot: "a standing permit ages afresh after a power loss",
+    AgedAtBoot: "any permit found at boot counts as aged",
+    InstantReturner: "a node that has just recovered from two witnesses may use their trio at once",
+    StandingExcused: "a standing permit does not bar recovery from two witnesses",
+    AllTriosStand: "the trio that shares a rack stands too",
+    HastyAway: "a member counts as away as soon as it is silent",
+    NoAnnounce: "a change takes effect with its first entry, as in Raft",
+    UnagedAnnounce: "the switch follows as soon as the announcement is committed",
+    EarlyFinish: "the last step does not wait for a commit",
+    OneSidedRecovery: "recovery looks only at the voters in force",
+    NoReleased: "dropping permits sets no bound that the witnesses must reach",
+    LearnersServe: "a node may recover before it is a voter",
+    LearnersKeepUp: "a learner is sent entries that have not aged",
+    OwnConfig: "a recovering node goes by the configuration on its own disk",
+    SplitFlag: "the open-ended flag and `synced_to` are written apart",
+    NoAway: "no member is ever recorded as away",
+    NeverBack: "an away record is never cleared",
+    UnagedReturn: "a member that was away counts as soon as the record is cleared",
+    ClearedAtBoot: "a cleared away record found at boot counts as aged",
+    NoAwayFloor: "an away record sets no bound that the witnesses must reach",
+    OwnQuorums: "witnesses need meet only the quorums of which the recovering node is a member",
+    NoDirectories: "a member is its address, whatever directory it has",
+    UnnamedCounts: "five fixed members; a new directory counts at once, and only permits wait for its name",
+    UnnamedNoAway: "variant: that, with no away records",
+    NoVacate: "one entry replaces a directory",
+    UnagedVacate: "a new directory is named as soon as the old one's removal is committed",
+    StrangersVouch: "with W = 0, a directory that the target does not name may be a witness",
+    StrangersRuleOut: "the records of a directory that the target does not name rule quorums out",
+    StrangersDeny: "a directory that the best chain does not name may deny holding more",
+    ForgottenTerms: "checker only: a directory may return with entries of a term that all the others forgot",
+    HastyRack: "a quorum inside one rack commits at once",
+    JointMemos: "variant: wiped nodes' memos are believed all together, and at most two are stale",
+    StaleQuorum: "that variant, with three stale memos",
+}
+
+impl Switch {
+    /// Whether the extended rules are in force.
+    pub fn is_next(self) -> bool {
+        self as u8 >= Switch::Next as u8
+    }
+    pub fn trusts_disks(self) -> bool {
+        matches!(self, Switch::HonestDisks | Switch::HonestNext | Switch::StrangersVouch)
+    }
+    pub fn counts_unnamed(self) -> bool {
+        matches!(self, Switch::UnnamedCounts | Switch::UnnamedNoAway)
+    }
+    pub fn believes_memos(self) -> bool {
+        matches!(self, Switch::JointMemos | Switch::StaleQuorum)
+    }
+    /// Whether recovery assumes that only one disk lies.
+    pub fn assumes_one_liar(self) -> bool {
+        matches!(self, Switch::OneLiar | Switch::TwoLiars | Switch::OneLiarNoPermits)
+    }
+}

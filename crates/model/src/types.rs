@@ -1,0 +1,270 @@
+//! The data of the model: entries, logs, disks and messages.
+//!
+//! All of it is small and `Copy`, and sets are bit masks, because a search runs millions of schedules.
+
+/// Nodes in all. The last two take part only where the membership changes.
+pub const N: usize = 7;
+/// Log slots; slot 0 is never used.
+pub const SLOTS: usize = 24;
+/// The fsync window, in ticks.
+pub const W: u32 = 3;
+
+/// An entry's id. It stands for (index, term, chained hash); 0 is the empty log.
+pub type EntryId = u16;
+/// A set of nodes, one bit each.
+pub type NodeSet = u8;
+/// (term, index): Raft's "up-to-date" order.
+pub type TermIndex = (u16, u8);
+/// Bit `t` stands for the trio whose `NodeSet` is `t`.
+pub type Trios = u128;
+/// A directory id for each address, or `NOBODY`.
+pub type Names = [u8; N];
+pub const NOBODY: u8 = u8::MAX;
+
+/// Quorums are counted among `voters`. Recovery must satisfy `other` too, which differs only during a change.
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub struct Config {
+    pub voters: NodeSet,
+    pub other: NodeSet,
+    /// The directory that counts at each address.
+    pub names: Names,
+    /// The configuration entry's index.
+    pub index: u8,
+    pub step: Step,
+}
+
+pub fn named(names: Names) -> NodeSet {
+    set_of(|n| names[n] != NOBODY)
+}
+
+/// The member, if any, with whom a node is never counted.
+#[derive(Clone, Copy, PartialEq, Default, Debug)]
+pub enum Absence {
+    #[default]
+    None,
+    Away(NodeSet),
+    /// Counted as under `Away` until this has aged, but it rules no quorum out.
+    Back(NodeSet),
+}
+
+/// What a leader or candidate tells a voter about the others.
+#[derive(Clone, Copy, Debug)]
+pub struct Attendance {
+    /// The directory that the request is for.
+    pub name: u8,
+    /// The voters that it does not hear.
+    pub silent: NodeSet,
+    /// The one of those without whom the other four have gone on for a while.
+    pub away: NodeSet,
+}
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Step {
+    Announce,
+    Switch,
+    Finish,
+}
+
+pub fn majority(voters: NodeSet) -> u32 {
+    voters.count_ones() / 2 + 1
+}
+
+/// The quorum that needs no permits.
+pub fn wide_quorum(voters: NodeSet) -> u32 {
+    majority(voters) + (voters.count_ones() == 5) as u32
+}
+
+/// The trios of `voters` that pass `test`, if there are five voters.
+pub fn trios(voters: NodeSet, test: impl Fn(NodeSet) -> bool) -> Trios {
+    let is_trio = |t: NodeSet| voters.count_ones() == 5 && t & voters == t && t.count_ones() == 3;
+    (0..=voters).filter(|&t| is_trio(t) && test(t)).fold(0, |all, t| all | 1 << t)
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub parent: EntryId,
+    pub term: u16,
+    pub index: u8,
+    /// The configuration in force from this entry on.
+    pub config: Config,
+}
+
+/// Every entry ever created.
+pub struct Tree(pub Vec<Entry>);
+
+impl Tree {
+    pub fn term_index(&self, e: EntryId) -> TermIndex {
+        (self.0[e as usize].term, self.0[e as usize].index)
+    }
+    pub fn index(&self, e: EntryId) -> usize {
+        self.0[e as usize].index as usize
+    }
+    pub fn parent(&self, e: EntryId) -> EntryId {
+        self.0[e as usize].parent
+    }
+    pub fn config(&self, e: EntryId) -> Config {
+        self.0[e as usize].config
+    }
+    /// `e` and its ancestors, newest first.
+    pub fn chain(&self, e: EntryId) -> impl Iterator<Item = EntryId> + '_ {
+        std::iter::successors(Some(e), |&e| Some(self.parent(e))).take_while(|&e| e != 0)
+    }
+    pub fn extends(&self, e: EntryId, base: EntryId) -> bool {
+        base == 0 || self.chain(e).any(|x| x == base)
+    }
+    pub fn max(&self, a: EntryId, b: EntryId) -> EntryId {
+        if self.term_index(b) > self.term_index(a) { b } else { a }
+    }
+    /// The highest entry that, with all its ancestors, has an intact copy in `logs`.
+    pub fn best_whole(&self, logs: &[Log]) -> EntryId {
+        let (mut best, mut level) = (0, [0; N]);
+        for i in 1..SLOTS {
+            let mut next = [EntryId::MAX; N];
+            for (k, log) in logs.iter().enumerate() {
+                if log.intact(i) && level.contains(&self.parent(log.id[i])) {
+                    next[k] = log.id[i];
+                    best = self.max(best, log.id[i]);
+                }
+            }
+            level = next;
+        }
+        best
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Default, Debug)]
+pub struct Log {
+    /// The entry id in each slot; 0 is unwritten.
+    pub id: [EntryId; SLOTS],
+    /// Slots whose entry id is known but whose payload fails its checksum.
+    pub holes: u32,
+}
+
+impl Log {
+    pub fn intact(&self, i: usize) -> bool {
+        self.id[i] != 0 && self.holes >> i & 1 == 0
+    }
+    pub fn put(&mut self, i: usize, e: EntryId) {
+        self.id[i] = e;
+        self.holes &= !(1 << i);
+    }
+    pub fn keep_up_to(&mut self, last: usize) {
+        (last + 1..SLOTS).for_each(|i| self.put(i, 0));
+    }
+    /// The end of the unbroken chain of entry ids. Intact entries past it are unchained entries.
+    pub fn end(&self, tree: &Tree) -> EntryId {
+        let mut i = 0;
+        while i + 1 < SLOTS && self.id[i + 1] != 0 && tree.parent(self.id[i + 1]) == self.id[i] {
+            i += 1;
+        }
+        self.id[i]
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Default, Debug)]
+pub struct Disk {
+    pub term: u16,
+    /// `Some(N)` is a vote spent on nobody.
+    pub vote: Option<u8>,
+    pub permits: Trios,
+    /// The permits that had aged when this was written. One record with `permits`.
+    pub aged: Trios,
+    /// What it promised under wider records is at or below this. One record with `permits`.
+    pub released: TermIndex,
+    /// One record with `permits`.
+    pub absence: Absence,
+    /// The directory's id.
+    pub name: u8,
+    pub log: Log,
+    /// An entry whose sync is known to have returned.
+    pub synced_to: EntryId,
+    /// The entry ids are visibly incomplete: the node cannot tell where its log ended.
+    pub open_ended: bool,
+    /// Used only by `Switch::IdsFromDisk`.
+    pub boots: u32,
+}
+
+impl Disk {
+    pub fn wiped() -> Disk {
+        Disk { permits: Trios::MAX, open_ended: true, ..Disk::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    pub name: u8,
+    pub term: u16,
+    pub serving: bool,
+    pub permits: Trios,
+    pub absence: Absence,
+    pub released: TermIndex,
+    /// The highest entry the node may have acknowledged.
+    pub acked_at_most: TermIndex,
+    /// Where its log ended before a wipe, by its machine's memory.
+    pub memo: Option<TermIndex>,
+    /// The highest entry it surely finished writing.
+    pub written_at_least: TermIndex,
+    pub log: Log,
+}
+
+/// A vote or an acknowledgement. Its fields are only ever used together.
+#[derive(Clone, Copy, Debug)]
+pub struct Promise {
+    pub name: u8,
+    /// It never counts together with these.
+    pub without: NodeSet,
+    pub upto: u8,
+    /// The log has been on this disk for W up to here.
+    pub aged: u8,
+    pub trio: NodeSet,
+    pub read: u16,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Body {
+    Vote {
+        last: EntryId,
+        trio: NodeSet,
+        attendance: Attendance,
+    },
+    Append {
+        prev: EntryId,
+        last: EntryId,
+        trio: NodeSet,
+        standing: Trios,
+        wide: u8,
+        read: u16,
+        attendance: Attendance,
+    },
+    Survey {
+        recovery: u32,
+    },
+    Fetch,
+    Promise(Promise),
+    Refusal,
+    Answer(Answer),
+    Data(Log),
+    Stale,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Message {
+    pub from: usize,
+    pub to: usize,
+    pub term: u16,
+    pub request_nonce: u32,
+    /// In a request, the receiver's nonce as known when the request nonce was drawn; in a reply, the sender's.
+    pub receiver_nonce: u32,
+    pub body: Body,
+}
+
+/// The voters of a cluster whose members never change.
+pub const FIVE: NodeSet = 31;
+
+pub fn members(set: NodeSet) -> impl Iterator<Item = usize> {
+    (0..N).filter(move |n| set >> n & 1 == 1)
+}
+
+pub fn set_of(test: impl Fn(usize) -> bool) -> NodeSet {
+    (0..N).filter(|&n| test(n)).fold(0, |s, n| s | 1 << n)
+}

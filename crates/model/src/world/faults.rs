@@ -1,0 +1,237 @@
+//! What can happen to a machine and its disk.
+//!
+//! A disk is the list of its synced states. A power loss leaves any state of the last `W` ticks, or a mixture of them.
+
+use super::{Acked, Check, World};
+use crate::node::Node;
+use crate::switch::Switch;
+use crate::types::*;
+
+impl World<'_> {
+    /// Whether anything that is mounted still shows that this commit may have happened.
+    fn has_trace(&self, Acked { entry, by, .. }: Acked) -> bool {
+        let term_index = self.env.tree.term_index(entry);
+        let says = |n: usize| self.nodes[n].answer(&self.env);
+        self.env.tree.term_index(self.best_whole()) >= term_index
+            || (0..N).any(|n| says(n).written_at_least >= term_index)
+            || members(named(by)).all(|n| says(n).acked_at_most >= term_index || says(n).name != by[n])
+    }
+
+    fn is_whole(&self, e: EntryId) -> bool {
+        let (tree, nodes) = (&self.env.tree, &self.nodes);
+        tree.chain(e).all(|x| {
+            nodes.iter().any(|n| n.disk.log.intact(tree.index(x)) && n.disk.log.id[tree.index(x)] == x)
+        })
+    }
+
+    /// Applies a fault to `n`. The checker forgives only what dropped fsyncs erased without trace.
+    fn fault(&mut self, n: usize, what: &str, apply: impl FnOnce(&mut Self)) -> Check {
+        let saved = (self.nodes[n].clone(), self.unmounted[n].clone(), self.up);
+        apply(self);
+        let mut gone = 0;
+        while self.acked.last().is_some_and(|&a| !self.has_trace(a)) {
+            if !self.faults.drops_fsyncs && self.strict {
+                return Err("invariant: honest disks kept no trace of an acknowledged entry");
+            } else if !self.faults.drops_fsyncs {
+                break;
+            } else if self.faults.spare_last {
+                (self.nodes[n], self.unmounted[n], self.up) = saved;
+                return Ok(());
+            } else if self.faults.one_rack && !self.env.share_a_rack(self.acked.last().unwrap().voters) {
+                return Err("S5: one rack's outage lost a commit without trace");
+            }
+            let top = self.top();
+            self.acked.retain(|a| a.entry != top);
+            gone = self.env.tree.max(gone, top);
+        }
+        self.elections.retain(|e| members(e.3).any(|n| self.nodes[n].disk.term >= e.0));
+        if gone != 0 {
+            self.stats.add("traceless losses forgiven", 1);
+            let whole = self.env.tree.chain(gone).find(|&e| self.is_whole(e)).unwrap_or(0);
+            if self.env.switch == Switch::LiteralPromise
+                && self.env.tree.index(whole) > self.env.tree.index(self.top())
+            {
+                self.acked.push(Acked {
+                    entry: whole,
+                    by: std::array::from_fn(|n| if n < 5 { 0 } else { NOBODY }),
+                    voters: FIVE,
+                });
+            }
+            self.read_needs = [0; N];
+        }
+        self.note(format_args!("FAULT n{n} {what}: {} (top e{})", self.describe(n), self.top()));
+        Ok(())
+    }
+
+    /// A limit: a directory must not come back with entries of a term that a survey of everyone did not find.
+    pub(super) fn discard_terms_above(&mut self, term: u16) {
+        for shelf in self.unmounted.iter_mut().filter(|_| self.env.switch != Switch::ForgottenTerms) {
+            let before = shelf.len();
+            shelf.retain(|d| {
+                d.log.id.iter().chain([&d.synced_to]).all(|&e| self.env.tree.term_index(e).0 <= term)
+            });
+            self.stats
+                .add("unmounted directories discarded: a forgotten term", (before - shelf.len()) as u64);
+        }
+    }
+
+    /// The machine loses power, and boots with an empty directory, or with an earlier one if `back`.
+    pub fn swap(&mut self, n: usize, back: bool) -> Check {
+        self.power_loss(n, false)?;
+        self.fault(n, "swap", |w| {
+            let disk = if back && !w.unmounted[n].is_empty() {
+                w.stats.add("earlier directories remounted", 1);
+                let i = w.rng.below(w.unmounted[n].len());
+                w.unmounted[n].swap_remove(i)
+            } else {
+                w.stats.add("boots with an empty directory", 1);
+                Disk { name: w.new_name(), ..Disk::wiped() }
+            };
+            w.unmounted[n].push(w.nodes[n].disk);
+            w.nodes[n] = Node::boot(n, disk, vec![(w.env.now, disk)], false, &mut w.env);
+            w.up &= !(1 << n);
+        })
+    }
+
+    fn new_name(&mut self) -> u8 {
+        self.last_name += 1;
+        assert_ne!(self.last_name, NOBODY);
+        self.last_name
+    }
+
+    /// Bit flips, a misplaced block or a missing segment: payloads go, entry ids stay.
+    fn rot(&mut self, n: usize) -> bool {
+        let node = &mut self.nodes[n];
+        let Some(last) = node.disk.log.id.iter().rposition(|&e| e != 0) else { return false };
+        let top = self.acked.last().map_or(last, |a| self.env.tree.index(a.entry));
+        let anywhere = 1 + self.rng.below(last);
+        let first = self.rng.pick(&[last, top, anywhere]);
+        for i in first..SLOTS.min(first + self.rng.pick(&[1, 1, 1, 3])) {
+            let e = node.disk.log.id[i];
+            for d in node.synced.iter_mut().map(|s| &mut s.1).chain([&mut node.disk]) {
+                d.log.holes |= ((e != 0 && d.log.id[i] == e) as u32) << i;
+            }
+        }
+        node.disk.log.holes != 0
+    }
+
+    pub fn damage(&mut self, n: usize) -> Check {
+        self.fault(n, "damage", |w| {
+            if w.rot(n) {
+                w.nodes[n].found_damage(&mut w.env);
+                w.nodes[n].sync(&w.env);
+            }
+        })
+    }
+
+    /// The process dies but the machine stays on, so nothing written is forgotten.
+    pub fn crash(&mut self, n: usize) -> Check {
+        self.fault(n, "crash", |w| {
+            let old = std::mem::take(&mut w.nodes[n]);
+            // A reboot loses the memo, and may yet leave the disk its cache to lose later.
+            let remembers = !w.env.switch.is_next() || w.rng.percent(60);
+            w.nodes[n] = Node::boot(n, old.disk, old.synced, old.proven && remembers, &mut w.env);
+            w.nodes[n].memo = old.memo.filter(|_| remembers);
+            w.up &= !(1 << n);
+        })
+    }
+
+    /// The disk is emptied; the machine remembers the term and the log's end. A wanderer may find an earlier memo.
+    pub fn wipe(&mut self, n: usize) -> Check {
+        self.stats.add("wipes under a running machine", 1);
+        self.fault(n, "wipe", |w| {
+            let (old, tree) = (&w.nodes[n], &w.env.tree);
+            let mut memo = if old.proven { Some(tree.term_index(old.end(&w.env))) } else { old.memo };
+            let mut term = old.disk.term;
+            if w.faults.wanderers >> n & 1 == 1 && w.rng.percent(70) {
+                let end = tree.term_index(w.rng.below(tree.0.len()) as EntryId);
+                (memo, term) = (Some(end), end.0);
+            }
+            let name = if w.env.switch.believes_memos() { old.disk.name } else { w.new_name() };
+            w.nodes[n] = Node::boot(n, Disk { term, name, ..Disk::wiped() }, vec![], false, &mut w.env);
+            w.nodes[n].memo = memo;
+            w.up &= !(1 << n);
+        })
+    }
+
+    pub fn power_loss(&mut self, n: usize, may_lose_permits: bool) -> Check {
+        let (rack, now) = (self.env.racks[n], self.env.now);
+        if self.faults.one_rack && self.last_outage.is_some_and(|(other, at)| other != rack && now < at + W) {
+            return Ok(());
+        }
+        self.last_outage = Some((rack, now));
+        self.stats.add("power losses", 1);
+        self.fault(n, "power loss", |w| {
+            let mut states = w.interrupt(n);
+            if w.faults.drops_fsyncs && w.faults.forgetful >> n & 1 == 1 && w.rng.percent(85) {
+                states = w.nodes[n].synced.iter().map(|s| s.1).collect();
+            }
+            w.nodes[n].disk = w.remains_of(&states);
+            if w.rng.percent(w.faults.rot) {
+                w.rot(n);
+            }
+            let mut disk = w.nodes[n].disk;
+            if w.rng.percent(w.faults.wipes) {
+                let kind = w.rng.below(4);
+                if kind != 0 {
+                    disk.log.keep_up_to(if kind == 1 { w.rng.below(6) } else { 0 });
+                    (disk.open_ended, disk.synced_to) = (true, 0);
+                }
+                if kind != 1 && may_lose_permits {
+                    let open_ended =
+                        disk.open_ended || w.env.switch.trusts_disks() || w.env.switch.assumes_one_liar();
+                    disk = Disk {
+                        name: disk.name,
+                        log: disk.log,
+                        synced_to: disk.synced_to,
+                        open_ended,
+                        ..Disk::wiped()
+                    };
+                }
+            }
+            w.nodes[n] = Node::boot(n, disk, vec![(w.env.now, disk)], false, &mut w.env);
+            w.up &= !(1 << n);
+        })
+    }
+
+    /// Lets `n` start on a pending message. Returns the disk before and after the sync that is cut short.
+    fn interrupt(&mut self, n: usize) -> Vec<Disk> {
+        let writes = |m: &&Message| {
+            m.to == n && matches!(m.body, Body::Append { .. } | Body::Data(_) | Body::Answer(_))
+        };
+        let node = &mut self.nodes[n];
+        let done = node.synced.len();
+        if let Some(m) = self.net.iter().rev().find(writes).filter(|_| self.up >> n & 1 == 1) {
+            node.receive(m, &mut self.env);
+            node.sync(&self.env);
+            self.env.out.clear();
+            self.env.events.clear();
+        }
+        node.synced.truncate(done + 1 + self.rng.below(node.synced.len() - done));
+        node.synced[(done - 1).max(node.synced.len().saturating_sub(2))..].iter().map(|s| s.1).collect()
+    }
+
+    /// One of `states`, or a patchwork in which each record comes from any of them.
+    fn remains_of(&mut self, states: &[Disk]) -> Disk {
+        let rng = &mut self.rng;
+        match rng.below(5) {
+            0 | 1 => return states[0],
+            2 => return rng.pick(states),
+            _ => {}
+        }
+        let mut d = rng.pick(states);
+        let (permits, synced_to, flag) = (rng.pick(states), rng.pick(states), rng.pick(states));
+        let together = self.env.switch.is_next() && self.env.switch != Switch::SplitFlag;
+        (d.permits, d.aged, d.released, d.absence) =
+            (permits.permits, permits.aged, permits.released, permits.absence);
+        (d.synced_to, d.open_ended) =
+            (synced_to.synced_to, if together { synced_to.open_ended } else { flag.open_ended });
+        for i in 1..SLOTS {
+            let from = &states[rng.below(states.len())].log;
+            d.log.put(i, from.id[i]);
+            let torn = self.faults.ambiguous && from.id[i] != states[0].log.id[i] && rng.percent(25);
+            d.log.holes |= ((from.id[i] != 0 && (torn || !from.intact(i))) as u32) << i;
+        }
+        d
+    }
+}

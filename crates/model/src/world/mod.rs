@@ -1,0 +1,329 @@
+//! The nodes and the network of one schedule, and the safety checker that runs after every step.
+//!
+//! The checker's messages name what was broken. S1/S2: an acknowledged entry was lost or replaced. S3: two leaders, or
+//! a stale read. S4: a damaged node voted or led. S5: one rack's outage lost a commit.
+
+mod faults;
+
+use crate::environment::{Environment, Event};
+use crate::node::{Node, Role};
+use crate::rng::Rng;
+use crate::switch::Switch;
+use crate::types::*;
+
+pub type Check = Result<(), &'static str>;
+
+/// What the disks of one schedule may do.
+#[derive(Clone, Copy, Debug)]
+pub struct Faults {
+    /// Drop fsyncs within the window.
+    pub drops_fsyncs: bool,
+    /// Percent of power losses that also flip bits or lose a segment.
+    pub rot: usize,
+    /// Percent of power losses that also lose entry ids, the permit record or both.
+    pub wipes: usize,
+    /// A torn entry may look exactly like a corrupt one.
+    pub ambiguous: bool,
+    /// Skip a fault that would erase an acknowledged entry without trace.
+    pub spare_last: bool,
+    /// The disks that `drops_fsyncs` applies to.
+    pub forgetful: NodeSet,
+    /// Disks are wiped under running machines.
+    pub memos: bool,
+    /// The nodes that may then find an old machine's memo.
+    pub wanderers: NodeSet,
+    /// A machine may boot with an empty directory, or any earlier one.
+    pub swaps: bool,
+    /// Power is lost in one rack at a time, per W. Then no loss is forgiven, unless all voters shared a rack.
+    pub one_rack: bool,
+}
+
+/// A commit point.
+#[derive(Clone, Copy)]
+pub struct Acked {
+    pub entry: EntryId,
+    /// The directories that were counted.
+    pub by: Names,
+    pub voters: NodeSet,
+}
+
+/// The cluster of one schedule.
+#[derive(Clone, Copy, Debug)]
+pub struct Setup {
+    /// Every node that runs. The membership changes only if that is more than five.
+    pub all: NodeSet,
+    pub founders: NodeSet,
+    pub racks: [u8; N],
+}
+
+#[derive(Default, Clone)]
+pub struct Stats(pub std::collections::BTreeMap<&'static str, u64>);
+
+impl Stats {
+    pub fn add(&mut self, what: &'static str, n: u64) {
+        if n > 0 {
+            *self.0.entry(what).or_default() += n;
+        }
+    }
+}
+
+pub struct World<'a> {
+    pub env: Environment,
+    pub rng: Rng,
+    pub nodes: [Node; N],
+    pub all: NodeSet,
+    pub up: NodeSet,
+    pub net: Vec<Message>,
+    /// Old requests that the network may deliver again at any time.
+    pub echoes: Vec<Message>,
+    pub faults: Faults,
+    /// In order.
+    pub acked: Vec<Acked>,
+    /// Each machine's directories that are not mounted.
+    pub unmounted: [Vec<Disk>; N],
+    last_name: u8,
+    /// The rack that last lost power, and when.
+    last_outage: Option<(u8, u32)>,
+    pub stats: &'a mut Stats,
+    pub steps: u64,
+    pub trace: bool,
+    /// Time stands still, so nothing ages.
+    pub frozen: bool,
+    /// Also check the inductive invariant, not only what a client could see.
+    pub strict: bool,
+    /// Elections won, as (term, winner, quorum, voters), for as long as any voter's disk knows of the term.
+    elections: Vec<(u16, usize, Names, NodeSet)>,
+    read_needs: [EntryId; N],
+}
+
+impl<'a> World<'a> {
+    pub fn new(rng: Rng, switch: Switch, setup: Setup, faults: Faults, stats: &'a mut Stats) -> Self {
+        let Setup { all, founders, racks } = setup;
+        let config =
+            Config { voters: founders, other: founders, names: [0; N], index: 0, step: Step::Finish };
+        let tree = Tree(vec![Entry { parent: 0, term: 0, index: 0, config }]);
+        let mut env = Environment { switch, now: 0, tree, out: vec![], events: vec![], nonces: 0, racks };
+        // A newcomer cannot tell that it is not a member that was wiped.
+        let nodes = std::array::from_fn(|n| match founders >> n & 1 {
+            1 => Node::boot(n, Disk::default(), vec![], true, &mut env),
+            _ => Node::boot(n, Disk::wiped(), vec![], false, &mut env),
+        });
+        let (net, echoes, acked, elections, read_needs) = Default::default();
+        let (steps, trace, strict) = (0, false, false);
+        World {
+            env,
+            rng,
+            nodes,
+            all,
+            up: all,
+            net,
+            echoes,
+            faults,
+            acked,
+            unmounted: Default::default(),
+            last_name: 0,
+            last_outage: None,
+            stats,
+            steps,
+            trace,
+            frozen: false,
+            strict,
+            elections,
+            read_needs,
+        }
+    }
+
+    pub fn top(&self) -> EntryId {
+        self.acked.last().map_or(0, |a| a.entry)
+    }
+
+    /// The last configuration that was committed.
+    pub fn config(&self) -> Config {
+        self.env.tree.config(self.top())
+    }
+
+    pub fn changes(&self) -> bool {
+        self.all != FIVE
+    }
+
+    pub fn serving(&self) -> NodeSet {
+        self.up & set_of(|n| self.nodes[n].serving())
+    }
+
+    /// The addresses whose directory counts in `config`.
+    pub fn mounted(&self, config: &Config) -> NodeSet {
+        set_of(|n| self.env.counts(config, n, self.nodes[n].disk.name))
+    }
+
+    pub fn note(&self, what: std::fmt::Arguments) {
+        if self.trace {
+            println!("t{} {what}", self.env.now);
+        }
+    }
+
+    /// Runs one step of node `n`, then checks safety.
+    pub fn step(&mut self, n: usize, act: impl FnOnce(&mut Node, &mut Environment)) -> Check {
+        if self.up >> n & 1 == 0 {
+            return Ok(());
+        }
+        self.steps += 1;
+        let before = self.nodes[n].disk;
+        act(&mut self.nodes[n], &mut self.env);
+        self.nodes[n].sync(&self.env);
+        self.net.append(&mut self.env.out);
+        if self.trace && before != self.nodes[n].disk {
+            self.note(format_args!("  n{n} now {}", self.describe(n)));
+        }
+        for event in std::mem::take(&mut self.env.events) {
+            self.note(format_args!("  n{n} {event:?}"));
+            self.judge(n, event)?;
+        }
+        if self.strict {
+            for m in members(self.serving()) {
+                let d = &self.nodes[m].disk;
+                let counted = self.acked.iter().rev().find(|a| a.by[m] == d.name);
+                if counted.is_some_and(|a| d.log.id[self.env.tree.index(a.entry)] != a.entry) {
+                    return Err("invariant: a serving node lacks an entry it was counted for");
+                }
+                let bound = |term, to| {
+                    d.term > term || d.term == term && d.vote.is_some_and(|v| [to, N].contains(&(v as usize)))
+                };
+                if self.elections.iter().any(|&(term, to, q, _)| q[m] == d.name && !bound(term, to)) {
+                    return Err("invariant: a serving node forgot a vote that was counted");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn describe(&self, n: usize) -> String {
+        let (node, d) = (&self.nodes[n], &self.nodes[n].disk);
+        let last = d.log.id.iter().rposition(|&e| e != 0).unwrap_or(0);
+        let slot = |i: usize| {
+            let hole = if d.log.holes >> i & 1 == 1 { "!" } else { "" };
+            format!("e{}t{}{hole}", d.log.id[i], self.env.tree.term_index(d.log.id[i]).0)
+        };
+        let log: Vec<_> = (1..=last).map(slot).collect();
+        let (proven, target) = (node.proven, node.target);
+        format!(
+            "dir {} {:?} term {} vote {:?} permits {:x} mark e{} blank {} proven {proven} target {target:?} [{}]",
+            d.name,
+            d.absence,
+            d.term,
+            d.vote,
+            d.permits,
+            d.synced_to,
+            d.open_ended,
+            log.join(" ")
+        )
+    }
+
+    fn judge(&mut self, n: usize, event: Event) -> Check {
+        let (tree, node, top) = (&self.env.tree, &self.nodes[n], self.top());
+        let term = node.disk.term;
+        match event {
+            Event::Voted | Event::Elected(_) if node.disk.log.holes != 0 => {
+                return Err("S4: a damaged node voted or won");
+            }
+            Event::Voted => {}
+            Event::Elected(q) => {
+                self.elections.push((term, n, q, node.config(&self.env).voters));
+                self.stats.add("elections", 1);
+                for (m, other) in self.nodes.iter().enumerate().filter(|o| o.0 != n) {
+                    let leads =
+                        self.up >> m & 1 == 1 && other.role == Role::Leader && other.disk.term == term;
+                    if leads || other.disk.log.id.iter().any(|&e| tree.term_index(e).0 == term) {
+                        return Err("S3: two leaders in one term");
+                    }
+                }
+                let end = node.end(&self.env);
+                if self
+                    .acked
+                    .iter()
+                    .any(|a| tree.term_index(a.entry).0 <= term && !tree.extends(end, a.entry))
+                {
+                    return Err("S1/S2: a leader lacks an acknowledged entry");
+                }
+            }
+            Event::Committed(e, by) => {
+                let (voters, q) = (node.config(&self.env).voters, named(by));
+                if e == top && q.count_ones() >= wide_quorum(voters) {
+                    self.acked.push(Acked { entry: e, by, voters });
+                } else if e != top && tree.extends(e, top) {
+                    let kind = match (voters.count_ones(), q.count_ones()) {
+                        (5, 3) => "commits by a trio",
+                        (5, _) => "commits by four",
+                        _ => "commits among one to four voters",
+                    };
+                    self.stats.add(kind, 1);
+                    self.stats
+                        .add("changes of voters", (tree.config(e).voters != tree.config(top).voters) as u64);
+                    let (old, new) = (tree.config(top).names, tree.config(e).names);
+                    self.stats.add("directories named", members(named(new)).any(|m| new[m] != old[m]) as u64);
+                    let exposed = self.env.share_a_rack(q) && !self.env.share_a_rack(voters);
+                    self.stats.add("commits inside one of several racks", exposed as u64);
+                    self.acked.push(Acked { entry: e, by, voters });
+                } else if !tree.extends(top, e) {
+                    return Err("S1/S2: history was rewritten");
+                }
+            }
+            Event::Read(e) if !tree.extends(e, self.read_needs[n]) => return Err("S3: stale read"),
+            Event::Read(_) => self.stats.add("reads", 1),
+            Event::Target { witnesses: Some(1), voters: 5 } => {
+                self.stats.add("targets from one witness of five", 1)
+            }
+            Event::Target { witnesses: None, .. } => self.discard_terms_above(term),
+            Event::Target { .. } => {}
+            Event::Recovered { by_all } => {
+                self.stats.add(if by_all { "recoveries by everyone" } else { "recoveries by witnesses" }, 1)
+            }
+        }
+        Ok(())
+    }
+
+    pub fn read(&mut self, n: usize) {
+        if self.up >> n & 1 == 1 && self.nodes[n].start_read(&self.env) {
+            self.read_needs[n] = self.top();
+        }
+    }
+
+    pub fn deliver(&mut self, m: Message) -> Check {
+        if self.trace && self.up >> m.to & 1 == 1 {
+            let body = format!("{:?}", m.body);
+            let body = body.split("Log {").next().unwrap();
+            self.note(format_args!(
+                "n{}>n{} term {} round {} stamp {} {body}",
+                m.from, m.to, m.term, m.request_nonce, m.receiver_nonce
+            ));
+        }
+        self.step(m.to, |node, env| node.receive(&m, env))
+    }
+
+    pub fn tick(&mut self, ticks: u32) {
+        self.env.now += if self.frozen { 0 } else { ticks };
+        for node in &mut self.nodes {
+            let settled = node.synced.iter().rposition(|s| s.0 + W <= self.env.now);
+            node.synced.drain(..settled.unwrap_or(0));
+        }
+    }
+
+    pub fn best_whole(&self) -> EntryId {
+        self.env.tree.best_whole(&std::array::from_fn::<_, N, _>(|n| self.nodes[n].disk.log))
+    }
+}
+
+pub fn leaders(w: &World) -> NodeSet {
+    w.up & set_of(|n| w.nodes[n].role == Role::Leader)
+}
+
+pub fn one_of(w: &mut World, set: NodeSet) -> Option<usize> {
+    members(w.rng.subset(set, 1)).next()
+}
+
+pub fn broadcast(w: &mut World, n: usize, batch: usize) -> Check {
+    let peers = w.all & !(1 << n);
+    w.step(n, |node, env| {
+        node.count_alone(env);
+        members(peers).for_each(|to| node.contact(to, batch, env))
+    })
+}
