@@ -4,6 +4,7 @@ use crate::{cargo, root, run, target_dir, tools};
 use anyhow::{Result, ensure};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 pub fn check_alerts() -> Result<()> {
@@ -16,9 +17,14 @@ pub fn check_alerts() -> Result<()> {
     Ok(())
 }
 
+/// Builds the program that we ship, and returns its path.
+pub fn build_dist() -> Result<PathBuf> {
+    run(cargo(["build", "--profile", "dist", "--locked", "--package", "caulk"]))?;
+    Ok(target_dir().join("dist/caulk"))
+}
+
 pub fn debian_package() -> Result<()> {
-    run(cargo(["build", "--release", "--locked", "--package", "caulk"]))?;
-    let (program, tree) = (target_dir().join("release/caulk"), target_dir().join("debian"));
+    let (program, tree) = (build_dist()?, target_dir().join("debian"));
     if tree.exists() {
         fs::remove_dir_all(&tree)?;
     }

@@ -24,6 +24,8 @@ enum Task {
     PlantedBugs(planted::Args),
     /// Check and test deploy/alerts.yml with Debian's promtool
     Alerts,
+    /// Build the program that we ship, target/dist/caulk. It is optimised as a whole, which takes minutes
+    Dist,
     /// Build a Debian package under target/
     Deb,
 }
@@ -34,20 +36,17 @@ fn main() -> Result<()> {
         Task::Lint => lint(),
         Task::PlantedBugs(args) => planted::hunt_all(&args),
         Task::Alerts => deploy::check_alerts(),
+        Task::Dist => deploy::build_dist().map(drop),
         Task::Deb => deploy::debian_package(),
     }
 }
 
 /// Everything is built once, in release mode, for the tests run whole clusters. Assertions and overflow checks
-/// stay on there. Only the optimising of whole programs is left out, which would take minutes for each test's.
+/// stay on there.
 fn test(args: &[String]) -> Result<()> {
     let python = tools::python_packages()?;
-    let quickly = [("CARGO_PROFILE_RELEASE_LTO", "false"), ("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16")];
-    let mut build = cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]);
-    build.envs(quickly);
-    run(build)?;
+    run(cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]))?;
     let mut test = cargo(["test", "--release", "--locked", "--workspace", "--no-fail-fast"]);
-    test.envs(quickly);
     test.args(args).env("CAULK_TEST_BIN", target_dir().join("release")).env("CAULK_TEST_PYTHON", python);
     if std::env::var_os("RUST_TEST_THREADS").is_none() {
         // Tests on real processes mostly wait, so a small machine runs several. They also share one disk.
