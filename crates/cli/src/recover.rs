@@ -41,7 +41,7 @@ impl Recover {
         if !inquiry.fence(self.timeout).await.context(unfinished)? {
             tell("No member wrote out the state in its memory in time, so that is given up too.");
         }
-        inquiry.plan.salvage.hopes.clear();
+        inquiry.plan.salvage.partial_checkpoints.clear();
         let decided = describe(&inquiry);
         if decided != foreseen {
             tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n"));
@@ -66,7 +66,7 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         list(&members.iter().filter_map(|member| names.get(member.position()).cloned()).collect::<Vec<_>>())
     };
     let (salvage, mut lines) = (&plan.salvage, Vec::new());
-    let kept = salvage.ruling.chain.end().index.0;
+    let kept = salvage.forced_recovery.chain.end().index.0;
     let mut say = |label: &str, text: String| lines.push(format!("{label:<12} {text}"));
     match kept {
         0 => say(
@@ -95,7 +95,7 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
         None => say("Given up", "No entry that any of these members knows of.".into()),
     }
-    if !salvage.hopes.is_empty() {
+    if !salvage.partial_checkpoints.is_empty() {
         let text =
             "A damaged checkpoint has later writes. They are kept too, if a search finds the rest of it.";
         say("Maybe kept", text.into());

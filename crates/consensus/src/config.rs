@@ -19,9 +19,9 @@ pub struct Config {
     /// How long news of a commit waits for an append to ride on.
     pub commit_delay: Duration,
     /// The size of one fetch. Windows and buffers are multiples of it.
-    pub slice_bytes: u64,
+    pub io_unit_bytes: u64,
     /// How many pieces of a checkpoint make a slice.
-    pub slice_pieces: u32,
+    pub io_unit_chunks: u32,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
 }

@@ -2,8 +2,8 @@
 
 use crate::permits::{Serial, Trios};
 use crate::{
-    Batch, Chain, Checkpoint, Head, Holdings, Identity, Index, Leftovers, Loss, LossCause, Member, Offset,
-    Ruling, Run, Seats, Stays, Term,
+    AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Loss,
+    LossCause, Member, Offset, Seats, Stays, Term, Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -19,14 +19,14 @@ pub enum Vote {
 
 /// What a node has promised, apart from its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promises {
+pub struct HardState {
     pub term: Term,
     pub vote: Vote,
     pub permits: Trios,
     pub serial: Serial,
     pub seats: Seats,
     pub halted: Option<Halt>,
-    pub ruling: Option<Ruling>,
+    pub forced_recovery: Option<ForcedRecovery>,
 }
 
 /// Why nothing may move until a person has ruled.
@@ -51,36 +51,36 @@ impl Halt {
 
 /// The metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    pub promises: Promises,
+pub struct Metadata {
+    pub hard_state: HardState,
     /// The history up to the *mark*: an entry whose sync had returned before this record was written.
-    pub to_mark: Chain,
+    pub synced_to: Chain,
     /// Set from the moment a node is unproven until its recovery ends, since refilling hides the evidence.
-    pub head: Option<Head>,
+    pub head: Option<AckBound>,
     /// The end of the target, once an unproven node has one. Up to there a gap is one that the node has yet to
     /// fill, and so no sign of an entry from any later term.
-    pub refilling: Head,
+    pub refilling: AckBound,
     /// The term came from a lone copy of the metadata, so a garbled entry may be of any. Until there is a target.
     pub term_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
-    pub trim: Identity,
-    pub commit: Identity,
+    pub trim: EntryId,
+    pub commit: EntryId,
     pub checkpoints: Vec<Checkpoint>,
 }
 
-impl Record {
+impl Metadata {
     /// What a member starts from when its cluster is founded.
-    pub fn founding(addresses: &[String]) -> Record {
-        Record {
-            promises: Promises { seats: Seats::founding(addresses), ..Promises::default() },
-            to_mark: Chain::at(Identity::GENESIS),
+    pub fn founding(addresses: &[String]) -> Metadata {
+        Metadata {
+            hard_state: HardState { seats: Seats::founding(addresses), ..HardState::default() },
+            synced_to: Chain::at(EntryId::GENESIS),
             head: None,
-            refilling: Head::default(),
+            refilling: AckBound::default(),
             term_may_be_old: false,
             holdings: Holdings::default(),
-            trim: Identity::GENESIS,
-            commit: Identity::GENESIS,
+            trim: EntryId::GENESIS,
+            commit: EntryId::GENESIS,
             checkpoints: Vec::new(),
         }
     }
@@ -89,18 +89,18 @@ impl Record {
 /// R6: what a proven node keeps in the machine's memory, so that a crash is not taken for a power loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
-    pub promises: Promises,
+    pub hard_state: HardState,
     pub chain: Chain,
-    pub trim: Identity,
+    pub trim: EntryId,
 }
 
 /// All that a node leaves in the machine's memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Remembrance {
+pub struct MemoFile {
     /// If the node is proven.
     pub memo: Option<Memo>,
     /// If not, the most that it may have acknowledged.
-    pub head: Option<Head>,
+    pub head: Option<AckBound>,
     pub stays: Stays,
     /// However often its disk is wiped, a node that has seen a term is not one that `caulk init` may found afresh.
     pub term: Term,
@@ -108,19 +108,19 @@ pub struct Remembrance {
 
 /// What the machine remembers, and of which disk.
 #[derive(Clone, Debug)]
-pub enum Remembered {
+pub enum MemoMatch {
     /// The machine has lost power, or a sync has failed.
     Nothing,
     /// This is the disk that the node last ran on, here.
-    ThisDisk(Remembrance),
+    ThisDisk(MemoFile),
     /// The disk was wiped, swapped for an older copy, or has run elsewhere since.
-    AnotherDisk(Remembrance),
+    AnotherDisk(MemoFile),
 }
 
-impl Remembered {
+impl MemoMatch {
     /// What is remembered, if it is not of this disk. It may be stale, so it can only be evidence of more, never of less.
-    pub(crate) fn of_another_disk(&self) -> Option<&Remembrance> {
-        if let Remembered::AnotherDisk(kept) = self { Some(kept) } else { None }
+    pub(crate) fn of_another_disk(&self) -> Option<&MemoFile> {
+        if let MemoMatch::AnotherDisk(kept) = self { Some(kept) } else { None }
     }
 
     pub(crate) fn memo_of_another_disk(&self) -> Option<&Memo> {
@@ -130,8 +130,8 @@ impl Remembered {
     /// Whichever disk they were of.
     pub(crate) fn stays(&self) -> Option<&Stays> {
         match self {
-            Remembered::Nothing => None,
-            Remembered::ThisDisk(kept) | Remembered::AnotherDisk(kept) => Some(&kept.stays),
+            MemoMatch::Nothing => None,
+            MemoMatch::ThisDisk(kept) | MemoMatch::AnotherDisk(kept) => Some(&kept.stays),
         }
     }
 }
@@ -140,29 +140,29 @@ impl Remembered {
 #[derive(Clone, Debug)]
 pub struct Found {
     /// `None` if no copy of the metadata could be read.
-    pub record: Option<Record>,
+    pub record: Option<Metadata>,
     /// The record's files are copies of the ones that it was written to.
     pub copied: bool,
     /// The node has not been proven on this machine since the disk was on another, or may have been.
     pub moved: bool,
-    /// See [`Record::term_may_be_old`].
+    /// See [`Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
     pub holdings: Holdings,
-    pub leftovers: Leftovers,
+    pub unchained: Unchained,
     /// The highest entry that follows an intact one, and of which only the header is left. It shows a ruling which
     /// branch a later leader went on from, so only a second look seeks it.
-    pub ruined_next: Option<Run>,
+    pub ruined_next: Option<EntryRange>,
     /// How far past the mark the log may have been acknowledged.
-    pub head: Head,
+    pub head: AckBound,
     /// Up to here no intact entry can have been overlooked.
     pub searched_to: Offset,
     /// The highest trim point that any entry read at boot names.
-    pub trim: Identity,
+    pub trim: EntryId,
     pub checkpoints: Vec<Checkpoint>,
     /// Files of checkpoints that neither the metadata nor a manifest identifies. Their chunks may be intact.
     pub unnamed: Vec<Index>,
     /// What the node left in the machine's memory, in mid-recovery on another disk. This one may be an older copy of that.
-    pub other_disks_head: Option<Head>,
+    pub other_disks_head: Option<AckBound>,
 }
 
 /// For the disk, in order. Each `Save`, `Mark` and `Remember` waits for all before it to be synced.
@@ -171,20 +171,20 @@ pub enum Write {
     /// Put these entries at their place.
     Put(Batch),
     /// Keep a copy of these entries, which are about to be cut or written over.
-    SetAside(Vec<Run>),
+    SetAside(Vec<EntryRange>),
     /// These leftovers are held from now on, so whatever lies in their padding must go.
-    Claim(Vec<Run>),
+    Claim(Vec<EntryRange>),
     /// If this block still cannot be read, make it writable, at the cost of all that is in it.
     GiveUp(Range<Offset>),
     /// The log now ends here, which may be further than before.
     Cut(Offset),
-    Remember(Box<Remembrance>),
+    Remember(Box<MemoFile>),
     /// Write the metadata so that it outlives the loss of any one copy.
-    Save(Box<Record>),
+    Save(Box<Metadata>),
     /// Write one copy, for nothing depends on it yet. With `refresh`, W has passed since any other was written,
     /// so one of those may be brought up to date.
     Mark {
-        record: Box<Record>,
+        record: Box<Metadata>,
         refresh: bool,
     },
     /// Entries that end at or before this offset may be deleted, once no copy of the metadata names them.

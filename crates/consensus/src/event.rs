@@ -1,24 +1,24 @@
 //! What consensus asks of its node besides writes and messages, and what it has to tell.
 
-use crate::{Grounds, Identity, Loss, Member, Members, Offset, Run, Term, Want};
+use crate::{EntryId, EntryRange, FetchRequest, Grounds, Loss, Member, Members, Offset, Term};
 use bytes::Bytes;
 
 /// Slow work. Each is answered by the `handle_*` call that it names, in any order.
 #[derive(Clone, Debug)]
 pub enum Task {
     /// Read about `bytes` of the entries after `after`, for a follower. `handle_catch_up`.
-    CatchUp { peer: Member, after: Identity, bytes: u64, urgent: bool },
-    /// Read the first part of `want` that is held, for a peer's repair, and the reigns that follow it
+    CatchUp { peer: Member, after: EntryId, bytes: u64, urgent: bool },
+    /// Read the first part of `request` that is held, for a peer's repair, and the reigns that follow it
     /// up to `until`. `handle_served`.
-    Serve { peer: Member, want: Want, until: Offset, urgent: bool },
+    Serve { peer: Member, request: FetchRequest, until: Offset, urgent: bool },
     /// Wait until the machine's budget allows a fetch of `bytes`. `handle_allowance`.
     Allowance { peer: Member, bytes: u64 },
     /// Check and write pieces of a checkpoint that `peer` sent. `handle_stored`.
-    Store { peer: Member, at: Identity, first: u32, pieces: Vec<Bytes> },
+    Store { peer: Member, at: EntryId, first: u32, chunks: Vec<Bytes> },
     /// Read a checkpoint back. `handle_verified`.
-    Verify(Identity),
+    Verify(EntryId),
     /// Read all of a checkpoint, having first stored the manifest if one is given. `handle_searched`.
-    Search { at: Identity, manifest: Option<Bytes> },
+    Search { at: EntryId, manifest: Option<Bytes> },
 }
 
 /// Decisions, for the operator's log and the counters.
@@ -45,10 +45,10 @@ pub enum Event {
         why: &'static str,
     },
     TrioChanged(Option<Members>),
-    Damaged(Run),
+    Damaged(EntryRange),
     CheckpointDamaged {
-        at: Identity,
-        pieces: u64,
+        at: EntryId,
+        chunks: u64,
     },
     /// No known damage is left.
     Repaired,
@@ -56,20 +56,20 @@ pub enum Event {
     Waiting(Members),
     Lost(Loss),
     Decided {
-        target: Identity,
+        target: EntryId,
         grounds: Grounds,
     },
-    Recovered(Identity),
+    Recovered(EntryId),
     Jumped {
-        from: Identity,
-        to: Identity,
+        from: EntryId,
+        to: EntryId,
     },
-    Transferring(Identity),
+    Transferring(EntryId),
     Moved {
         member: Member,
         address: String,
     },
     Ruled {
-        kept: Identity,
+        kept: EntryId,
     },
 }

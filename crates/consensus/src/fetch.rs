@@ -4,7 +4,7 @@
 //! that refuses, or does not reply, is not asked for the same thing again for a while.
 
 use crate::stride::Stride;
-use crate::{MAX_MEMBERS, Member, Members, PerMember, Time, Want};
+use crate::{FetchRequest, MAX_MEMBERS, Member, Members, PerMember, Time};
 use std::time::Duration;
 
 /// Enough to pass over a long stretch that one peer lacks and another has.
@@ -25,14 +25,14 @@ pub struct Fetcher {
 struct Source {
     request: Option<Request>,
     /// Each with the time at which it is forgotten.
-    refusals: Vec<(Want, Time)>,
+    refusals: Vec<(FetchRequest, Time)>,
     /// Doubles whenever a reply is late, or a slow link would be asked for the same slice for ever.
     slowness: u32,
 }
 
 #[derive(Debug)]
 struct Request {
-    want: Want,
+    request: FetchRequest,
     /// `None` while the delay is this node's own: it waits for its budget, or is storing the reply.
     due: Option<Time>,
 }
@@ -43,8 +43,8 @@ impl Fetcher {
     }
 
     /// How many slices to ask for at once.
-    pub fn stride(&self, slice_bytes: u64) -> u64 {
-        self.stride.slices(slice_bytes)
+    pub fn stride(&self, io_unit_bytes: u64) -> u64 {
+        self.stride.slices(io_unit_bytes)
     }
 
     /// A reply has brought something. A repair that crawls asks for more at once.
@@ -58,7 +58,7 @@ impl Fetcher {
         // The peers have moved on, and may have a newer checkpoint to offer.
         Members::all(MAX_MEMBERS)
             .iter()
-            .for_each(|peer| self.reconsider(peer, |want| *want == Want::AnyCheckpoint));
+            .for_each(|peer| self.reconsider(peer, |request| *request == FetchRequest::AnyCheckpoint));
     }
 
     pub fn is_hurried(&self) -> bool {
@@ -74,25 +74,28 @@ impl Fetcher {
         self.sources[peer].slowness > 2
     }
 
-    pub fn is_asked_for(&self, among: Members, want: &Want) -> bool {
-        among.iter().filter_map(|peer| self.sources[peer].request.as_ref()).any(|r| r.want.overlaps(want))
+    pub fn is_asked_for(&self, among: Members, request: &FetchRequest) -> bool {
+        among
+            .iter()
+            .filter_map(|peer| self.sources[peer].request.as_ref())
+            .any(|r| r.request.overlaps(request))
     }
 
-    /// Those of `peers` who have not lately refused `want`.
-    pub fn willing(&self, peers: Members, want: &Want) -> Members {
-        peers.filter(|peer| !self.sources[peer].refusals.iter().any(|(refused, _)| refused == want))
+    /// Those of `peers` who have not lately refused `request`.
+    pub fn willing(&self, peers: Members, request: &FetchRequest) -> Members {
+        peers.filter(|peer| !self.sources[peer].refusals.iter().any(|(refused, _)| refused == request))
     }
 
-    pub fn reserve(&mut self, peer: Member, want: Want) {
-        self.sources[peer].request = Some(Request { want, due: None });
+    pub fn reserve(&mut self, peer: Member, request: FetchRequest) {
+        self.sources[peer].request = Some(Request { request, due: None });
     }
 
     /// The budget allows the request reserved for `peer`: returns it, to be sent.
-    pub fn send(&mut self, peer: Member, now: Time) -> Option<Want> {
+    pub fn send(&mut self, peer: Member, now: Time) -> Option<FetchRequest> {
         let source = &mut self.sources[peer];
         let request = source.request.as_mut()?;
         request.due = Some(now + self.patience * source.slowness.max(1));
-        Some(request.want.clone())
+        Some(request.request.clone())
     }
 
     /// Stops the clock: `peer` stays reserved until `delivered` or `refused`.
@@ -116,16 +119,16 @@ impl Fetcher {
             if source.refusals.len() == MAX_REFUSALS {
                 source.refusals.remove(0);
             }
-            source.refusals.push((request.want, now + self.patience * slowest * 2 * MAX_MEMBERS as u32));
+            source.refusals.push((request.request, now + self.patience * slowest * 2 * MAX_MEMBERS as u32));
         }
     }
 
-    pub fn was_sent(&self, peer: Member) -> Option<&Want> {
+    pub fn was_sent(&self, peer: Member) -> Option<&FetchRequest> {
         self.sources[peer]
             .request
             .as_ref()
             .filter(|request| request.due.is_some())
-            .map(|request| &request.want)
+            .map(|request| &request.request)
     }
 
     pub fn forget_refusals(&mut self, peers: Members) {
@@ -133,8 +136,8 @@ impl Fetcher {
     }
 
     /// `peer` has said what it `has` now. A late reply counts as a refusal, and may be remembered for over a minute.
-    pub fn reconsider(&mut self, peer: Member, has: impl Fn(&Want) -> bool) {
-        self.sources[peer].refusals.retain(|(want, _)| !has(want));
+    pub fn reconsider(&mut self, peer: Member, has: impl Fn(&FetchRequest) -> bool) {
+        self.sources[peer].refusals.retain(|(request, _)| !has(request));
     }
 
     /// There is nothing left to fetch.

@@ -3,7 +3,7 @@
 //! The log is one sequence of bytes, and an entry lies at the same offset on every node. A leader writes
 //! a single unbranching stretch of it, its *reign*, so a reign and an index name one entry for ever, even
 //! if every disk forgets a term and it is used again. A stretch of any length is therefore named by its
-//! two ends: a [`Run`].
+//! two ends: a [`EntryRange`].
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,53 +27,57 @@ pub struct Hash(pub [u8; 16]);
 
 /// One leader's time in office: its term, and a number that it drew at random on winning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Reign {
+pub struct LeaderId {
     pub term: Term,
     pub nonce: u64,
 }
 
 /// Names an entry, and with it the whole chain that leads there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Identity {
-    pub reign: Reign,
+pub struct EntryId {
+    pub leader_id: LeaderId,
     pub index: Index,
     /// Where this entry ends and its successor begins.
     pub end: Offset,
     pub hash: Hash,
 }
 
-impl Identity {
+impl EntryId {
     /// The end of the empty log.
-    pub const GENESIS: Identity =
-        Identity { reign: Reign { term: Term(0), nonce: 0 }, index: Index(0), end: 0, hash: Hash([0; 16]) };
+    pub const GENESIS: EntryId = EntryId {
+        leader_id: LeaderId { term: Term(0), nonce: 0 },
+        index: Index(0),
+        end: 0,
+        hash: Hash([0; 16]),
+    };
 
-    pub fn rank(&self) -> Rank {
-        Rank { term: self.reign.term, index: self.index }
+    pub fn term_index(&self) -> TermIndex {
+        TermIndex { term: self.leader_id.term, index: self.index }
     }
 }
 
 /// Raft's "more up to date" order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rank {
+pub struct TermIndex {
     pub term: Term,
     pub index: Index,
 }
 
 /// The entries that follow `after`, up to and including `last`. All are of `last`'s reign.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
-    pub after: Identity,
-    pub last: Identity,
+pub struct EntryRange {
+    pub after: EntryId,
+    pub last: EntryId,
 }
 
-impl Run {
+impl EntryRange {
     /// The run from one entry of a chain to a later one, if there is anything between them.
-    pub fn between(after: Identity, last: Identity) -> Option<Run> {
-        (after.end < last.end).then_some(Run { after, last })
+    pub fn between(after: EntryId, last: EntryId) -> Option<EntryRange> {
+        (after.end < last.end).then_some(EntryRange { after, last })
     }
 
-    pub fn reign(&self) -> Reign {
-        self.last.reign
+    pub fn leader_id(&self) -> LeaderId {
+        self.last.leader_id
     }
 
     pub fn span(&self) -> Range<Offset> {
@@ -92,26 +96,28 @@ impl Run {
     pub fn is_well_formed(&self) -> bool {
         self.after.index < self.last.index
             && self.after.end < self.last.end
-            && self.after.reign.term <= self.last.reign.term
+            && self.after.leader_id.term <= self.last.leader_id.term
     }
 
     /// Whether `entry` is one of this run's.
-    pub fn contains(&self, entry: Identity) -> bool {
+    pub fn contains(&self, entry: EntryId) -> bool {
         entry == self.last
-            || entry.reign == self.reign() && self.after.end < entry.end && entry.end < self.last.end
+            || entry.leader_id == self.leader_id() && self.after.end < entry.end && entry.end < self.last.end
     }
 
     /// The entries that are in both runs.
-    pub fn overlap(&self, other: &Run) -> Option<Run> {
+    pub fn overlap(&self, other: &EntryRange) -> Option<EntryRange> {
         let after = if self.after.end >= other.after.end { self.after } else { other.after };
         let last = if self.last.end <= other.last.end { self.last } else { other.last };
-        Run::between(after, last).filter(|_| self.reign() == other.reign())
+        EntryRange::between(after, last).filter(|_| self.leader_id() == other.leader_id())
     }
 
     /// The entries that are not in `other`: up to two runs.
-    pub fn without(&self, other: &Run) -> impl Iterator<Item = Run> + use<> {
+    pub fn without(&self, other: &EntryRange) -> impl Iterator<Item = EntryRange> + use<> {
         let parts = match self.overlap(other) {
-            Some(gone) => [Run::between(self.after, gone.after), Run::between(gone.last, self.last)],
+            Some(gone) => {
+                [EntryRange::between(self.after, gone.after), EntryRange::between(gone.last, self.last)]
+            }
             None => [Some(*self), None],
         };
         parts.into_iter().flatten()
@@ -121,16 +127,16 @@ impl Run {
 /// A run's entries, as they lie in the log. Consensus moves these bytes and never looks inside.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
-    pub run: Run,
+    pub range: EntryRange,
     pub bytes: Bytes,
 }
 
 impl Batch {
-    /// The entries that are also in `run`.
-    pub fn within(&self, run: &Run) -> Option<Batch> {
-        let part = self.run.overlap(run)?;
-        let start = (part.after.end - self.run.after.end) as usize;
-        Some(Batch { run: part, bytes: self.bytes.slice(start..start + part.bytes() as usize) })
+    /// The entries that are also in `range`.
+    pub fn within(&self, range: &EntryRange) -> Option<Batch> {
+        let part = self.range.overlap(range)?;
+        let start = (part.after.end - self.range.after.end) as usize;
+        Some(Batch { range: part, bytes: self.bytes.slice(start..start + part.bytes() as usize) })
     }
 }
 
@@ -146,13 +152,13 @@ impl fmt::Debug for Hash {
     }
 }
 
-impl fmt::Debug for Identity {
+impl fmt::Debug for EntryId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "e{}t{}@{}", self.index.0, self.reign.term.0, self.end)
+        write!(f, "e{}t{}@{}", self.index.0, self.leader_id.term.0, self.end)
     }
 }
 
-impl fmt::Debug for Run {
+impl fmt::Debug for EntryRange {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "({:?}, {:?}]", self.after, self.last)
     }
@@ -160,23 +166,23 @@ impl fmt::Debug for Run {
 
 impl fmt::Debug for Batch {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.run.fmt(f)
+        self.range.fmt(f)
     }
 }
 
 /// A bound on the entries that a node may have acknowledged. It is in bytes, not indexes, because that
 /// much can still be told of entries that are ruined.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Head {
+pub struct AckBound {
     pub term: Term,
     pub end: Offset,
 }
 
-impl Head {
+impl AckBound {
     /// The node cannot tell where its log ended.
-    pub const OPEN_ENDED: Head = Head { term: Term(u32::MAX), end: Offset::MAX };
+    pub const OPEN_ENDED: AckBound = AckBound { term: Term(u32::MAX), end: Offset::MAX };
 
-    pub fn of(entry: Identity) -> Head {
-        Head { term: entry.reign.term, end: entry.end }
+    pub fn of(entry: EntryId) -> AckBound {
+        AckBound { term: entry.leader_id.term, end: entry.end }
     }
 }

@@ -6,7 +6,9 @@ use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
 use crate::stays::Presence;
 use crate::survey::{Answer, Loss};
-use crate::{Batch, Chain, Identity, Index, Member, Members, Offset, Rank, Reign, Ruling, Term};
+use crate::{
+    Batch, Chain, EntryId, ForcedRecovery, Index, LeaderId, Member, Members, Offset, Term, TermIndex,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -18,7 +20,7 @@ pub struct Message {
     pub(crate) moves: Moves,
     /// R6: so that peers can tell whether a memo that the sender left behind has become stale.
     pub(crate) presence: Presence,
-    pub(crate) era: Reign,
+    pub(crate) era: LeaderId,
     pub(crate) term: Term,
     pub(crate) body: Body,
 }
@@ -56,18 +58,18 @@ pub enum Request {
 pub struct Canvass {
     /// A poll is a pre-vote, which promises nothing.
     pub poll: bool,
-    pub last: Rank,
+    pub last: TermIndex,
     pub fitness: Fitness,
     pub trio: Option<Members>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
-    pub reign: Reign,
-    pub after: Identity,
+    pub leader_id: LeaderId,
+    pub after: EntryId,
     pub cargo: Cargo,
-    pub commit: Identity,
-    pub trim: Identity,
+    pub commit: EntryId,
+    pub trim: EntryId,
     /// The trio that the leader wants permits for.
     pub trio: Option<Members>,
     /// How often it has changed its mind about that.
@@ -111,13 +113,13 @@ pub enum Reply {
 /// `upto` and `permit` are used together, and never mixed with another reply's (R3).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
-    pub upto: Identity,
+    pub upto: EntryId,
     pub permit: Option<Members>,
     pub ticket: u64,
     /// Where the follower's log ends, if that is further than `upto`.
-    pub further: Option<Identity>,
+    pub further: Option<EntryId>,
     /// The follower's newest aged checkpoint.
-    pub checkpoint: Identity,
+    pub checkpoint: EntryId,
     pub fitness: Fitness,
 }
 
@@ -131,7 +133,7 @@ pub struct Fitness {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
-    Commit(Identity),
+    Commit(EntryId),
     /// The sender no longer leads, so nobody need wait for it.
     Resigned,
     Seats(Moves),
@@ -147,17 +149,17 @@ pub enum Note {
     },
     Halt(Halt),
     /// The sender's ruling, in reply to a message from another era.
-    Ruling(Option<Box<Ruling>>),
+    ForcedRecovery(Option<Box<ForcedRecovery>>),
     /// `urgent` says that the sender knows of no leader.
     Fetch {
-        want: Want,
+        request: FetchRequest,
         pin: Pin,
         urgent: bool,
     },
-    Fetched(Goods),
-    /// The sender has none of `want`, but says what it does have.
+    Fetched(FetchResponse),
+    /// The sender has none of `request`, but says what it does have.
     Refused {
-        want: Want,
+        request: FetchRequest,
         offer: Option<Offer>,
     },
     /// R7: a newcomer keeps knocking at the sender, and may not know where the leader has moved to.
@@ -168,27 +170,27 @@ pub enum Note {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Want {
-    /// The entries of `reign` that touch `span`.
+pub enum FetchRequest {
+    /// The entries of `leader_id` that touch `span`.
     Entries {
-        reign: Reign,
+        leader_id: LeaderId,
         span: Range<Offset>,
     },
-    Pieces {
-        at: Identity,
-        pieces: Range<u32>,
+    Chunks {
+        at: EntryId,
+        chunks: Range<u32>,
     },
     /// Only an offer.
     AnyCheckpoint,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Goods {
+pub enum FetchResponse {
     Entries(Batch),
-    Pieces {
-        at: Identity,
+    Chunks {
+        at: EntryId,
         first: u32,
-        pieces: Vec<Bytes>,
+        chunks: Vec<Bytes>,
     },
     /// Entries of a later reign than the one asked for, within the same span. They are not the reply.
     Sequel(Batch),
@@ -197,16 +199,16 @@ pub enum Goods {
 /// What a node asks its sources not to delete yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
-    pub log_after: Identity,
-    pub checkpoint: Option<Identity>,
+    pub log_after: EntryId,
+    pub checkpoint: Option<EntryId>,
 }
 
 /// Committed history, and the checkpoints in it that the sender has whole.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub chain: Chain,
-    pub trim: Identity,
-    pub checkpoints: Vec<Identity>,
+    pub trim: EntryId,
+    pub checkpoints: Vec<EntryId>,
 }
 
 impl Message {
@@ -217,7 +219,9 @@ impl Message {
                 Cargo::Entries(batch) => Some(batch),
                 _ => None,
             },
-            Body::Note(Note::Fetched(Goods::Entries(batch) | Goods::Sequel(batch))) => Some(batch),
+            Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
+                Some(batch)
+            }
             _ => None,
         }
     }
@@ -229,7 +233,7 @@ impl Message {
 
     /// Where this append's entries would go.
     pub fn appends(&self) -> Option<Range<Offset>> {
-        self.batch().filter(|_| !self.is_bulk()).map(|batch| batch.run.span())
+        self.batch().filter(|_| !self.is_bulk()).map(|batch| batch.range.span())
     }
 
     /// Turns an append into a heartbeat, for a disk that has no room for it.
@@ -240,13 +244,13 @@ impl Message {
     }
 }
 
-impl Want {
-    pub(crate) fn overlaps(&self, other: &Want) -> bool {
+impl FetchRequest {
+    pub(crate) fn overlaps(&self, other: &FetchRequest) -> bool {
         match (self, other) {
-            (Want::Entries { span: a, .. }, Want::Entries { span: b, .. }) => {
+            (FetchRequest::Entries { span: a, .. }, FetchRequest::Entries { span: b, .. }) => {
                 a.start < b.end && b.start < a.end
             }
-            (Want::Pieces { at, pieces: a }, Want::Pieces { at: other, pieces: b }) => {
+            (FetchRequest::Chunks { at, chunks: a }, FetchRequest::Chunks { at: other, chunks: b }) => {
                 at == other && a.start < b.end && b.start < a.end
             }
             _ => self == other,

@@ -7,7 +7,7 @@
 //! Such a disk can also take back the record that permits were dropped. So permits have a *serial* that is never
 //! used again after the drop, and the peers remember which serials were dropped.
 
-use crate::{Config, Member, Members, Rank, Rng, Time};
+use crate::{Config, Member, Members, Rng, TermIndex, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -96,12 +96,19 @@ pub struct Permits {
     /// When each held permit is aged. `None` until its record has been synced.
     aged_at: [Option<Time>; 32],
     /// The highest promise made under a permit. A vote counts as index 0 of its term.
-    owed: Rank,
+    owed: TermIndex,
 }
 
 impl Permits {
     pub fn new(held: Trios, serial: Serial) -> Permits {
-        Permits { held, serial, doubtful: false, former: None, aged_at: [None; 32], owed: Rank::default() }
+        Permits {
+            held,
+            serial,
+            doubtful: false,
+            former: None,
+            aged_at: [None; 32],
+            owed: TermIndex::default(),
+        }
     }
 
     /// As a disk shows them after a power loss.
@@ -151,18 +158,18 @@ impl Permits {
         self.aged_at[usize::from(u8::from(trio))].is_some_and(|aged_at| aged_at <= now)
     }
 
-    pub fn owe(&mut self, promise: Rank) {
+    pub fn owe(&mut self, promise: TermIndex) {
         self.owed = self.owed.max(promise);
     }
 
     /// After boot or recovery a node does not know what it promised under a permit, only how much at most.
-    pub fn owe_exactly(&mut self, bound: Rank) {
+    pub fn owe_exactly(&mut self, bound: TermIndex) {
         self.owed = bound;
     }
 
     /// Four nodes hold `wide`. Returns whether that released any permits, which must then be saved.
     #[must_use]
-    pub fn release(&mut self, wide: Rank) -> bool {
+    pub fn release(&mut self, wide: TermIndex) -> bool {
         let released = self.held != Trios::default() && wide >= self.owed;
         if released {
             self.drop_all();

@@ -5,7 +5,7 @@
 //! unheard, for it had to recover first. So the memo's head is only a *loan*, which counts when enough peers
 //! have heard of no later stay. All of this is kept in memory, and whoever has lost theirs vouches for nobody.
 
-use crate::{Config, Head, Member, Members, PerMember, Rng};
+use crate::{AckBound, Config, Member, Members, PerMember, Rng};
 use serde::{Deserialize, Serialize};
 
 /// Names one unbroken stretch of a member's memory on one machine.
@@ -34,7 +34,7 @@ pub struct Stays {
 /// What a wiped node has from its memo. If that is stale, so is all of this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Loan {
-    head: Head,
+    head: AckBound,
     heard: Heard,
 }
 
@@ -50,16 +50,16 @@ impl Stays {
     }
 
     /// For a start on a disk that cannot tell where its log ended. `head` is the memo's, if the node was proven.
-    pub(crate) fn on_loan(&self, head: Option<Head>) -> Option<Stays> {
+    pub(crate) fn on_loan(&self, head: Option<AckBound>) -> Option<Stays> {
         let loan = head.map(|head| Loan { head, heard: self.heard.clone() }).or_else(|| self.loan.clone())?;
         Some(Stays { own: self.own, heard: Heard::default(), loan: Some(loan) })
     }
 
-    pub(crate) fn lent_head(&self) -> Option<Head> {
+    pub(crate) fn lent_head(&self) -> Option<AckBound> {
         self.loan.as_ref().map(|loan| loan.head)
     }
 
-    pub(crate) fn lent_head_mut(&mut self) -> Option<&mut Head> {
+    pub(crate) fn lent_head_mut(&mut self) -> Option<&mut AckBound> {
         self.loan.as_mut().map(|loan| &mut loan.head)
     }
 

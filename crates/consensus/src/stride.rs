@@ -23,8 +23,8 @@ pub struct Stride {
 impl Stride {
     pub const LONGEST: Stride = Stride { doublings: MOST_SLICES.ilog2(), lap: None };
 
-    pub fn slices(&self, slice_bytes: u64) -> u64 {
-        (MOST_BYTES / slice_bytes).clamp(1, 1 << self.doublings)
+    pub fn slices(&self, io_unit_bytes: u64) -> u64 {
+        (MOST_BYTES / io_unit_bytes).clamp(1, 1 << self.doublings)
     }
 
     pub fn count_step(&mut self, now: Time, lap: Duration) {

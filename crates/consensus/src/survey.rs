@@ -6,8 +6,8 @@ use crate::permits::Trios;
 use crate::seats::Moves;
 use crate::stays::{self, Stays};
 use crate::{
-    Chain, Checkpoint, Config, Head, Holdings, Identity, Index, Leftovers, MAX_MEMBERS, Member, Members,
-    Offset, PerMember, Pieces, Rank, Run,
+    AckBound, Chain, Checkpoint, ChunkSet, Config, EntryId, EntryRange, Holdings, Index, MAX_MEMBERS, Member,
+    Members, Offset, PerMember, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,29 +18,29 @@ pub struct Answer {
     /// It is not serving, but repair is getting it there, or it has yet to search its own disk again.
     pub mending: bool,
     /// The highest entry that it surely finished writing.
-    pub floor: Rank,
+    pub floor: TermIndex,
     /// The highest that it may have acknowledged.
-    pub head: Head,
+    pub head: AckBound,
     pub permits: Trios,
     pub holdings: Holdings,
-    pub leftovers: Leftovers,
+    pub unchained: Unchained,
     /// From here on it may hold more than it knows.
     pub searched_to: Offset,
     pub checkpoints: Vec<Checkpoint>,
     /// Its state is in memory, so it can write a checkpoint afresh.
     pub loaded: bool,
-    pub trim: Identity,
+    pub trim: EntryId,
     /// The highest trim point that an entry on its disk named at boot. That entry may not be committed.
-    pub proposed_trim: Identity,
-    pub commit: Identity,
+    pub proposed_trim: EntryId,
+    pub commit: EntryId,
     pub seats: Moves,
     pub stays: Stays,
 }
 
 impl Answer {
     /// Every entry that the node can hand out.
-    pub fn intact(&self) -> impl Iterator<Item = &Run> + Clone {
-        self.holdings.runs().iter().chain(self.leftovers.runs())
+    pub fn intact(&self) -> impl Iterator<Item = &EntryRange> + Clone {
+        self.holdings.ranges().iter().chain(self.unchained.ranges())
     }
 }
 
@@ -113,7 +113,7 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
         vouched_for.contains(member) || answers[member].as_ref().is_some_and(|answer| answer.mending)
     });
 
-    match witnesses.iter().filter_map(chain_of).max_by_key(|chain| chain.end().rank()) {
+    match witnesses.iter().filter_map(chain_of).max_by_key(|chain| chain.end().term_index()) {
         Some(chain) if majority || vouched_for.contains(config.me) => {
             Verdict::Target { chain: chain.clone(), grounds: Grounds::Witnesses(witnesses) }
         }
@@ -132,22 +132,24 @@ pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
 /// Rows 3 and 4.
 fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
     let all = || answers.0.iter().flatten();
-    let runs = || all().flat_map(Answer::intact).copied();
+    let ranges = || all().flat_map(Answer::intact).copied();
 
     let trim = highest_trim(answers);
-    let best = Chain::piece_together(trim, runs());
+    let best = Chain::piece_together(trim, ranges());
     let end = best.end();
-    let floors = who(answers, |answer| answer.floor > end.rank() || answer.commit.rank() > end.rank());
+    let floors = who(answers, |answer| {
+        answer.floor > end.term_index() || answer.commit.term_index() > end.term_index()
+    });
     let answer_of = |member: Member| answers[member].as_ref().expect("everyone has answered");
     let heads_above = |believed: Members| {
         let lent = |member| answer_of(member).stays.lent_head().filter(|_| believed.contains(member));
-        let head_of = |member| answer_of(member).head.min(lent(member).unwrap_or(Head::OPEN_ENDED));
-        config.everyone().filter(|member| head_of(member) > Head::of(end))
+        let head_of = |member| answer_of(member).head.min(lent(member).unwrap_or(AckBound::OPEN_ENDED));
+        config.everyone().filter(|member| head_of(member) > AckBound::of(end))
     };
     let stays_of = |member| &answer_of(member).stays;
     let heads = heads_above(stays::believable_loans(config, stays_of, heads_above(config.everyone())));
     if !floors.is_empty() || heads.len() >= config.majority() {
-        let resumes = runs().map(|run| run.after.index).filter(|&after| after > end.index).min();
+        let resumes = ranges().map(|range| range.after.index).filter(|&after| after > end.index).min();
         let finished = all().map(|answer| answer.floor.index).max().filter(|&floor| floor > end.index);
         return Verdict::Lost(Loss {
             first: Index(end.index.0.saturating_add(1)),
@@ -160,15 +162,15 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
 
     // The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it.
     let checkpoints = || all().flat_map(|answer| &answer.checkpoints);
-    let mut bases: Vec<Identity> = checkpoints().map(|held| held.at).collect();
+    let mut bases: Vec<EntryId> = checkpoints().map(|held| held.at).collect();
     bases.retain(|&at| may_be_completed(checkpoints(), at));
-    bases.push(Identity::GENESIS);
+    bases.push(EntryId::GENESIS);
     bases.sort_by_key(|base| std::cmp::Reverse(base.end));
-    let from_base = |&base: &Identity| {
+    let from_base = |&base: &EntryId| {
         if best.contains(base) {
             return Some(best.clone());
         }
-        Some(Chain::piece_together(base, runs())).filter(|chain| chain.end() == end && chain.contains(trim))
+        Some(Chain::piece_together(base, ranges())).filter(|chain| chain.end() == end && chain.contains(trim))
     };
     // A serving node's state comes from a base that is among those, and it may be far behind.
     let in_memory = all().any(|answer| answer.loaded && answer.serving.is_none());
@@ -189,15 +191,17 @@ fn who(answers: &PerMember<Option<Answer>>, test: impl Fn(&Answer) -> bool) -> M
 
 /// R9. A wiped node may have been the only one to hear that a trim was committed, and have deleted the last copy
 /// of an entry for it. So if the log breaks off before a proposed trim point, that one counts.
-pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
+pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> EntryId {
     let all = || answers.0.iter().flatten();
-    let highest = |of: fn(&Answer) -> Identity| all().map(of).max_by_key(|trim| trim.end).unwrap_or_default();
+    let highest = |of: fn(&Answer) -> EntryId| all().map(of).max_by_key(|trim| trim.end).unwrap_or_default();
     let (known, proposed) = (highest(|answer| answer.trim), highest(|answer| answer.proposed_trim));
     // One that has had a target since was told the trim point then.
     let was_wiped = |answer: &&Answer| {
-        answer.floor == Rank::default() && answer.commit == Identity::GENESIS && answer.permits == Trios::ALL
+        answer.floor == TermIndex::default()
+            && answer.commit == EntryId::GENESIS
+            && answer.permits == Trios::ALL
     };
-    let may_be_forgotten = all().filter(was_wiped).any(|answer| answer.head > Head::of(proposed));
+    let may_be_forgotten = all().filter(was_wiped).any(|answer| answer.head > AckBound::of(proposed));
     let is_reached =
         || Chain::piece_together(known, all().flat_map(Answer::intact).copied()).contains(proposed);
     if proposed.end > known.end && may_be_forgotten && !is_reached() { proposed } else { known }
@@ -205,14 +209,14 @@ pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> Identity {
 
 /// A node that lacks the manifest cannot tell which chunks it has. With a target it fetches the manifest, and
 /// if that does not help, the next survey knows.
-fn may_be_completed<'a>(held: impl Iterator<Item = &'a Checkpoint> + Clone, at: Identity) -> bool {
+fn may_be_completed<'a>(held: impl Iterator<Item = &'a Checkpoint> + Clone, at: EntryId) -> bool {
     let lacking = lacking_everywhere(held.clone(), at);
     let mut copies = held.filter(|copy| copy.at == at).filter_map(Checkpoint::lacking);
     lacking.is_empty() || !lacking.contains(0) && copies.any(|lacking| lacking.contains(0))
 }
 
 /// The checkpoints whose manifest `me` lacks, each with a peer that has it.
-pub fn manifests_to_fetch(me: Member, answers: &PerMember<Option<Answer>>) -> Vec<(Member, Identity)> {
+pub fn manifests_to_fetch(me: Member, answers: &PerMember<Option<Answer>>) -> Vec<(Member, EntryId)> {
     let held = |member: Member| answers[member].iter().flat_map(|answer| &answer.checkpoints);
     let lacks_it = |copy: &Checkpoint| copy.lacking().is_some_and(|lacking| lacking.contains(0));
     let mut offers = Vec::new();
@@ -223,9 +227,9 @@ pub fn manifests_to_fetch(me: Member, answers: &PerMember<Option<Answer>>) -> Ve
     offers
 }
 
-pub fn lacking_everywhere<'a>(held: impl Iterator<Item = &'a Checkpoint>, at: Identity) -> Pieces {
-    held.filter(|copy| copy.at == at).fold(Pieces::all(), |everywhere, copy| match copy.lacking() {
+pub fn lacking_everywhere<'a>(held: impl Iterator<Item = &'a Checkpoint>, at: EntryId) -> ChunkSet {
+    held.filter(|copy| copy.at == at).fold(ChunkSet::all(), |everywhere, copy| match copy.lacking() {
         Some(here) => here.intersection(&everywhere),
-        None => Pieces::default(),
+        None => ChunkSet::default(),
     })
 }

@@ -29,7 +29,7 @@ pub struct Config {
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
     /// The unit of bulk work: one fetch (more if they crawl), one read of the scrubber. Buffers and windows are multiples of it.
-    pub slice_bytes: u64,
+    pub io_unit_bytes: u64,
     /// The usual size of a checkpoint's chunks. The same on every member.
     pub chunk_bytes: u64,
     pub verify_on_start: VerifyOnStart,
@@ -41,7 +41,7 @@ impl Config {
     /// A checkpoint's snapshot keeps alive the versions that later entries replace. Where that may be more than this,
     /// memory counts for more than time. The usual state is smaller.
     pub(crate) fn old_version_bytes(&self) -> u64 {
-        64 * self.slice_bytes
+        64 * self.io_unit_bytes
     }
 
     /// The defaults of `caulk serve`.
@@ -60,7 +60,7 @@ impl Config {
             segment_bytes: 16 << 20,
             retain_bytes: 2_000_000_000,
             pin_bytes: 1 << 30,
-            slice_bytes: 1 << 20,
+            io_unit_bytes: 1 << 20,
             chunk_bytes: 64 << 10,
             verify_on_start: VerifyOnStart::Budget,
             max_txn_ops: 128,
@@ -73,7 +73,7 @@ impl Config {
             member: self.name(self.me).into(),
             members: self.names.clone(),
             segment_bytes: self.segment_bytes,
-            slice_bytes: self.slice_bytes,
+            io_unit_bytes: self.io_unit_bytes,
             may_lie: !self.fsync_window.is_zero(),
             effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
         }

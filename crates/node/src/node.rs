@@ -7,7 +7,7 @@ use crate::replica::{OpenError, RecoverError, RecoverStep, Replica, Statement};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
-use caulk_consensus::{Identity, Member, Reign, Time};
+use caulk_consensus::{EntryId, LeaderId, Member, Time};
 use caulk_kv::WatchRequest;
 
 pub struct Node {
@@ -95,21 +95,21 @@ impl Node {
     }
 
     /// The end of the log, its commit and its trim point, for a checker.
-    pub fn end(&self) -> Identity {
+    pub fn end(&self) -> EntryId {
         self.replica.end()
     }
 
-    pub fn commit(&self) -> Identity {
+    pub fn commit(&self) -> EntryId {
         self.replica.last_commit()
     }
 
-    pub fn trim(&self) -> Identity {
+    pub fn trim(&self) -> EntryId {
         self.replica.trim()
     }
 
     /// The default, until there has been a ruling.
-    pub fn era(&self) -> Reign {
-        self.replica.era().reign
+    pub fn era(&self) -> LeaderId {
+        self.replica.era().leader_id
     }
 
     pub fn status(&self) -> Status {

@@ -1,7 +1,7 @@
 //! The bytes that one node sends another.
 
 use bytes::Bytes;
-use caulk_consensus::{Message, Reign};
+use caulk_consensus::{LeaderId, Message};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,7 +23,7 @@ pub enum Packet {
     Parcel {
         cluster: u64,
         /// An index or a revision means nothing in another era.
-        era: Reign,
+        era: LeaderId,
         /// The rest of the message, which is not copied out of it.
         #[serde(skip)]
         parcel: Bytes,

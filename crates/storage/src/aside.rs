@@ -4,13 +4,13 @@ use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file};
 use crate::segments::Segments;
 use bytes::Bytes;
-use caulk_consensus::Run;
+use caulk_consensus::EntryRange;
 
 const PREFIX: &str = "aside-";
 const MAX_FILES: usize = 8;
 
 /// Keeps the first `max_bytes` of `strays`, as they lie in the log, and returns how many bytes that was.
-pub fn set_aside(segments: &Segments, strays: &[Run], max_bytes: u64) -> Result<u64, Failure> {
+pub fn set_aside(segments: &Segments, strays: &[EntryRange], max_bytes: u64) -> Result<u64, Failure> {
     let (disk, block) = (&segments.disk, segments.block_bytes());
     let (mut kept, mut room) = (Vec::new(), max_bytes);
     for run in strays {

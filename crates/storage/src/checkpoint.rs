@@ -7,7 +7,7 @@ use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, File};
 use bytes::Bytes;
-use caulk_consensus::{Hash, Identity, Index, Pieces};
+use caulk_consensus::{ChunkSet, EntryId, Hash, Index};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -32,7 +32,7 @@ pub struct Checkpoints {
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
-    at: Identity,
+    at: EntryId,
     chunks: Vec<Chunk>,
 }
 
@@ -43,7 +43,7 @@ struct Chunk {
     hash: Hash,
 }
 
-pub fn name(at: Identity) -> String {
+pub fn name(at: EntryId) -> String {
     name_at(at.index)
 }
 
@@ -63,7 +63,7 @@ impl Checkpoints {
     /// Writes the file under the name `temporary`, and gives it its own once it is durable.
     pub fn write(
         &self,
-        at: Identity,
+        at: EntryId,
         temporary: &str,
         chunks: impl Iterator<Item = Vec<u8>>,
         spend: &mut dyn FnMut(u64),
@@ -78,7 +78,7 @@ impl Checkpoints {
 
     fn write_file(
         &self,
-        at: Identity,
+        at: EntryId,
         temporary: &str,
         chunks: impl Iterator<Item = Vec<u8>>,
         spend: &mut dyn FnMut(u64),
@@ -109,16 +109,16 @@ impl Checkpoints {
     /// Reads the pieces from `first` on, for about `max_bytes`. Returns the bad ones, and where to go on.
     pub fn verify(
         &self,
-        at: Identity,
+        at: EntryId,
         first: u32,
         max_bytes: u64,
         spend: &mut dyn FnMut(u64),
-    ) -> (Pieces, Option<u32>) {
+    ) -> (ChunkSet, Option<u32>) {
         let manifest = if first == 0 { self.read_manifest_of(at) } else { self.manifest(at) };
         let (Some(manifest), Ok(file)) = (manifest, self.disk.open(&name(at))) else {
-            return (Pieces::all(), None);
+            return (ChunkSet::all(), None);
         };
-        let (mut bad, mut read, mut piece) = (Pieces::default(), 0, first.max(1));
+        let (mut bad, mut read, mut piece) = (ChunkSet::default(), 0, first.max(1));
         while let Some(rest @ [_, ..]) = manifest.chunks.get(piece as usize - 1..) {
             if read >= max_bytes {
                 return (bad, Some(piece));
@@ -138,7 +138,7 @@ impl Checkpoints {
     }
 
     /// Reads one piece from the disk, even if it is the manifest and that is cached.
-    pub fn is_bad(&self, at: Identity, piece: u32) -> bool {
+    pub fn is_bad(&self, at: EntryId, piece: u32) -> bool {
         match piece {
             0 => self.read_manifest_of(at).is_none(),
             _ => self.read(at, piece..piece.saturating_add(1)).any(|piece| piece.is_err()),
@@ -146,7 +146,7 @@ impl Checkpoints {
     }
 
     /// The pieces in turn, each verified. One that is bad is given by its number.
-    pub fn read(&self, at: Identity, pieces: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
+    pub fn read(&self, at: EntryId, pieces: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
         let this = self.clone();
         let opened = self.manifest(at).zip(self.disk.open(&name(at)).ok());
         let count =
@@ -168,7 +168,7 @@ impl Checkpoints {
     }
 
     /// Makes the file for `store`, which never does: it may run after the checkpoint has been given up.
-    pub fn reserve(&self, at: Identity) {
+    pub fn reserve(&self, at: EntryId) {
         // If this fails, so does `store`.
         _ = self.disk.create(&name(at));
     }
@@ -177,10 +177,10 @@ impl Checkpoints {
     /// manifest, all the chunks that the file already has or that one of the `donors` does.
     pub fn store(
         &self,
-        at: Identity,
+        at: EntryId,
         first: u32,
         pieces: &[Bytes],
-        donors: &[Identity],
+        donors: &[EntryId],
         spend: &mut dyn FnMut(u64),
     ) -> Option<Vec<Range<u32>>> {
         if first == 0 {
@@ -200,7 +200,7 @@ impl Checkpoints {
     fn begin(
         &self,
         manifest: &Manifest,
-        donors: &[Identity],
+        donors: &[EntryId],
         spend: &mut dyn FnMut(u64),
     ) -> Result<Vec<Range<u32>>, Failure> {
         let mut elsewhere = BTreeMap::new();
@@ -240,16 +240,16 @@ impl Checkpoints {
     }
 
     /// Which checkpoint a file is, if its manifest can be read.
-    pub(crate) fn identify(&self, name: &str, length: u64) -> Option<Identity> {
+    pub(crate) fn identify(&self, name: &str, length: u64) -> Option<EntryId> {
         Some(self.read_manifest(name, length)?.at).filter(|&at| self::name(at) == name)
     }
 
-    fn manifest(&self, at: Identity) -> Option<Arc<Manifest>> {
+    fn manifest(&self, at: EntryId) -> Option<Arc<Manifest>> {
         let cached = self.cached.lock().expect("never poisoned").clone();
         cached.filter(|manifest| manifest.at == at).or_else(|| self.read_manifest_of(at))
     }
 
-    fn read_manifest_of(&self, at: Identity) -> Option<Arc<Manifest>> {
+    fn read_manifest_of(&self, at: EntryId) -> Option<Arc<Manifest>> {
         let length = file_length(&self.disk.list().ok()?, &name(at))?;
         let manifest =
             self.read_manifest(&name(at), length).filter(|manifest| manifest.at == at).map(Arc::new);

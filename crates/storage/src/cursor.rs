@@ -3,7 +3,7 @@
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header};
 use crate::segments::Segments;
-use caulk_consensus::{Identity, Offset, Run};
+use caulk_consensus::{EntryId, EntryRange, Offset};
 use std::ops::Range;
 
 /// Reading ahead starts at this many blocks and doubles, so that one entry costs little and a scan is fast.
@@ -24,15 +24,15 @@ pub struct Cursor<'a> {
 #[derive(Clone, Copy)]
 pub struct Intact {
     pub header: Header,
-    pub parent: Identity,
+    pub parent: EntryId,
 }
 
 impl Intact {
-    pub fn run(&self) -> Run {
-        Run { after: self.parent, last: self.header.identity }
+    pub fn run(&self) -> EntryRange {
+        EntryRange { after: self.parent, last: self.header.identity }
     }
 
-    pub fn is_in(&self, run: &Run) -> bool {
+    pub fn is_in(&self, run: &EntryRange) -> bool {
         run.contains(self.header.identity) && (self.parent == run.after || run.contains(self.parent))
     }
 }
@@ -115,13 +115,13 @@ impl<'a> Cursor<'a> {
     }
 
     /// The first intact entry of `run` that begins at or after `offset`.
-    pub fn next_in(&mut self, run: &Run, offset: Offset) -> Option<Intact> {
+    pub fn next_in(&mut self, run: &EntryRange, offset: Offset) -> Option<Intact> {
         let mut starts = self.starts(offset..run.last.end);
         starts.find_map(|start| self.intact(start, run.last.end).filter(|entry| entry.is_in(run)))
     }
 
     /// The last intact entry of `run` that begins at or before `offset`.
-    pub fn previous_in(&mut self, run: &Run, offset: Offset) -> Option<Intact> {
+    pub fn previous_in(&mut self, run: &EntryRange, offset: Offset) -> Option<Intact> {
         let mut starts = self.starts(run.after.end..offset + 1).rev();
         starts.find_map(|start| self.intact(start, run.last.end).filter(|entry| entry.is_in(run)))
     }

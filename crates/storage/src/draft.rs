@@ -3,15 +3,15 @@
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
 use crate::{ClusterId, envelope};
-use caulk_consensus::{Batch, Identity, Index, Offset, Reign, Run};
+use caulk_consensus::{Batch, EntryId, EntryRange, Index, LeaderId, Offset};
 
 /// A batch that a leader is putting together.
 pub struct Draft {
     cluster: ClusterId,
     block_bytes: u64,
     segment_bytes: u64,
-    after: Identity,
-    reign: Reign,
+    after: EntryId,
+    leader_id: LeaderId,
     headers: Vec<Header>,
     bytes: Vec<u8>,
 }
@@ -21,13 +21,13 @@ impl Draft {
         cluster: ClusterId,
         block_bytes: u64,
         segment_bytes: u64,
-        after: Identity,
-        reign: Reign,
+        after: EntryId,
+        leader_id: LeaderId,
     ) -> Draft {
         let (headers, bytes) = Default::default();
-        let mut draft = Draft { cluster, block_bytes, segment_bytes, after, reign, headers, bytes };
-        if reign != after.reign {
-            draft.place(Kind::Opening, &envelope::encode(&after.reign));
+        let mut draft = Draft { cluster, block_bytes, segment_bytes, after, leader_id, headers, bytes };
+        if leader_id != after.leader_id {
+            draft.place(Kind::Opening, &envelope::encode(&after.leader_id));
         }
         draft
     }
@@ -50,7 +50,7 @@ impl Draft {
         self.push_within_a_segment(Kind::Data, payload)
     }
 
-    pub fn push_trim(&mut self, to: Identity) -> Index {
+    pub fn push_trim(&mut self, to: EntryId) -> Index {
         self.push_within_a_segment(Kind::Trim, &envelope::encode(&to))
     }
 
@@ -66,7 +66,7 @@ impl Draft {
             header.write(self.cluster, &mut self.bytes[(header.start - self.after.end) as usize..]);
             last = header.identity;
         }
-        Batch { run: Run { after: self.after, last }, bytes: self.bytes.into() }
+        Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into() }
     }
 
     /// An entry that lay in two segments would be lost with either, so only one too big for any does.
@@ -85,7 +85,7 @@ impl Draft {
     fn place(&mut self, kind: Kind, payload: &[u8]) -> Index {
         assert!(payload.len() <= MAX_PAYLOAD_BYTES);
         let index = Index(self.after.index.0 + self.headers.len() as u64 + 1);
-        let identity = Identity { reign: self.reign, index, ..Identity::GENESIS };
+        let identity = EntryId { leader_id: self.leader_id, index, ..EntryId::GENESIS };
         let (start, payload_bytes) = (self.end(), payload.len());
         self.headers.push(Header { start, kind, payload_bytes, identity, parent_hash: Default::default() });
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);

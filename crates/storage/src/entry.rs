@@ -3,7 +3,7 @@
 use crate::ClusterId;
 use crate::cluster::WORD;
 use bytes::Bytes;
-use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Term};
+use caulk_consensus::{Batch, EntryId, Hash, Index, LeaderId, Offset, Term};
 
 pub const HEADER_BYTES: usize = 64;
 pub const MAX_PAYLOAD_BYTES: usize = (1 << KIND_SHIFT) - 1;
@@ -16,8 +16,8 @@ const HASHED_FROM: usize = 20;
 
 #[derive(Clone, Debug)]
 pub struct Entry {
-    pub parent: Identity,
-    pub identity: Identity,
+    pub parent: EntryId,
+    pub identity: EntryId,
     pub content: Content,
 }
 
@@ -28,7 +28,7 @@ pub enum Content {
     /// Says nothing. It fills the rest of a segment, or gives a leader something to commit.
     Seal,
     /// The log up to and including this entry is no longer owed to anyone.
-    Trim(Identity),
+    Trim(EntryId),
     /// Opaque to storage.
     Data(Bytes),
 }
@@ -47,7 +47,7 @@ pub struct Header {
     pub kind: Kind,
     pub payload_bytes: usize,
     /// Its `end` takes in the padding, so it is where the next entry begins.
-    pub identity: Identity,
+    pub identity: EntryId,
     pub parent_hash: Hash,
 }
 
@@ -72,14 +72,14 @@ impl Header {
             return None;
         }
         let term = Term(u32::from_le_bytes(field(bytes, 28)));
-        let reign = Reign { term, nonce: u64::from_le_bytes(field(bytes, 32)) };
+        let leader_id = LeaderId { term, nonce: u64::from_le_bytes(field(bytes, 32)) };
         Some(Header {
             start,
             kind: [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim]
                 [(kind_and_length >> KIND_SHIFT) as usize],
             payload_bytes,
-            identity: Identity {
-                reign,
+            identity: EntryId {
+                leader_id,
                 index,
                 end: start.checked_add(stride as u64)?,
                 hash: Hash(field(bytes, 4)),
@@ -93,8 +93,8 @@ impl Header {
         let kind_and_length = (self.kind as u32) << KIND_SHIFT | self.payload_bytes as u32;
         entry[20..24].copy_from_slice(&kind_and_length.to_le_bytes());
         entry[24..28].copy_from_slice(&(self.stride() as u32).to_le_bytes());
-        entry[28..32].copy_from_slice(&self.identity.reign.term.0.to_le_bytes());
-        entry[32..40].copy_from_slice(&self.identity.reign.nonce.to_le_bytes());
+        entry[28..32].copy_from_slice(&self.identity.leader_id.term.0.to_le_bytes());
+        entry[32..40].copy_from_slice(&self.identity.leader_id.nonce.to_le_bytes());
         entry[40..48].copy_from_slice(&self.identity.index.0.to_le_bytes());
         entry[48..64].copy_from_slice(&self.parent_hash.0);
         self.identity.hash = cluster.hash(self.start, &entry[HASHED_FROM..self.padding_from()]);
@@ -112,22 +112,22 @@ impl Header {
     }
 
     /// If `entry` is intact, the entry before it. Its padding does not come into that.
-    pub fn verify(&self, cluster: ClusterId, entry: &[u8]) -> Option<Identity> {
+    pub fn verify(&self, cluster: ClusterId, entry: &[u8]) -> Option<EntryId> {
         let hashed = entry.get(HASHED_FROM..self.padding_from())?;
         (cluster.hash(self.start, hashed) == self.identity.hash).then(|| self.parent(entry))?
     }
 
     /// Each entry names its parent in full, so one that survives alone, past a gap, can still be placed.
-    fn parent(&self, entry: &[u8]) -> Option<Identity> {
-        let reign = match self.kind {
+    fn parent(&self, entry: &[u8]) -> Option<EntryId> {
+        let leader_id = match self.kind {
             Kind::Opening => postcard::from_bytes(self.payload(entry)).ok()?,
-            _ => self.identity.reign,
+            _ => self.identity.leader_id,
         };
         let index = Index(self.identity.index.0 - 1);
-        Some(Identity { reign, index, end: self.start, hash: self.parent_hash })
+        Some(EntryId { leader_id, index, end: self.start, hash: self.parent_hash })
     }
 
-    pub fn trim(&self, entry: &[u8]) -> Option<Identity> {
+    pub fn trim(&self, entry: &[u8]) -> Option<EntryId> {
         (self.kind == Kind::Trim).then(|| postcard::from_bytes(self.payload(entry)).ok())?
     }
 
@@ -142,23 +142,23 @@ impl Header {
 
 /// Whether a batch from a peer is, byte for byte, the run that it says it is.
 pub fn verify(cluster: ClusterId, batch: &Batch) -> bool {
-    let (mut last, mut rest) = (batch.run.after, &batch.bytes[..]);
+    let (mut last, mut rest) = (batch.range.after, &batch.bytes[..]);
     while !rest.is_empty() {
         let Some(header) = Header::read(cluster, last.end, rest) else { return false };
         let Some((entry, after)) = rest.split_at_checked(header.stride()) else { return false };
-        let follows =
-            header.verify(cluster, entry) == Some(last) && header.identity.reign == batch.run.reign();
+        let follows = header.verify(cluster, entry) == Some(last)
+            && header.identity.leader_id == batch.range.leader_id();
         if !follows || !header.has_clean_padding(entry) {
             return false;
         }
         (last, rest) = (header.identity, after);
     }
-    batch.run.is_well_formed() && last == batch.run.last
+    batch.range.is_well_formed() && last == batch.range.last
 }
 
 /// The entries of a batch that was verified when it was read or received.
 pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
-    let (mut parent, mut rest) = (batch.run.after, batch.bytes.clone());
+    let (mut parent, mut rest) = (batch.range.after, batch.bytes.clone());
     std::iter::from_fn(move || {
         let header = Header::parse(parent.end, &rest)?;
         let content = match header.kind {

@@ -16,7 +16,7 @@ const MAX_BYTES: u64 = 256 << 20;
 #[derive(Clone, Copy)]
 pub enum Purpose {
     /// It names its cluster inside, since it is read in order to learn that.
-    Metadata {
+    MetadataFile {
         copy: usize,
     },
     Memo,
@@ -29,7 +29,7 @@ impl Purpose {
     fn hash(self, bytes: &[u8]) -> [u8; HASH_BYTES] {
         // Entries lie at multiples of eight, so none of these places is an entry's.
         let (cluster, place) = match self {
-            Purpose::Metadata { copy } => (ClusterId(0), 1 + 8 * copy as u64),
+            Purpose::MetadataFile { copy } => (ClusterId(0), 1 + 8 * copy as u64),
             Purpose::Memo => (ClusterId(0), 2),
             Purpose::Mend(cluster) => (cluster, 3),
             Purpose::Manifest(cluster) => (cluster, 4),

@@ -8,7 +8,7 @@ use crate::storage::identify;
 use crate::tail::Row;
 use crate::writer::MEND;
 use crate::{ClusterId, Disk};
-use caulk_consensus::{Chain, Head, Identity, Record};
+use caulk_consensus::{AckBound, Chain, EntryId, Metadata};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -22,10 +22,10 @@ pub struct Inspection {
     pub last_index: u64,
     /// The highest entry that the metadata says was finished.
     #[serde(skip)]
-    pub mark: Option<Identity>,
+    pub mark: Option<EntryId>,
     /// The head that the metadata has saved, and how many copies of it can be read.
     #[serde(skip)]
-    pub saved_head: Option<Head>,
+    pub saved_head: Option<AckBound>,
     #[serde(skip)]
     pub metadata_copies: usize,
     pub segments: usize,
@@ -54,8 +54,8 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     let record =
         copies.into_iter().max_by_key(|copy| copy.metadata.sequence).map(|copy| copy.metadata.record);
     report.name = Some(member).filter(|name| !name.is_empty());
-    report.term = record.as_ref().map(|record| record.promises.term.0);
-    report.mark = record.as_ref().map(|record| record.to_mark.end());
+    report.term = record.as_ref().map(|record| record.hard_state.term.0);
+    report.mark = record.as_ref().map(|record| record.synced_to.end());
     report.saved_head = record.as_ref().and_then(|record| record.head);
     if report.saved_head.is_some() {
         report.notes.push("the node had not finished recovering".into());
@@ -64,7 +64,7 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         report.notes.push("a repair was interrupted; the next start finishes it".into());
     }
     let segments = Segments::new(disk.clone(), cluster, &files);
-    let term = record.as_ref().map(|record| record.promises.term);
+    let term = record.as_ref().map(|record| record.hard_state.term);
     let scan = scan::scan(&segments, record.as_ref(), term, &files, Depth::FULL);
     report.check_log(&segments, &files, record.as_ref(), &scan);
     report.check_checkpoints(disk, cluster, &files, record.as_ref());
@@ -93,18 +93,19 @@ impl Inspection {
         &mut self,
         segments: &Segments,
         files: &[(String, u64)],
-        record: Option<&Record>,
+        record: Option<&Metadata>,
         scan: &Scan,
     ) {
-        let runs = scan.holdings.runs();
-        let first = runs.first().map_or(Identity::GENESIS, |run| run.after);
-        let (mark, trim) = record.map_or((first, first), |record| (record.to_mark.end(), record.trim));
+        let runs = scan.holdings.ranges();
+        let first = runs.first().map_or(EntryId::GENESIS, |run| run.after);
+        let (mark, trim) = record.map_or((first, first), |record| (record.synced_to.end(), record.trim));
         let end = Chain::piece_together(mark, runs.iter().copied()).end();
         (self.first_index, self.last_index) = (first.index.0 + 1, end.index.0);
         self.segments = segments.all().count();
         self.bytes_verified += segments.all().map(|segment| segment.end - segment.start).sum::<u64>();
 
-        let owed = record.filter(|record| record.to_mark.contains(trim)).map(|r| r.to_mark.starting_at(trim));
+        let owed =
+            record.filter(|record| record.synced_to.contains(trim)).map(|r| r.synced_to.starting_at(trim));
         let mut holes = owed.map(|chain| scan.holdings.lacking(&chain)).unwrap_or_default();
         holes.extend(
             scan.findings.holes.iter().filter(|hole| hole.last.end <= trim.end || hole.after.end >= mark.end),
@@ -136,7 +137,7 @@ impl Inspection {
         disk: Arc<dyn Disk>,
         cluster: ClusterId,
         files: &[(String, u64)],
-        record: Option<&Record>,
+        record: Option<&Metadata>,
     ) {
         let checkpoints = Checkpoints::new(disk, cluster);
         for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {

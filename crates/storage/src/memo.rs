@@ -3,12 +3,12 @@
 use crate::envelope::{self, Purpose};
 use crate::metadata::Copy;
 use crate::{ClusterId, Memory, Origin};
-use caulk_consensus::{Head, Remembered, Remembrance};
+use caulk_consensus::{AckBound, MemoFile, MemoMatch};
 use serde::{Deserialize, Serialize};
 use std::io;
 
 #[derive(Serialize, Deserialize)]
-pub struct MemoFile {
+pub struct StoredMemo {
     pub cluster: ClusterId,
     pub member: String,
     pub run: u64,
@@ -17,14 +17,14 @@ pub struct MemoFile {
     pub previous_run: Option<u64>,
     /// The file and the sequence number of the metadata that was last written.
     pub written: (Origin, u64),
-    pub kept: Remembrance,
+    pub kept: MemoFile,
     /// A sync has failed. Only the head is left, and otherwise this counts as no memo.
     pub revoked: bool,
 }
 
-impl MemoFile {
-    pub fn load(memory: &mut dyn Memory, member: &str) -> Option<MemoFile> {
-        envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &MemoFile| memo.member == member)
+impl StoredMemo {
+    pub fn load(memory: &mut dyn Memory, member: &str) -> Option<StoredMemo> {
+        envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &StoredMemo| memo.member == member)
     }
 
     /// No memo is always safe, and an old one never is.
@@ -34,27 +34,27 @@ impl MemoFile {
 
     /// Deletes the memo, but for its head: a failed sync can garble the log's end, and nothing there was acknowledged.
     pub fn revoke(memory: &mut dyn Memory, member: &str) -> io::Result<()> {
-        let file = MemoFile::load(memory, member);
+        let file = StoredMemo::load(memory, member);
         memory.delete()?;
         let Some(file) = file else { return Ok(()) };
-        let kept = Remembrance { head: file.head(), ..Remembrance::default() };
-        MemoFile { kept, revoked: true, ..file }.store(memory)
+        let kept = MemoFile { head: file.head(), ..MemoFile::default() };
+        StoredMemo { kept, revoked: true, ..file }.store(memory)
     }
 
     /// The most that the node may have acknowledged, whether it was proven or not.
-    pub fn head(&self) -> Option<Head> {
-        self.kept.memo.as_ref().map(|memo| Head::of(memo.chain.end())).or(self.kept.head)
+    pub fn head(&self) -> Option<AckBound> {
+        self.kept.memo.as_ref().map(|memo| AckBound::of(memo.chain.end())).or(self.kept.head)
     }
 
     /// Forgets the log if these very files have since recovered elsewhere, which may have cut its end for good.
-    pub fn unless_superseded(mut self, copies: &[Copy], newest: Option<&Copy>) -> MemoFile {
+    pub fn unless_superseded(mut self, copies: &[Copy], newest: Option<&Copy>) -> StoredMemo {
         let (origin, sequence) = self.written;
         let is_same_disk = copies.iter().any(|copy| !copy.copied && copy.metadata.origin == origin);
         if let Some(Copy { metadata, copied: false, .. }) = newest
             && is_same_disk
             && metadata.sequence > sequence
             && !self.is_of(Some(metadata.run))
-            && (metadata.record.head.is_none() || metadata.record.refilling != Head::default())
+            && (metadata.record.head.is_none() || metadata.record.refilling != AckBound::default())
         {
             (self.kept.memo, self.kept.head) = (None, None);
         }
@@ -62,8 +62,8 @@ impl MemoFile {
     }
 
     /// What this says of a disk whose metadata has `run`.
-    pub fn about(self, run: Option<u64>) -> Remembered {
-        let disk = if self.is_of(run) { Remembered::ThisDisk } else { Remembered::AnotherDisk };
+    pub fn about(self, run: Option<u64>) -> MemoMatch {
+        let disk = if self.is_of(run) { MemoMatch::ThisDisk } else { MemoMatch::AnotherDisk };
         disk(self.kept)
     }
 

@@ -8,7 +8,7 @@ use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::{Offset, Promises, Record, Serial, Trios};
+use caulk_consensus::{HardState, Metadata, Offset, Serial, Trios};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -22,7 +22,7 @@ const BUSY: usize = 3;
 const IN_TRANSIT: u64 = 0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Metadata {
+pub struct MetadataFile {
     pub cluster: ClusterId,
     pub member: String,
     pub members: Vec<String>,
@@ -34,13 +34,13 @@ pub struct Metadata {
     pub machine: u64,
     /// The file that this was written to (R3).
     pub origin: Origin,
-    pub record: Record,
+    pub record: Metadata,
 }
 
 /// A copy that could be read.
 pub struct Copy {
     pub number: usize,
-    pub metadata: Metadata,
+    pub metadata: MetadataFile,
     /// It is not in the file that it was written to.
     pub copied: bool,
     /// Something follows it in its file, which does not make it less true.
@@ -61,7 +61,7 @@ pub fn name(copy: usize) -> String {
 pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let file = disk.open(&name(copy)).ok()?;
     let bytes = envelope::read(&*file, disk.block_bytes())?;
-    let metadata: Metadata = envelope::open(Purpose::Metadata { copy }, &bytes)?;
+    let metadata: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(metadata.origin);
     let overlong = match file.read(bytes.len() as u64, &mut [0]) {
         Ok(read) => read > 0,
@@ -71,7 +71,7 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
 }
 
 pub struct Writer {
-    metadata: Metadata,
+    metadata: MetadataFile,
     /// What is in each copy, if it is known to be good.
     copies: [Option<Summary>; COPIES],
     /// With honest disks, term and vote are not taken from peers either, so every copy needs them.
@@ -90,22 +90,22 @@ struct Summary {
 }
 
 impl Summary {
-    fn of(metadata: &Metadata, length: u64) -> Summary {
-        let Metadata { sequence, record, .. } = metadata;
-        let (permits, log_start) = (record.promises.permits, record.to_mark.start().end);
-        Summary { sequence: *sequence, permits, serial: record.promises.serial, log_start, length }
+    fn of(metadata: &MetadataFile, length: u64) -> Summary {
+        let MetadataFile { sequence, record, .. } = metadata;
+        let (permits, log_start) = (record.hard_state.permits, record.synced_to.start().end);
+        Summary { sequence: *sequence, permits, serial: record.hard_state.serial, log_start, length }
     }
 
     /// The same permit under an older serial would not do: its node could be told that it was dropped.
-    fn has_permits_of(&self, record: &Record) -> bool {
-        let Promises { permits, serial, .. } = record.promises;
+    fn has_permits_of(&self, record: &Metadata) -> bool {
+        let HardState { permits, serial, .. } = record.hard_state;
         self.permits.covers(permits) && (self.serial == serial || permits == Trios::default())
     }
 }
 
 impl Writer {
     /// `metadata.record` is never written: `save` comes first, and replaces it.
-    pub fn new(mut metadata: Metadata, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
+    pub fn new(mut metadata: MetadataFile, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
         let (machine, mut copies) = (metadata.machine, [None; COPIES]);
         if moved {
             // No copy may rest, for the other machine's memo would take it for the disk as it left there.
@@ -119,7 +119,7 @@ impl Writer {
     }
 
     /// Begins with the oldest and the bad, so that the newest good copy is the last at risk.
-    pub fn save(&mut self, disk: &dyn Disk, record: Record) -> Result<(), Failure> {
+    pub fn save(&mut self, disk: &dyn Disk, record: Metadata) -> Result<(), Failure> {
         let has_permits = |copy: &usize| self.copies[*copy].is_some_and(|it| it.has_permits_of(&record));
         let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(has_permits);
         let resting = resting.filter(|_| self.rests_one);
@@ -131,8 +131,8 @@ impl Writer {
     }
 
     /// With `refresh`, the copy that has rested longest is brought up to date too.
-    pub fn mark(&mut self, disk: &dyn Disk, record: Record, refresh: bool) -> Result<(), Failure> {
-        if record.promises != self.metadata.record.promises {
+    pub fn mark(&mut self, disk: &dyn Disk, record: Metadata, refresh: bool) -> Result<(), Failure> {
+        if record.hard_state != self.metadata.record.hard_state {
             return self.save(disk, record);
         }
         self.set(record);
@@ -164,7 +164,7 @@ impl Writer {
         Ok(bad.len())
     }
 
-    fn set(&mut self, record: Record) {
+    fn set(&mut self, record: Metadata) {
         if record.head.is_none() {
             self.metadata.machine = self.machine;
         }
@@ -188,7 +188,7 @@ impl Writer {
             opened => opened,
         }?;
         self.metadata.origin = file.origin()?;
-        let sealed = |length| envelope::seal(Purpose::Metadata { copy }, &self.metadata, length);
+        let sealed = |length| envelope::seal(Purpose::MetadataFile { copy }, &self.metadata, length);
         // Half a block is kept in hand, so that the record can still grow when the disk is full.
         let (needed, block) = (envelope::unpadded_length(&self.metadata), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);

@@ -6,7 +6,7 @@ use crate::entry::{Entry, entries};
 use crate::scan::{self, Findings};
 use crate::segments::Segments;
 use bytes::Bytes;
-use caulk_consensus::{Batch, Holdings, Identity, Offset, Run};
+use caulk_consensus::{Batch, EntryId, EntryRange, Holdings, Offset};
 use std::ops::Range;
 
 /// Bytes that did not verify. Whoever meets one hands it to the node, which looks again and repairs: the
@@ -14,7 +14,7 @@ use std::ops::Range;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suspect {
     Log(Offset),
-    Checkpoint { at: Identity, piece: u32 },
+    Checkpoint { at: EntryId, piece: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +34,7 @@ pub struct Reader {
 
 impl Reader {
     /// The entries that follow `after`: at least one, about `bytes` of them, and none that ends past `until`.
-    pub fn batch(&self, after: Identity, until: Offset, bytes: u64) -> Result<Batch, ReadError> {
+    pub fn batch(&self, after: EntryId, until: Offset, bytes: u64) -> Result<Batch, ReadError> {
         let run = self.holdings.after(after).ok_or(ReadError::Absent)?;
         // Ending on a block lets a follower append the next batch without the mend journal.
         let (block, enough) = (self.segments.block_bytes(), after.end.saturating_add(bytes));
@@ -49,7 +49,7 @@ impl Reader {
         let first =
             cursor.previous_in(&run, span.start).filter(|entry| entry.header.identity.end > span.start);
         let after = first.ok_or(ReadError::Suspect(Suspect::Log(span.start)))?.parent;
-        read(&mut cursor, Run { after, ..run }, run.last.end, |end| end >= span.end)
+        read(&mut cursor, EntryRange { after, ..run }, run.last.end, |end| end >= span.end)
     }
 
     /// The entry that covers `offset`.
@@ -58,13 +58,13 @@ impl Reader {
     }
 
     /// A checkpoint's chunks, in order.
-    pub fn checkpoint(&self, at: Identity) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
+    pub fn checkpoint(&self, at: EntryId) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
         self.pieces(at, 1..u32::MAX)
     }
 
     pub fn pieces(
         &self,
-        at: Identity,
+        at: EntryId,
         pieces: Range<u32>,
     ) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
         let suspect = move |piece| ReadError::Suspect(Suspect::Checkpoint { at, piece });
@@ -75,7 +75,7 @@ impl Reader {
     pub fn is_sound(&self, span: Range<Offset>) -> bool {
         let mut findings = Findings::default();
         self.holdings
-            .runs()
+            .ranges()
             .iter()
             .for_each(|run| scan::check(&self.segments, run, span.clone(), &mut findings));
         findings.is_empty()
@@ -90,7 +90,7 @@ impl Reader {
 /// Reads from the start of `run`. Damage after the first entry only ends the batch early.
 fn read(
     cursor: &mut Cursor,
-    run: Run,
+    run: EntryRange,
     until: Offset,
     enough: impl Fn(Offset) -> bool,
 ) -> Result<Batch, ReadError> {
@@ -111,5 +111,5 @@ fn read(
         last = header.identity;
         bytes.resize((last.end - run.after.end) as usize, 0);
     }
-    Run::between(run.after, last).map(|run| Batch { run, bytes: bytes.into() }).ok_or(error)
+    EntryRange::between(run.after, last).map(|run| Batch { range: run, bytes: bytes.into() }).ok_or(error)
 }

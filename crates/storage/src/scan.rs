@@ -4,22 +4,22 @@ use crate::cluster::WORD;
 use crate::cursor::{Cursor, Intact};
 use crate::segments::Segments;
 use crate::tail::{self, Tail};
-use caulk_consensus::{Head, Holdings, Identity, Leftovers, Offset, Record, Run, Term};
+use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, Metadata, Offset, Term, Unchained};
 use std::ops::Range;
 
 #[derive(Debug, Default)]
 pub struct Findings {
     /// Entries that were thought to be held, and are not intact.
-    pub holes: Vec<Run>,
+    pub holes: Vec<EntryRange>,
     pub smudges: Vec<Smudge>,
     /// The highest trim point that any entry which was read names.
-    pub trim: Identity,
+    pub trim: EntryId,
 }
 
 /// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
 #[derive(Debug)]
 pub struct Smudge {
-    entry: Run,
+    entry: EntryRange,
     pub padding: Range<Offset>,
 }
 
@@ -49,7 +49,7 @@ impl Findings {
 }
 
 /// Checks the entries of `run` that touch `span`. A hole is followed to its ends, in or out of the span.
-pub fn check(segments: &Segments, run: &Run, span: Range<Offset>, findings: &mut Findings) {
+pub fn check(segments: &Segments, run: &EntryRange, span: Range<Offset>, findings: &mut Findings) {
     let span = span.start.max(run.after.end)..span.end.min(run.last.end);
     if span.is_empty() {
         return;
@@ -60,9 +60,9 @@ pub fn check(segments: &Segments, run: &Run, span: Range<Offset>, findings: &mut
         let next =
             cursor.intact(after.end, run.last.end).filter(|entry| entry.parent == after && entry.is_in(run));
         let Some(entry) = next.or_else(|| cursor.next_in(run, after.end + 1)) else {
-            return findings.holes.push(Run { after, last: run.last });
+            return findings.holes.push(EntryRange { after, last: run.last });
         };
-        findings.holes.extend(Run::between(after, entry.parent));
+        findings.holes.extend(EntryRange::between(after, entry.parent));
         findings.smudges.extend(Smudge::of(&mut cursor, &entry));
         findings.note_trim(&mut cursor, &entry);
         after = entry.header.identity;
@@ -84,11 +84,11 @@ impl Depth {
 
 pub struct Scan {
     pub holdings: Holdings,
-    pub leftovers: Leftovers,
+    pub unchained: Unchained,
     pub findings: Findings,
     pub tail: Tail,
     /// The highest corrupt entry that the search met. Fill may lie before it, so that the tail stops short of it.
-    pub corrupt: Head,
+    pub corrupt: AckBound,
     /// No byte from here on was seen to be anything but fill.
     pub written_to: Offset,
     /// Where the search first gave up on a segment, if it did.
@@ -96,27 +96,27 @@ pub struct Scan {
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
     /// Entries that the metadata does not list. They may never have been synced.
-    pub unlisted: Vec<Run>,
+    pub unlisted: Vec<EntryRange>,
 }
 
 /// Checks part of what `record` lists, and searches everywhere else for entries that it does not.
 /// `term` is the node's last, if that is known.
 pub fn scan(
     segments: &Segments,
-    record: Option<&Record>,
+    record: Option<&Metadata>,
     term: Option<Term>,
     files: &[(String, u64)],
     depth: Depth,
 ) -> Scan {
     let short = short_parts(segments, files);
     let holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
-    let listed_to = holdings.runs().last().map_or(0, |run| run.last.end);
+    let listed_to = holdings.ranges().last().map_or(0, |run| run.last.end);
     let mut scan = Scan {
         holdings,
-        leftovers: Leftovers::default(),
+        unchained: Unchained::default(),
         findings: Findings::default(),
-        tail: Tail { head: Head::default(), rows: Vec::new() },
-        corrupt: Head::default(),
+        tail: Tail { head: AckBound::default(), rows: Vec::new() },
+        corrupt: AckBound::default(),
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
         checked_from: 0,
@@ -132,7 +132,7 @@ pub fn scan(
     let missing = gaps(segments.all(), 0..listed_to);
     for span in short.iter().cloned().chain(missing).chain(std::iter::once(newest..listed_to)) {
         let known = scan.findings.holes.len();
-        scan.holdings.runs().iter().for_each(|run| check(segments, run, span.clone(), &mut scan.findings));
+        scan.holdings.ranges().iter().for_each(|run| check(segments, run, span.clone(), &mut scan.findings));
         scan.findings.holes[known..].iter().for_each(|hole| scan.holdings.remove(hole));
     }
     // A listed entry with another in its padding is searched for afresh, so that both are found.
@@ -143,48 +143,48 @@ pub fn scan(
         .smudges
         .extract_if(.., is_built_over)
         .for_each(|smudge| scan.holdings.remove(&smudge.entry));
-    for gap in gaps(scan.holdings.runs().iter().map(Run::span), owed_from..listed_to) {
+    for gap in gaps(scan.holdings.ranges().iter().map(EntryRange::span), owed_from..listed_to) {
         scan.search(segments, gap, depth);
     }
     scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
-    scan.tail = scan.read_tail(segments, record, term.unwrap_or(Head::OPEN_ENDED.term));
+    scan.tail = scan.read_tail(segments, record, term.unwrap_or(AckBound::OPEN_ENDED.term));
     scan
 }
 
 impl Scan {
-    fn read_tail(&self, segments: &Segments, record: Option<&Record>, term: Term) -> Tail {
+    fn read_tail(&self, segments: &Segments, record: Option<&Metadata>, term: Term) -> Tail {
         let mut lasts =
-            Vec::from_iter(self.holdings.runs().iter().chain(self.leftovers.runs()).map(|run| run.last));
+            Vec::from_iter(self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|run| run.last));
         lasts.sort_by_key(|last| last.end);
-        let known: Vec<Identity> = match record {
+        let known: Vec<EntryId> = match record {
             // Nothing can raise it, and the mark may lie a whole refilled log away.
-            Some(Record { head: Some(Head::OPEN_ENDED), .. }) => {
-                return Tail { head: Head::OPEN_ENDED, rows: Vec::new() };
+            Some(Metadata { head: Some(AckBound::OPEN_ENDED), .. }) => {
+                return Tail { head: AckBound::OPEN_ENDED, rows: Vec::new() };
             }
             // Entries that lead on from the mark have been read once already.
             Some(record) => {
-                let next = |&entry: &Identity| Some(self.holdings.after(entry)?.last);
-                std::iter::successors(Some(record.to_mark.end()), next).collect()
+                let next = |&entry: &EntryId| Some(self.holdings.after(entry)?.last);
+                std::iter::successors(Some(record.synced_to.end()), next).collect()
             }
             // With no mark, any entry may have been acknowledged.
             None => lasts,
         };
         // A disk that lies can keep a term's entries and forget the term.
-        let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.reign.term)));
-        let refilling = record.map_or(Head::default(), |record| record.refilling);
+        let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.leader_id.term)));
+        let refilling = record.map_or(AckBound::default(), |record| record.refilling);
         let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);
-        Tail { head: known.into_iter().map(Head::of).fold(tail.head, Head::max), ..tail }
+        Tail { head: known.into_iter().map(AckBound::of).fold(tail.head, AckBound::max), ..tail }
     }
 
     /// See [`caulk_consensus::Found::ruined_next`].
-    pub fn ruined_next(&self, segments: &Segments) -> Option<Run> {
+    pub fn ruined_next(&self, segments: &Segments) -> Option<EntryRange> {
         let cursor = &mut Cursor::new(segments);
-        let ends = self.holdings.runs().iter().map(|run| run.last);
+        let ends = self.holdings.ranges().iter().map(|run| run.last);
         let named = ends.filter(|&end| self.holdings.after(end).is_none()).filter_map(|after| {
             let header = cursor.header(after.end).filter(|header| header.parent_hash == after.hash)?;
-            Some(Run { after, last: header.identity }).filter(Run::is_well_formed)
+            Some(EntryRange { after, last: header.identity }).filter(EntryRange::is_well_formed)
         });
-        named.max_by_key(|run| run.last.rank())
+        named.max_by_key(|run| run.last.term_index())
     }
 
     /// Collects every intact entry that begins in `span`, of whatever history.
@@ -203,7 +203,7 @@ impl Scan {
                     None => {
                         let corrupt = cursor.header(at).filter(|header| tail::is_corrupt(cursor, header));
                         self.corrupt = corrupt
-                            .map_or(self.corrupt, |header| self.corrupt.max(Head::of(header.identity)));
+                            .map_or(self.corrupt, |header| self.corrupt.max(AckBound::of(header.identity)));
                         at + WORD as u64
                     }
                 };
@@ -223,13 +223,15 @@ impl Scan {
         self.findings.note_trim(cursor, entry);
         match Smudge::of(cursor, entry) {
             Some(smudge) if smudge.hides_an_entry(cursor) => {
-                self.leftovers.insert(smudge.entry);
+                self.unchained.insert(smudge.entry);
                 return smudge.padding.start.next_multiple_of(WORD as u64);
             }
             smudge => self.findings.smudges.extend(smudge),
         }
         match self.unlisted.last_mut() {
-            Some(run) if run.last == entry.parent && run.reign() == identity.reign => run.last = identity,
+            Some(run) if run.last == entry.parent && run.leader_id() == identity.leader_id => {
+                run.last = identity
+            }
             _ => self.unlisted.push(entry.run()),
         }
         identity.end

@@ -7,7 +7,7 @@
 use crate::cluster::WORD;
 use crate::cursor::Cursor;
 use crate::entry::{HEADER_BYTES, Header};
-use caulk_consensus::{Head, Offset, Term};
+use caulk_consensus::{AckBound, Offset, Term};
 
 /// What lies where the next entry should begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,23 +47,23 @@ impl Row {
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Tail {
-    pub head: Head,
+    pub head: AckBound,
     /// The rows met, in order, without repeats in a row.
     pub rows: Vec<Row>,
 }
 
 /// Reads on from `start`, where an entry ended. `term` bounds the term of an entry whose header is gone,
 /// except within the target that the node was `refilling`.
-pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: Head) -> Tail {
-    let mut tail = Tail { head: Head::default(), rows: Vec::new() };
-    let mut named = Head::default();
+pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBound) -> Tail {
+    let mut tail = Tail { head: AckBound::default(), rows: Vec::new() };
+    let mut named = AckBound::default();
     loop {
         let (row, extent) = match cursor.header(start) {
-            Some(header) => (classify_entry(cursor, &header), Head::of(header.identity)),
+            Some(header) => (classify_entry(cursor, &header), AckBound::of(header.identity)),
             None => {
                 let (row, end) = classify_gap(cursor, start);
                 let term = if end <= refilling.end { refilling.term } else { term.max(named.term) };
-                (row, Head { term, end })
+                (row, AckBound { term, end })
             }
         };
         if tail.rows.last() != Some(&row) {
@@ -77,7 +77,7 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: Head)
                 tail.head = named;
             }
             Verdict::Stop => return tail,
-            Verdict::OpenEnded => return Tail { head: Head::OPEN_ENDED, ..tail },
+            Verdict::OpenEnded => return Tail { head: AckBound::OPEN_ENDED, ..tail },
         }
         start = extent.end;
     }

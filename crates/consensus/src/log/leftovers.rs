@@ -1,6 +1,6 @@
 //! Intact entries that have no place among a node's holdings, and may yet be the last copies.
 
-use crate::Run;
+use crate::EntryRange;
 use serde::{Deserialize, Serialize};
 
 /// A boot finds two kinds. One shares its bytes with another history's entry, which lies in its padding: the
@@ -8,31 +8,31 @@ use serde::{Deserialize, Serialize};
 ///
 /// The node answers for neither, but offers both, until it next adopts a chain or adds to its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<Run>")]
-pub struct Leftovers(Vec<Run>);
+#[serde(try_from = "Vec<EntryRange>")]
+pub struct Unchained(Vec<EntryRange>);
 
-impl Leftovers {
-    pub fn runs(&self) -> &[Run] {
+impl Unchained {
+    pub fn ranges(&self) -> &[EntryRange] {
         &self.0
     }
 
-    pub fn insert(&mut self, run: Run) {
-        self.0.push(run);
+    pub fn insert(&mut self, range: EntryRange) {
+        self.0.push(range);
     }
 
-    pub fn remove(&mut self, gone: &Run) {
-        self.0 = self.0.iter().flat_map(|run| run.without(gone)).collect();
+    pub fn remove(&mut self, gone: &EntryRange) {
+        self.0 = self.0.iter().flat_map(|range| range.without(gone)).collect();
     }
 
-    pub fn take(&mut self) -> Vec<Run> {
+    pub fn take(&mut self) -> Vec<EntryRange> {
         std::mem::take(&mut self.0)
     }
 }
 
-impl TryFrom<Vec<Run>> for Leftovers {
+impl TryFrom<Vec<EntryRange>> for Unchained {
     type Error = &'static str;
 
-    fn try_from(runs: Vec<Run>) -> Result<Leftovers, Self::Error> {
-        runs.iter().all(Run::is_well_formed).then_some(Leftovers(runs)).ok_or("not a run")
+    fn try_from(ranges: Vec<EntryRange>) -> Result<Unchained, Self::Error> {
+        ranges.iter().all(EntryRange::is_well_formed).then_some(Unchained(ranges)).ok_or("not a run")
     }
 }

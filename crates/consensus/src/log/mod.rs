@@ -10,12 +10,12 @@ mod kept;
 mod leftovers;
 
 pub use chain::Chain;
-pub use checkpoint::{Checkpoint, Manifest, Pieces, Stage};
+pub use checkpoint::{Checkpoint, ChunkSet, Manifest, Stage};
 pub use holdings::Holdings;
-pub use kept::Ruling;
-pub use leftovers::Leftovers;
+pub use kept::ForcedRecovery;
+pub use leftovers::Unchained;
 
-use crate::{Batch, Identity, Reign, Run};
+use crate::{Batch, EntryId, EntryRange, LeaderId};
 use std::collections::VecDeque;
 
 /// What is known of the log. The entries themselves are on disk, apart from the newest.
@@ -27,36 +27,36 @@ pub struct Log {
     /// all within `chain`.
     anchored: bool,
     holdings: Holdings,
-    leftovers: Leftovers,
+    unchained: Unchained,
     /// Entries up to here are owed to no one. It is committed.
-    trim: Identity,
-    commit: Identity,
+    trim: EntryId,
+    commit: EntryId,
     /// Oldest first.
     checkpoints: Vec<Checkpoint>,
     /// The newest batches, unbroken up to the chain's end, so that replication need not read the disk.
     recent: VecDeque<Batch>,
     /// Derived from the rest by `refresh`, since they are asked for at every turn.
-    holes: Vec<Run>,
-    rebuild_from: Option<Identity>,
+    holes: Vec<EntryRange>,
+    rebuild_from: Option<EntryId>,
 }
 
 impl Log {
     pub(crate) fn new(
-        to_mark: Chain,
+        synced_to: Chain,
         holdings: Holdings,
-        leftovers: Leftovers,
-        trim: Identity,
-        commit: Identity,
+        unchained: Unchained,
+        trim: EntryId,
+        commit: EntryId,
         checkpoints: Vec<Checkpoint>,
     ) -> Log {
         let committed = checkpoints.iter().map(|checkpoint| checkpoint.at).chain([commit, trim]);
         let commit = committed.max_by_key(|entry| entry.end).unwrap_or(commit);
         let (recent, holes) = Default::default();
         let mut log = Log {
-            chain: to_mark,
+            chain: synced_to,
             anchored: false,
             holdings,
-            leftovers,
+            unchained,
             trim,
             commit,
             checkpoints,
@@ -76,15 +76,15 @@ impl Log {
         self.anchored
     }
 
-    pub fn end(&self) -> Identity {
+    pub fn end(&self) -> EntryId {
         self.chain.end()
     }
 
-    pub fn trim(&self) -> Identity {
+    pub fn trim(&self) -> EntryId {
         self.trim
     }
 
-    pub fn commit(&self) -> Identity {
+    pub fn commit(&self) -> EntryId {
         self.commit
     }
 
@@ -92,19 +92,19 @@ impl Log {
         &self.holdings
     }
 
-    pub fn leftovers(&self) -> &Leftovers {
-        &self.leftovers
+    pub fn unchained(&self) -> &Unchained {
+        &self.unchained
     }
 
     /// All that is on the disk and can be handed out.
-    pub(crate) fn intact(&self) -> impl Iterator<Item = Run> + '_ {
-        self.holdings.runs().iter().chain(self.leftovers.runs()).copied()
+    pub(crate) fn intact(&self) -> impl Iterator<Item = EntryRange> + '_ {
+        self.holdings.ranges().iter().chain(self.unchained.ranges()).copied()
     }
 
     /// As `intact`, of one reign.
-    pub fn intact_of(&self, reign: Reign) -> Holdings {
+    pub fn intact_of(&self, leader_id: LeaderId) -> Holdings {
         let mut holdings = Holdings::default();
-        self.intact().filter(|run| run.reign() == reign).for_each(|run| holdings.insert(run));
+        self.intact().filter(|range| range.leader_id() == leader_id).for_each(|range| holdings.insert(range));
         holdings
     }
 
@@ -113,12 +113,12 @@ impl Log {
     }
 
     /// The entries after the trim point that are not held.
-    pub fn holes(&self) -> &[Run] {
+    pub fn holes(&self) -> &[EntryRange] {
         &self.holes
     }
 
     /// The newest whole checkpoint, or the empty state, from which held entries lead to the trim point.
-    pub fn rebuild_from(&self) -> Option<Identity> {
+    pub fn rebuild_from(&self) -> Option<EntryId> {
         self.rebuild_from
     }
 
@@ -130,66 +130,67 @@ impl Log {
     }
 
     /// The entries after `entry` that are not held.
-    pub(crate) fn lacking_after(&self, entry: Identity) -> Vec<Run> {
+    pub(crate) fn lacking_after(&self, entry: EntryId) -> Vec<EntryRange> {
         self.holdings.lacking(&self.chain.starting_at(entry))
     }
 
     /// The entries that follow `after`, up to the end of their batch, if they are still in memory.
-    pub fn recent(&self, after: Identity) -> Option<Batch> {
-        let batch = self.recent.get(self.recent.partition_point(|batch| batch.run.last.end <= after.end))?;
-        let rest = Run { after, last: batch.run.last };
-        (batch.run.after == after || batch.run.contains(after)).then(|| batch.within(&rest))?
+    pub fn recent(&self, after: EntryId) -> Option<Batch> {
+        let batch =
+            self.recent.get(self.recent.partition_point(|batch| batch.range.last.end <= after.end))?;
+        let rest = EntryRange { after, last: batch.range.last };
+        (batch.range.after == after || batch.range.contains(after)).then(|| batch.within(&rest))?
     }
 
     /// Adds to the end. Committed batches stay in memory up to about `recent_bytes`.
     pub(crate) fn append(&mut self, batch: Batch, recent_bytes: u64) {
-        self.chain.push(batch.run);
-        self.holdings.insert(batch.run);
+        self.chain.push(batch.range);
+        self.holdings.insert(batch.range);
         while let Some(oldest) = self.recent.front()
-            && oldest.run.last.end.saturating_add(recent_bytes) <= self.commit.end
+            && oldest.range.last.end.saturating_add(recent_bytes) <= self.commit.end
         {
             self.recent.pop_front();
         }
         self.recent.push_back(batch);
     }
 
-    pub(crate) fn fill(&mut self, run: Run) {
-        self.holdings.insert(run);
+    pub(crate) fn fill(&mut self, range: EntryRange) {
+        self.holdings.insert(range);
         self.refresh();
     }
 
-    pub(crate) fn lose(&mut self, run: &Run) {
-        self.holdings.remove(run);
-        self.leftovers.remove(run);
+    pub(crate) fn lose(&mut self, range: &EntryRange) {
+        self.holdings.remove(range);
+        self.unchained.remove(range);
         self.refresh();
     }
 
     /// Answers for `chain` from now on. It must allow `commit`. What is intact and not in it becomes a leftover.
     /// Returns the leftovers that it has taken in.
-    pub(crate) fn adopt(&mut self, mut chain: Chain, trim: Identity) -> Vec<Run> {
+    pub(crate) fn adopt(&mut self, mut chain: Chain, trim: EntryId) -> Vec<EntryRange> {
         // What this node knows or holds before the chain's start may link an older checkpoint to it.
         if self.anchored && self.chain.contains(chain.start()) {
-            self.chain.up_to(chain.start()).runs().rev().for_each(|run| chain.push_front(run));
+            self.chain.up_to(chain.start()).ranges().rev().for_each(|range| chain.push_front(range));
         }
         while let Some(last_byte) = chain.start().end.checked_sub(1)
-            && let Some(run) = self.holdings.at(last_byte).filter(|run| run.contains(chain.start()))
+            && let Some(range) = self.holdings.at(last_byte).filter(|range| range.contains(chain.start()))
         {
-            chain.push_front(run);
+            chain.push_front(range);
         }
         let known = [self.trim, trim].into_iter().filter(|&trim| chain.contains(trim));
         self.trim = known.max_by_key(|trim| trim.end).unwrap_or(chain.start());
         if self.commit.end < self.trim.end {
             self.commit = self.trim;
         }
-        let mut strays = self.holdings.keep(|run| chain.overlap(run));
-        let leftovers = self.leftovers.take();
-        let claimed: Vec<Run> = leftovers.iter().filter_map(|run| chain.overlap(run)).collect();
-        strays.extend(leftovers);
+        let mut strays = self.holdings.keep(|range| chain.overlap(range));
+        let unchained = self.unchained.take();
+        let claimed: Vec<EntryRange> = unchained.iter().filter_map(|range| chain.overlap(range)).collect();
+        strays.extend(unchained);
         strays.retain(|stray| stray.last.end > chain.start().end);
-        strays.into_iter().for_each(|stray| self.leftovers.insert(stray));
-        for &run in &claimed {
-            self.leftovers.remove(&run);
-            self.holdings.insert(run);
+        strays.into_iter().for_each(|stray| self.unchained.insert(stray));
+        for &range in &claimed {
+            self.unchained.remove(&range);
+            self.holdings.insert(range);
         }
         self.chain = chain;
         self.anchored = true;
@@ -199,28 +200,31 @@ impl Log {
     }
 
     /// Forgets the leftovers, except those to `spare`, and returns them.
-    pub(crate) fn give_up_leftovers(&mut self, spare: impl Fn(&Run) -> bool) -> Vec<Run> {
-        let (spared, strays): (Vec<Run>, Vec<Run>) = self.leftovers.take().into_iter().partition(spare);
-        spared.into_iter().for_each(|run| self.leftovers.insert(run));
+    pub(crate) fn give_up_leftovers(&mut self, spare: impl Fn(&EntryRange) -> bool) -> Vec<EntryRange> {
+        let (spared, strays): (Vec<EntryRange>, Vec<EntryRange>) =
+            self.unchained.take().into_iter().partition(spare);
+        spared.into_iter().for_each(|range| self.unchained.insert(range));
         strays
     }
 
-    /// R10: forgets all that `ruling` leaves out, and with it which history this node answers for. Returns
+    /// R10: forgets all that `forced_recovery` leaves out, and with it which history this node answers for. Returns
     /// the entries and the checkpoints that are given up.
-    pub(crate) fn overrule(&mut self, ruling: &Ruling) -> (Vec<Run>, Vec<Identity>) {
-        let strays = self.holdings.keep(|run| ruling.admitted_part(run));
-        let admitted = self.leftovers.take().into_iter().filter_map(|run| ruling.admitted_part(&run));
-        admitted.for_each(|run| self.leftovers.insert(run));
-        let ruled_out = self.checkpoints.extract_if(.., |checkpoint| !ruling.admits(checkpoint.at));
+    pub(crate) fn overrule(&mut self, forced_recovery: &ForcedRecovery) -> (Vec<EntryRange>, Vec<EntryId>) {
+        let strays = self.holdings.keep(|range| forced_recovery.admitted_part(range));
+        let admitted =
+            self.unchained.take().into_iter().filter_map(|range| forced_recovery.admitted_part(&range));
+        admitted.for_each(|range| self.unchained.insert(range));
+        let ruled_out = self.checkpoints.extract_if(.., |checkpoint| !forced_recovery.admits(checkpoint.at));
         let ruled_out = ruled_out.map(|checkpoint| checkpoint.at).collect();
-        if !ruling.admits(self.trim) || self.trim.end < ruling.trim.end {
-            self.trim = ruling.trim;
+        if !forced_recovery.admits(self.trim) || self.trim.end < forced_recovery.trim.end {
+            self.trim = forced_recovery.trim;
         }
         // What a ruling keeps is committed by it: a person has been told so.
-        let known = [self.commit, self.trim].into_iter().filter(|&entry| ruling.admits(entry));
-        self.commit = known.fold(ruling.chain.end(), |a, b| std::cmp::max_by_key(a, b, |entry| entry.end));
-        if !ruling.admits(self.end()) {
-            self.chain = Chain::at(Identity::GENESIS);
+        let known = [self.commit, self.trim].into_iter().filter(|&entry| forced_recovery.admits(entry));
+        self.commit =
+            known.fold(forced_recovery.chain.end(), |a, b| std::cmp::max_by_key(a, b, |entry| entry.end));
+        if !forced_recovery.admits(self.end()) {
+            self.chain = Chain::at(EntryId::GENESIS);
         }
         self.anchored = false;
         self.recent.clear();
@@ -229,7 +233,7 @@ impl Log {
     }
 
     /// Returns whether that was news. An entry that is not in the chain is passed over.
-    pub(crate) fn learn_commit(&mut self, commit: Identity) -> bool {
+    pub(crate) fn learn_commit(&mut self, commit: EntryId) -> bool {
         let news = self.anchored && commit.end > self.commit.end && self.chain.contains(commit);
         if news {
             self.commit = commit;
@@ -238,7 +242,7 @@ impl Log {
     }
 
     /// As `learn_commit`.
-    pub(crate) fn learn_trim(&mut self, trim: Identity) -> bool {
+    pub(crate) fn learn_trim(&mut self, trim: EntryId) -> bool {
         let news = self.anchored && trim.end > self.trim.end && self.chain.contains(trim);
         if news {
             self.learn_commit(trim);
@@ -249,19 +253,19 @@ impl Log {
     }
 
     /// Forgets the entries up to `start`, which is at or before the trim point.
-    pub(crate) fn forget_up_to(&mut self, start: Identity) {
+    pub(crate) fn forget_up_to(&mut self, start: EntryId) {
         assert!(start.end <= self.trim.end);
         self.chain = self.chain.starting_at(start);
-        self.holdings.keep(|run| self.chain.overlap(run));
+        self.holdings.keep(|range| self.chain.overlap(range));
         self.refresh();
     }
 
-    pub(crate) fn stage(&self, at: Identity) -> Option<&Stage> {
+    pub(crate) fn stage(&self, at: EntryId) -> Option<&Stage> {
         self.checkpoints.iter().find(|checkpoint| checkpoint.at == at).map(|checkpoint| &checkpoint.stage)
     }
 
     /// Adds or changes a checkpoint, or with `None` forgets it.
-    pub(crate) fn set_stage(&mut self, at: Identity, stage: Option<Stage>) {
+    pub(crate) fn set_stage(&mut self, at: EntryId, stage: Option<Stage>) {
         self.checkpoints.retain(|checkpoint| checkpoint.at != at);
         self.checkpoints.extend(stage.map(|stage| Checkpoint { at, stage }));
         self.checkpoints.sort_by_key(|checkpoint| checkpoint.at.end);
@@ -269,7 +273,7 @@ impl Log {
     }
 
     /// Whether the state at `entry` and the held log together give the state at the trim point or later.
-    pub(crate) fn leads_on_from(&self, entry: Identity) -> bool {
+    pub(crate) fn leads_on_from(&self, entry: EntryId) -> bool {
         self.chain.contains(entry)
             && (entry.end >= self.trim.end
                 || self.lacking_after(entry).first().is_none_or(|hole| hole.after.end >= self.trim.end))
@@ -279,7 +283,7 @@ impl Log {
         let owed_after = if self.chain.contains(self.trim) { self.trim } else { self.chain.end() };
         self.holes = self.lacking_after(owed_after);
         let whole = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.is_whole());
-        let mut bases = whole.map(|checkpoint| checkpoint.at).chain([Identity::GENESIS]);
+        let mut bases = whole.map(|checkpoint| checkpoint.at).chain([EntryId::GENESIS]);
         self.rebuild_from = bases.find(|&base| self.leads_on_from(base));
     }
 }

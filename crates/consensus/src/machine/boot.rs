@@ -3,12 +3,12 @@
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
 use crate::permits::{Permits, Serial, Trios};
 use crate::{
-    Chain, Config, Event, Found, Head, Identity, Log, Memo, Promises, Rank, Record, Remembered, Remembrance,
-    Rng, Stage, Stays, Task, Term, Time,
+    AckBound, Chain, Config, EntryId, Event, Found, HardState, Log, Memo, MemoFile, MemoMatch, Metadata, Rng,
+    Stage, Stays, Task, Term, TermIndex, Time,
 };
 
 impl Consensus {
-    pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: Remembered) -> Consensus {
+    pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: MemoMatch) -> Consensus {
         let record = found.record.clone().unwrap_or_else(|| stand_in_record(&found, &remembered));
         let remembered = doubt_memo(remembered, &found);
         let own_record = is_own_record(&config, &found, &record, &remembered);
@@ -18,16 +18,16 @@ impl Consensus {
         let (head, saved_head) = heads(&config, &found, &record, &remembered);
         let remembered_term = remembered.of_another_disk().map_or(Term::default(), |kept| kept.term);
         let stays = match &remembered {
-            Remembered::ThisDisk(kept) if own_record => Some(kept.stays.clone()),
+            MemoMatch::ThisDisk(kept) if own_record => Some(kept.stays.clone()),
             _ => borrow_head(&config, &found, &remembered),
         };
 
         let (memo, why) = match remembered {
-            _ if config.is_displaced(&record.promises.seats) => {
+            _ if config.is_displaced(&record.hard_state.seats) => {
                 (None, "its disk was last used at another address")
             }
-            Remembered::ThisDisk(Remembrance { memo: None, .. }) => (None, "it had not finished recovering"),
-            Remembered::ThisDisk(kept) => (kept.memo, "its memo shows that the machine kept its power"),
+            MemoMatch::ThisDisk(MemoFile { memo: None, .. }) => (None, "it had not finished recovering"),
+            MemoMatch::ThisDisk(kept) => (kept.memo, "its memo shows that the machine kept its power"),
             _ if found.record.is_none() => (None, "no copy of its metadata can be read"),
             _ if !own_record => (None, "this is not the disk that it last ran on"),
             _ => match honest_memo(&config, &found, &record, trim, head) {
@@ -36,10 +36,10 @@ impl Consensus {
             },
         };
         let mut rng = Rng::new(seed);
-        let promises = match &memo {
-            Some(memo) => memo.promises.clone(),
-            None if own_record => record.promises,
-            None => Promises { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.promises },
+        let hard_state = match &memo {
+            Some(memo) => memo.hard_state.clone(),
+            None if own_record => record.hard_state,
+            None => HardState { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.hard_state },
         };
         let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 
@@ -47,27 +47,27 @@ impl Consensus {
         let quiet_until = if found.moved { Time::MAX } else { now };
         let mut node = Consensus {
             now,
-            term: promises.term,
-            vote: promises.vote,
-            permits: permits(promises.permits, promises.serial),
+            term: hard_state.term,
+            vote: hard_state.vote,
+            permits: permits(hard_state.permits, hard_state.serial),
             drops: Default::default(),
             fresh_drop: None,
-            seats: promises.seats,
+            seats: hard_state.seats,
             stays: stays.unwrap_or_else(|| Stays::begin(&mut rng)),
             greeting: Default::default(),
-            halted: promises.halted,
+            halted: hard_state.halted,
             fenced_for: None,
             inventory: Default::default(),
-            ruling: promises.ruling,
-            standing: Standing::Unproven { mark: record.to_mark.end(), head, saved_head },
+            forced_recovery: hard_state.forced_recovery,
+            standing: Standing::Unproven { mark: record.synced_to.end(), head, saved_head },
             refilling: record.refilling,
             term_may_be_old: found.term_may_be_old && memo.is_none(),
             proposed_trim: found.trim,
             ruined_next: found.ruined_next,
             log: Log::new(
-                record.to_mark,
+                record.synced_to,
                 found.holdings,
-                found.leftovers,
+                found.unchained,
                 trim,
                 record.commit,
                 found.checkpoints,
@@ -92,15 +92,18 @@ impl Consensus {
     }
 
     /// The member of a cluster that is being founded: proven, since it has never promised anything.
-    pub fn founding_memo(record: &Record) -> Remembered {
-        let memo =
-            Memo { promises: record.promises.clone(), chain: record.to_mark.clone(), trim: record.trim };
-        Remembered::ThisDisk(Remembrance { memo: Some(memo), stays: Stays::founding(), ..Default::default() })
+    pub fn founding_memo(record: &Metadata) -> MemoMatch {
+        let memo = Memo {
+            hard_state: record.hard_state.clone(),
+            chain: record.synced_to.clone(),
+            trim: record.trim,
+        };
+        MemoMatch::ThisDisk(MemoFile { memo: Some(memo), stays: Stays::founding(), ..Default::default() })
     }
 
     /// Whether nothing shows that this cluster ever began an election.
     pub fn is_pristine(&self) -> bool {
-        let has_no_log = self.log.intact().next().is_none() && self.log.commit() == Identity::GENESIS;
+        let has_no_log = self.log.intact().next().is_none() && self.log.commit() == EntryId::GENESIS;
         self.term.0 == 0 && has_no_log
     }
 
@@ -109,19 +112,20 @@ impl Consensus {
         if self.permits.held() == Trios::default() && self.permits.serial() != Serial::default() {
             self.drops[self.config.me].learn(self.permits.serial());
         }
-        let on_disk = self.log.intact().map(|run| run.last);
-        let newest = on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.reign.term).max();
+        let on_disk = self.log.intact().map(|range| range.last);
+        let newest =
+            on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.leader_id.term).max();
         self.raise_term(newest.unwrap_or(self.term));
         self.overrule_again();
         if let Some(mut memo) = memo {
-            (self.standing, self.refilling) = (Standing::Proven, Head::default());
+            (self.standing, self.refilling) = (Standing::Proven, AckBound::default());
             // A crash can come between an entry's write and its memo. This node never acknowledged that entry,
             // but others may have, and this may be the last copy. So may one that damage has cut off from the rest.
             let beyond = Chain::piece_together(memo.chain.end(), self.log.intact());
-            beyond.runs().for_each(|run| memo.chain.push(run));
+            beyond.ranges().for_each(|range| memo.chain.push(range));
             let end = memo.chain.end();
             if self.answer_for(memo.chain, memo.trim) {
-                self.cut(|run| run.after.end >= end.end && run.last.rank() > end.rank());
+                self.cut(|range| range.after.end >= end.end && range.last.term_index() > end.term_index());
             }
             self.owe_everything();
             self.log.holes().to_vec().into_iter().for_each(|hole| self.out.tell(Event::Damaged(hole)));
@@ -141,39 +145,42 @@ impl Consensus {
     }
 
     pub(super) fn owe_everything(&mut self) {
-        self.permits.owe_exactly(self.log.end().rank().max(Rank { term: self.term, ..Rank::default() }));
+        self.permits.owe_exactly(
+            self.log.end().term_index().max(TermIndex { term: self.term, ..TermIndex::default() }),
+        );
     }
 }
 
 /// The run id is not enough. A copy has that of its original, which may have run elsewhere since the memo was written.
-fn doubt_memo(remembered: Remembered, found: &Found) -> Remembered {
+fn doubt_memo(remembered: MemoMatch, found: &Found) -> MemoMatch {
     let is_doubtful = |memo: &Memo| found.copied || !accounts_for(memo, found);
     match remembered {
-        Remembered::ThisDisk(kept) if kept.memo.as_ref().is_some_and(is_doubtful) => {
-            Remembered::AnotherDisk(kept)
+        MemoMatch::ThisDisk(kept) if kept.memo.as_ref().is_some_and(is_doubtful) => {
+            MemoMatch::AnotherDisk(kept)
         }
         remembered => remembered,
     }
 }
 
 /// Whether nothing shows that the member has made promises anywhere but in this record. Otherwise it holds all permits.
-fn is_own_record(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> bool {
+fn is_own_record(config: &Config, found: &Found, record: &Metadata, remembered: &MemoMatch) -> bool {
     found.record.is_some()
         && !found.copied
-        && !config.is_displaced(&record.promises.seats)
-        && !matches!(remembered, Remembered::AnotherDisk(_))
+        && !config.is_displaced(&record.hard_state.seats)
+        && !matches!(remembered, MemoMatch::AnotherDisk(_))
 }
 
 /// For a disk with no metadata. If it is damaged rather than wiped, the memo's end serves as its mark: the node did
 /// finish writing that entry, and may be the only one left that can say so.
-fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
-    let has_some_of = |memo: &Memo| found.holdings.runs().iter().any(|run| memo.chain.overlap(run).is_some());
+fn stand_in_record(found: &Found, remembered: &MemoMatch) -> Metadata {
+    let has_some_of =
+        |memo: &Memo| found.holdings.ranges().iter().any(|range| memo.chain.overlap(range).is_some());
     // With no record, it counts as moved just if the metadata's files are still there.
     match remembered.memo_of_another_disk() {
         Some(memo) if found.moved || has_some_of(memo) => {
-            Record { to_mark: memo.chain.clone(), ..Record::founding(&[]) }
+            Metadata { synced_to: memo.chain.clone(), ..Metadata::founding(&[]) }
         }
-        _ => Record::founding(&[]),
+        _ => Metadata::founding(&[]),
     }
 }
 
@@ -181,27 +188,27 @@ fn stand_in_record(found: &Found, remembered: &Remembered) -> Record {
 ///
 /// They could not if the member can have been proven elsewhere without asking them: by an honest disk, or, if it
 /// has never had an entry, by a second `caulk init`.
-fn borrow_head(config: &Config, found: &Found, remembered: &Remembered) -> Option<Stays> {
-    let is_open_ended = found.record.is_none() && found.head.term == Head::OPEN_ENDED.term;
+fn borrow_head(config: &Config, found: &Found, remembered: &MemoMatch) -> Option<Stays> {
+    let is_open_ended = found.record.is_none() && found.head.term == AckBound::OPEN_ENDED.term;
     let end = remembered.memo_of_another_disk().map(|memo| memo.chain.end());
-    let may_borrow = is_open_ended && !config.fsync_window.is_zero() && end != Some(Identity::GENESIS);
-    remembered.stays().filter(|_| may_borrow)?.on_loan(end.map(Head::of))
+    let may_borrow = is_open_ended && !config.fsync_window.is_zero() && end != Some(EntryId::GENESIS);
+    remembered.stays().filter(|_| may_borrow)?.on_loan(end.map(AckBound::of))
 }
 
 /// The highest entry that this node may have acknowledged, and how much of that is to be saved: what the next boot
 /// could not work out again from the mark and the tail. The rest may come from a read error that passes.
-fn heads(config: &Config, found: &Found, record: &Record, remembered: &Remembered) -> (Head, Head) {
-    let remembered_end = remembered.memo_of_another_disk().map(|memo| Head::of(memo.chain.end()));
+fn heads(config: &Config, found: &Found, record: &Metadata, remembered: &MemoMatch) -> (AckBound, AckBound) {
+    let remembered_end = remembered.memo_of_another_disk().map(|memo| AckBound::of(memo.chain.end()));
     // That the other disk was empty, as when a mount is missing, says nothing of this one. Its loan does.
     let lent = remembered.stays().and_then(Stays::lent_head);
     let left =
-        found.other_disks_head.and_then(|head| if head == Head::OPEN_ENDED { lent } else { Some(head) });
+        found.other_disks_head.and_then(|head| if head == AckBound::OPEN_ENDED { lent } else { Some(head) });
     let to_save = record.head.max(remembered_end).max(left).unwrap_or_default();
-    let head = found.head.max(Head::of(record.to_mark.end())).max(to_save);
+    let head = found.head.max(AckBound::of(record.synced_to.end())).max(to_save);
     let needs_its_term = config.fsync_window.is_zero() && config.size > 1;
     match found.record {
         Some(_) => (head, to_save),
-        None if needs_its_term && remembered_end.is_none() => (Head::OPEN_ENDED, Head::OPEN_ENDED),
+        None if needs_its_term && remembered_end.is_none() => (AckBound::OPEN_ENDED, AckBound::OPEN_ENDED),
         None => (head, head),
     }
 }
@@ -210,16 +217,24 @@ fn heads(config: &Config, found: &Found, record: &Record, remembered: &Remembere
 /// recovery, not for R7's halt.
 fn accounts_for(memo: &Memo, found: &Found) -> bool {
     let checkpoints = found.checkpoints.iter().map(|checkpoint| checkpoint.at);
-    let ruled_out = |entry| memo.promises.ruling.as_ref().is_some_and(|ruling| !ruling.admits(entry));
+    let ruled_out = |entry| {
+        memo.hard_state.forced_recovery.as_ref().is_some_and(|forced_recovery| !forced_recovery.admits(entry))
+    };
     let mut commits = checkpoints.chain(found.record.as_ref().map(|record| record.commit));
     commits.all(|commit| memo.chain.allows(commit) || ruled_out(commit))
 }
 
 /// With W = 0, a disk that is whole and reaches its mark and its head is as good as a memo.
-fn honest_memo(config: &Config, found: &Found, record: &Record, trim: Identity, head: Head) -> Option<Memo> {
-    let chain = Chain::piece_together(trim, found.holdings.runs().iter().copied());
+fn honest_memo(
+    config: &Config,
+    found: &Found,
+    record: &Metadata,
+    trim: EntryId,
+    head: AckBound,
+) -> Option<Memo> {
+    let chain = Chain::piece_together(trim, found.holdings.ranges().iter().copied());
     let whole =
-        record.head.is_none() && chain.contains(record.to_mark.end()) && Head::of(chain.end()) >= head;
-    let memo = Memo { promises: record.promises.clone(), chain, trim };
+        record.head.is_none() && chain.contains(record.synced_to.end()) && AckBound::of(chain.end()) >= head;
+    let memo = Memo { hard_state: record.hard_state.clone(), chain, trim };
     (config.fsync_window.is_zero() && whole && accounts_for(&memo, found)).then_some(memo)
 }

@@ -4,14 +4,14 @@ use super::{Consensus, Following, Role};
 use crate::durable::Vote;
 use crate::message::{Canvass, Fitness, Note, Reply, Request};
 use crate::permits::is_quorum;
-use crate::{Event, Index, Member, Members, PerMember, Rank, Term, Time};
+use crate::{Event, Index, Member, Members, PerMember, Term, TermIndex, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
 
 const MAX_SETBACKS: u32 = 4;
 
 /// Decides which of two rival candidates goes first: the better log, then the fitter, then the lower member.
-type Merit = (Rank, Fitness, Reverse<Member>);
+type Merit = (TermIndex, Fitness, Reverse<Member>);
 
 pub struct Campaign {
     /// A poll asks who would vote. It spares a working leader, and gives permits their time to age.
@@ -207,7 +207,7 @@ impl Consensus {
             }
         }
         let (poll, trio) = (campaign.poll, campaign.trio);
-        let canvass = Canvass { poll, trio, last: self.log.end().rank(), fitness: self.own_fitness() };
+        let canvass = Canvass { poll, trio, last: self.log.end().term_index(), fitness: self.own_fitness() };
         config.peers().iter().for_each(|peer| self.request(peer, Request::Vote(canvass)));
         self.count_votes();
     }
@@ -220,7 +220,7 @@ impl Consensus {
         if !poll {
             self.raise_term(term);
         }
-        if last < self.log.end().rank() {
+        if last < self.log.end().term_index() {
             // The candidate may need this very vote, so somebody with a better log had better stand.
             self.stand_within(Duration::ZERO);
             return Reply::Denied { poll };
@@ -292,7 +292,7 @@ impl Consensus {
     /// that one, who then waits for it in turn.
     fn yields(&mut self) -> bool {
         let (now, patience) = (self.now, self.patience());
-        let own = (self.log.end().rank(), self.own_fitness(), Reverse(self.config.me));
+        let own = (self.log.end().term_index(), self.own_fitness(), Reverse(self.config.me));
         let Role::Candidate(campaign) = &mut self.role else { return false };
         let until = *campaign.carried_at.get_or_insert(now) + patience;
         campaign.ends_at = campaign.ends_at.max(until + self.config.election_timeout);

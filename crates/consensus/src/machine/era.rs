@@ -6,20 +6,23 @@ use crate::message::{Body, Note};
 use crate::permits::{Permits, Serial, Trios};
 use crate::ruling::TERM_JUMP;
 use crate::seats::Admission;
-use crate::{Event, Head, Identity, Member, Message, Reign, Ruling, Stays, Term, Testimony, Time, Write};
+use crate::{
+    AckBound, EntryId, Event, ForcedRecovery, LeaderId, Member, MemberReport, Message, Stays, Term, Time,
+    Write,
+};
 
 /// For `caulk recover`.
 impl Consensus {
     /// Names the history that this node is in. It is the default until there has been a ruling.
-    pub fn era(&self) -> Reign {
-        self.ruling.as_ref().map_or(Reign::default(), |ruling| ruling.era)
+    pub fn era(&self) -> LeaderId {
+        self.forced_recovery.as_ref().map_or(LeaderId::default(), |forced_recovery| forced_recovery.era)
     }
 
-    pub fn testimony(&self, applied: Option<Identity>) -> Testimony {
+    pub fn report(&self, applied: Option<EntryId>) -> MemberReport {
         let is_aged = |trio| self.permits.is_aged(trio, self.now);
-        Testimony {
+        MemberReport {
             term: self.term,
-            ruling: self.ruling.clone(),
+            forced_recovery: self.forced_recovery.clone(),
             answer: self.answer(),
             chain: self.log.chain().clone(),
             ruined_next: self.ruined_next,
@@ -30,17 +33,17 @@ impl Consensus {
         }
     }
 
-    pub fn fenced_for(&self) -> Option<Reign> {
+    pub fn fenced_for(&self) -> Option<LeaderId> {
         self.fenced_for
     }
 
-    pub fn ruling(&self) -> Option<&Ruling> {
-        self.ruling.as_ref()
+    pub fn forced_recovery(&self) -> Option<&ForcedRecovery> {
+        self.forced_recovery.as_ref()
     }
 
     /// The first phase: this era commits nothing more, so a ruling that begins `next` cannot be overtaken by
     /// it. Returns false, and does nothing, if another ruling has come since `next` was chosen.
-    pub fn fence(&mut self, now: Time, next: Reign) -> bool {
+    pub fn fence(&mut self, now: Time, next: LeaderId) -> bool {
         self.now = now;
         let chosen_from = next.term.0.saturating_sub(TERM_JUMP);
         if self.term.0 >= chosen_from + TERM_JUMP / 2 {
@@ -61,11 +64,11 @@ impl Consensus {
     }
 
     /// The second phase. Returns whether this node is now in the ruling's era.
-    pub fn rule(&mut self, now: Time, ruling: Ruling) -> bool {
+    pub fn rule(&mut self, now: Time, forced_recovery: ForcedRecovery) -> bool {
         self.now = now;
-        let era = ruling.era;
+        let era = forced_recovery.era;
         if self.fenced_for == Some(era) {
-            self.submit_to(ruling);
+            self.submit_to(forced_recovery);
         }
         self.era() == era
     }
@@ -91,19 +94,20 @@ impl Consensus {
     /// Nodes of different eras tell each other of their rulings, and nothing else.
     pub(super) fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
         match &message.body {
-            Body::Note(Note::Ruling(Some(ruling))) if ruling.era > self.era() => {
-                self.on_higher_ruling(ruling, message.term)
+            Body::Note(Note::ForcedRecovery(Some(forced_recovery))) if forced_recovery.era > self.era() => {
+                self.on_higher_ruling(forced_recovery, message.term)
             }
-            Body::Note(Note::Ruling(_)) if message.era >= self.era() => {}
+            Body::Note(Note::ForcedRecovery(_)) if message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
             body => {
                 // The ruling goes to the seat's address, so a newcomer must be seated before it can hear of it.
                 if self.seats.admission(from, &message.claim) == Admission::Knock {
                     self.handle_knock(self.now, from, &message.claim.address);
                 }
-                self.note(from, Note::Ruling(self.ruling.clone().map(Box::new)));
+                self.note(from, Note::ForcedRecovery(self.forced_recovery.clone().map(Box::new)));
                 // It has dropped what this node sent. A fetch is made again, since waiting it out is a refusal.
-                if matches!(body, Body::Note(Note::Ruling(_))) && self.repair.fetcher.was_sent(from).is_some()
+                if matches!(body, Body::Note(Note::ForcedRecovery(_)))
+                    && self.repair.fetcher.was_sent(from).is_some()
                 {
                     self.repair.fetcher.delivered(from);
                 }
@@ -113,56 +117,56 @@ impl Consensus {
     }
 
     /// Nobody has accepted the loss of what was written under a ruling that came after this one.
-    fn on_higher_ruling(&mut self, ruling: &Ruling, term: Term) {
-        if self.testimony(None).ruling_in_use().is_some_and(|own| ruling.outranks_later(own)) {
+    fn on_higher_ruling(&mut self, forced_recovery: &ForcedRecovery, term: Term) {
+        if self.report(None).ruling_in_use().is_some_and(|own| forced_recovery.outranks_later(own)) {
             self.halt(Halt::Diverged(self.log.commit().index));
             // The next ruling must outrank both.
             self.raise_term(term);
         } else {
-            self.submit_to(ruling.clone());
+            self.submit_to(forced_recovery.clone());
         }
     }
 
     /// Gives up what a newer ruling leaves out. A node that has run, fenced, since before the ruling was made
     /// has promised nothing in its era, and takes its chain. Any other may have, and forgotten: it recovers by R5.
-    fn submit_to(&mut self, ruling: Ruling) {
-        if ruling.era <= self.era() {
+    fn submit_to(&mut self, forced_recovery: ForcedRecovery) {
+        if forced_recovery.era <= self.era() {
             return;
         }
         let (mark, head) = self.mark_and_head();
-        let mark = if ruling.admits(mark) { mark } else { Identity::GENESIS };
-        let head = if head.term < ruling.era.term { Head::default() } else { head };
+        let mark = if forced_recovery.admits(mark) { mark } else { EntryId::GENESIS };
+        let head = if head.term < forced_recovery.era.term { AckBound::default() } else { head };
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.follow_nobody("an operator has ruled on the history");
-        (self.term, self.vote, self.halted) = (self.term.max(ruling.era.term), Vote::Spent, None);
+        (self.term, self.vote, self.halted) = (self.term.max(forced_recovery.era.term), Vote::Spent, None);
         self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
         // A ruling proves members with no survey, so what was heard of them before it says nothing (R6).
-        if self.stays.lent_head().is_none_or(|lent| lent.term < ruling.era.term) {
+        if self.stays.lent_head().is_none_or(|lent| lent.term < forced_recovery.era.term) {
             self.stays = Stays::begin(&mut self.rng);
         }
         self.retention = Retention::new(self.now);
         self.forget_reported_losses();
-        self.raise_seats(ruling.seats.clone());
+        self.raise_seats(forced_recovery.seats.clone());
         self.new_stamp();
-        self.out.tell(Event::Ruled { kept: ruling.chain.end() });
-        let (strays, checkpoints) = self.log.overrule(&ruling);
-        self.ruling = Some(ruling.clone());
+        self.out.tell(Event::Ruled { kept: forced_recovery.chain.end() });
+        let (strays, checkpoints) = self.log.overrule(&forced_recovery);
+        self.forced_recovery = Some(forced_recovery.clone());
         self.save_now();
         self.out.write(Write::SetAside(strays));
         checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at.index)));
         self.forget_inventory();
-        if self.fenced_for.take() == Some(ruling.era) {
+        if self.fenced_for.take() == Some(forced_recovery.era) {
             self.permits = Permits::new(Trios::default(), Serial::default());
             self.recovery = Some(Recovery::with_target(&mut self.rng, self.now));
-            self.adopt(ruling.chain, ruling.trim);
+            self.adopt(forced_recovery.chain, forced_recovery.trim);
         }
     }
 
     /// A boot may find on the disk some of what the ruling gave up.
     pub(super) fn overrule_again(&mut self) {
-        if let Some(ruling) = &self.ruling {
-            let (_, checkpoints) = self.log.overrule(ruling);
+        if let Some(forced_recovery) = &self.forced_recovery {
+            let (_, checkpoints) = self.log.overrule(forced_recovery);
             checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at.index)));
         }
     }

@@ -6,7 +6,7 @@
 
 use super::Consensus;
 use crate::ruling::Inventory;
-use crate::{Identity, Manifest, Pieces, Stage, Task, Time};
+use crate::{ChunkSet, EntryId, Manifest, Stage, Task, Time};
 use bytes::Bytes;
 
 impl Consensus {
@@ -26,7 +26,7 @@ impl Consensus {
     }
 
     /// Answers `Task::Search` with the bad pieces, and the manifest if that is not among them.
-    pub fn handle_searched(&mut self, now: Time, at: Identity, lacking: Pieces, manifest: Option<Bytes>) {
+    pub fn handle_searched(&mut self, now: Time, at: EntryId, lacking: ChunkSet, manifest: Option<Bytes>) {
         self.now = now;
         self.inventory.searches -= 1;
         let Some(stage) = self.log.stage(at).filter(|_| self.fenced_for.is_some()) else { return };
@@ -50,7 +50,7 @@ impl Consensus {
         self.inventory = Inventory { searches: self.inventory.searches, ..Inventory::default() };
     }
 
-    fn search(&mut self, at: Identity, manifest: Option<Bytes>) {
+    fn search(&mut self, at: EntryId, manifest: Option<Bytes>) {
         self.inventory.searches += 1;
         self.out.start(Task::Search { at, manifest });
     }

@@ -97,7 +97,7 @@ impl Consensus {
             // In a lower term than the sender's, this node could still be led by one who lacks the entry.
             Note::Commit(commit) if term <= self.term && self.is_acknowledging() => self.learn_commit(commit),
             Note::Resigned if term >= self.term => self.on_leader_gone(from),
-            Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::Ruling(_) => {}
+            Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::ForcedRecovery(_) => {}
             Note::Serving => self.ask_for_votes(),
             Note::Trio(trio) => self.on_trio_foreseen(trio),
             Note::Dropped { member, drops, confirm } => self.on_dropped(from, member, drops, confirm),
@@ -108,9 +108,9 @@ impl Consensus {
             }
             Note::Knock { .. } => {}
             Note::Halt(halt) => self.halt(halt),
-            Note::Fetch { want, pin, urgent } => self.on_fetch(from, want, pin, urgent),
-            Note::Fetched(goods) => self.on_fetched(from, goods),
-            Note::Refused { want, offer } => self.on_refused(from, term, &want, offer),
+            Note::Fetch { request, pin, urgent } => self.on_fetch(from, request, pin, urgent),
+            Note::Fetched(response) => self.on_fetched(from, response),
+            Note::Refused { request, offer } => self.on_refused(from, term, &request, offer),
         }
     }
 

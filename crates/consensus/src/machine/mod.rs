@@ -25,7 +25,8 @@ use crate::ruling::Inventory;
 use crate::stays::Stays;
 use crate::strain::Strain;
 use crate::{
-    Config, Head, Identity, Log, Loss, Member, Members, PerMember, Reign, Rng, Ruling, Run, Seats, Term, Time,
+    AckBound, Config, EntryId, EntryRange, ForcedRecovery, LeaderId, Log, Loss, Member, Members, PerMember,
+    Rng, Seats, Term, Time,
 };
 use election::Campaign;
 use greeting::Greeting;
@@ -52,20 +53,20 @@ pub struct Consensus {
     greeting: Greeting,
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
-    fenced_for: Option<Reign>,
+    fenced_for: Option<LeaderId>,
     inventory: Inventory,
-    ruling: Option<Ruling>,
+    forced_recovery: Option<ForcedRecovery>,
     log: Log,
 
     standing: Standing,
-    /// The end of the chain that it last adopted while it was unproven: see [`crate::Record::refilling`].
-    refilling: Head,
-    /// See [`crate::Record::term_may_be_old`].
+    /// The end of the chain that it last adopted while it was unproven: see [`crate::Metadata::refilling`].
+    refilling: AckBound,
+    /// See [`crate::Metadata::term_may_be_old`].
     term_may_be_old: bool,
     /// See [`crate::Found::trim`].
-    proposed_trim: Identity,
+    proposed_trim: EntryId,
     /// See [`crate::Found::ruined_next`].
-    ruined_next: Option<Run>,
+    ruined_next: Option<EntryRange>,
     role: Role,
     rounds: Rounds,
     /// Set from the first survey until the node serves again. Meanwhile it acknowledges nothing.
@@ -88,11 +89,11 @@ enum Standing {
     Proven,
     /// It may have forgotten promises. Its mark and its head are all that it can say of them.
     Unproven {
-        mark: Identity,
-        head: Head,
+        mark: EntryId,
+        head: AckBound,
         /// As much of the head as the log itself will not show at the next boot. The rest may have come from
         /// a read error that passes.
-        saved_head: Head,
+        saved_head: AckBound,
     },
 }
 
@@ -106,7 +107,7 @@ enum Role {
 #[derive(Clone, Copy, Debug)]
 struct Following {
     /// The leader, and when it was last heard.
-    leader: Option<(Member, Reign, Time)>,
+    leader: Option<(Member, LeaderId, Time)>,
     /// When to give up on it and, if serving, to stand.
     until: Time,
 }
@@ -115,7 +116,7 @@ struct Following {
 struct Peer {
     link: Option<bool>,
     /// The newest of its choices of a trio, as leader, that this node has seen.
-    trio_changes: (Reign, u32),
+    trio_changes: (LeaderId, u32),
     heard_at: Option<Time>,
     /// Unlike `heard_at`, this outlasts a broken link. A newcomer's call breaks the link to the seat's holder.
     seat_used_at: Option<Time>,
@@ -220,10 +221,10 @@ impl Consensus {
         }
     }
 
-    pub fn leader(&self) -> Option<(Member, Reign)> {
+    pub fn leader(&self) -> Option<(Member, LeaderId)> {
         match &self.role {
-            Role::Leader(leadership) => Some((self.config.me, leadership.reign())),
-            Role::Follower(following) => following.leader.map(|(leader, reign, _)| (leader, reign)),
+            Role::Leader(leadership) => Some((self.config.me, leadership.leader_id())),
+            Role::Follower(following) => following.leader.map(|(leader, leader_id, _)| (leader, leader_id)),
             Role::Candidate(_) => None,
         }
     }
@@ -281,7 +282,7 @@ impl Consensus {
         }
     }
 
-    fn learn_commit(&mut self, commit: Identity) {
+    fn learn_commit(&mut self, commit: EntryId) {
         if self.log.learn_commit(commit) {
             self.retention.mark_is_stale(self.now);
         }

@@ -3,8 +3,8 @@
 
 use super::{Consensus, Standing};
 use crate::{
-    Chain, Checkpoint, Event, Head, Member, Memo, Message, Promises, Record, Remembrance, Stage, Task, Time,
-    Write,
+    AckBound, Chain, Checkpoint, Event, HardState, Member, Memo, MemoFile, Message, Metadata, Stage, Task,
+    Time, Write,
 };
 use std::collections::VecDeque;
 
@@ -117,9 +117,9 @@ impl Consensus {
         self.out.write(Write::Mark { record: self.record(), refresh });
     }
 
-    pub(super) fn record(&self) -> Box<Record> {
+    pub(super) fn record(&self) -> Box<Metadata> {
         let chain = self.log.chain();
-        let (to_mark, head) = match self.standing {
+        let (synced_to, head) = match self.standing {
             Standing::Proven => (chain.clone(), None),
             Standing::Unproven { mark, saved_head: head, .. } if chain.contains(mark) => {
                 (chain.up_to(mark), Some(head))
@@ -130,11 +130,11 @@ impl Consensus {
             Stage::Verified { .. } => Checkpoint { stage: Stage::Written, ..*checkpoint },
             _ => checkpoint.clone(),
         };
-        Box::new(Record {
-            promises: self.promises(),
-            to_mark,
+        Box::new(Metadata {
+            hard_state: self.hard_state(),
+            synced_to,
             head,
-            refilling: head.map_or(Head::default(), |_| self.refilling),
+            refilling: head.map_or(AckBound::default(), |_| self.refilling),
             term_may_be_old: self.term_may_be_old,
             holdings: self.log.holdings().clone(),
             trim: self.log.trim(),
@@ -145,20 +145,20 @@ impl Consensus {
 
     fn remember_now(&mut self) {
         let memo =
-            || Memo { promises: self.promises(), chain: self.log.chain().clone(), trim: self.log.trim() };
+            || Memo { hard_state: self.hard_state(), chain: self.log.chain().clone(), trim: self.log.trim() };
         let (memo, head, stays) = (self.is_proven().then(memo), self.unproven_head(), self.stays.clone());
-        self.out.write(Write::Remember(Box::new(Remembrance { memo, head, stays, term: self.term })));
+        self.out.write(Write::Remember(Box::new(MemoFile { memo, head, stays, term: self.term })));
     }
 
-    fn promises(&self) -> Promises {
-        Promises {
+    fn hard_state(&self) -> HardState {
+        HardState {
             term: self.term,
             vote: self.vote,
             permits: self.permits.held(),
             serial: self.permits.serial(),
             seats: self.seats.clone(),
             halted: self.halted,
-            ruling: self.ruling.clone(),
+            forced_recovery: self.forced_recovery.clone(),
         }
     }
 }

@@ -7,8 +7,8 @@ use crate::permits::{Permits, Serial, Trios};
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
 use crate::{
-    Chain, Event, Grounds, Head, Identity, Loss, Member, Members, Offset, PerMember, Rng, Seats, Stays, Term,
-    Time,
+    AckBound, Chain, EntryId, Event, Grounds, Loss, Member, Members, Offset, PerMember, Rng, Seats, Stays,
+    Term, Time,
 };
 
 pub struct Recovery {
@@ -79,18 +79,18 @@ impl Consensus {
     }
 
     /// The most that this node may have acknowledged, if it is unproven. A proven one's memo says that.
-    pub fn unproven_head(&self) -> Option<Head> {
+    pub fn unproven_head(&self) -> Option<AckBound> {
         // Its head stops at a gap, since what is intact beyond that speaks for itself. But the disk may have dropped
         // the gap, and that may be damaged later. Once the node has refilled anything, it can no longer be told.
-        let may_be_acknowledged = self.refilling == Head::default() && !self.config.trusts_gaps();
-        let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|run| Head::of(run.last));
-        (!self.is_proven()).then(|| intact.fold(self.mark_and_head().1, Head::max))
+        let may_be_acknowledged = self.refilling == AckBound::default() && !self.config.trusts_gaps();
+        let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|range| AckBound::of(range.last));
+        (!self.is_proven()).then(|| intact.fold(self.mark_and_head().1, AckBound::max))
     }
 
     /// The process has outlived its last opening of the disk, and knows that it acknowledged nothing past `known`.
-    pub fn handle_known_head(&mut self, known: Head) {
+    pub fn handle_known_head(&mut self, known: AckBound) {
         if let Standing::Unproven { mark, head, .. } = &mut self.standing {
-            *head = (*head).min(known.max(Head::of(*mark)));
+            *head = (*head).min(known.max(AckBound::of(*mark)));
         }
     }
 
@@ -105,25 +105,27 @@ impl Consensus {
 }
 
 impl Consensus {
-    pub(super) fn mark_and_head(&self) -> (Identity, Head) {
+    pub(super) fn mark_and_head(&self) -> (EntryId, AckBound) {
         match self.standing {
-            Standing::Proven => (self.log.end(), Head::of(self.log.end())),
+            Standing::Proven => (self.log.end(), AckBound::of(self.log.end())),
             Standing::Unproven { mark, head, .. } => (mark, head),
         }
     }
 
     pub(super) fn answer(&self) -> Answer {
         let (floor, head) = self.mark_and_head();
-        let is_admitted = |&entry: &Identity| self.ruling.as_ref().is_none_or(|ruling| ruling.admits(entry));
+        let is_admitted = |&entry: &EntryId| {
+            self.forced_recovery.as_ref().is_none_or(|forced_recovery| forced_recovery.admits(entry))
+        };
         Answer {
             serving: self.is_serving().then(|| self.log.chain().clone()),
             mending: self.is_mending(),
-            floor: floor.rank(),
+            floor: floor.term_index(),
             // This is not saved until the seat moves, so that a start at a wrong address can be undone.
-            head: if self.config.is_displaced(&self.seats) { Head::OPEN_ENDED } else { head },
+            head: if self.config.is_displaced(&self.seats) { AckBound::OPEN_ENDED } else { head },
             permits: self.permits.held(),
             holdings: self.log.holdings().clone(),
-            leftovers: self.log.leftovers().clone(),
+            unchained: self.log.unchained().clone(),
             searched_to: if self.log.is_anchored() { Offset::MAX } else { self.repair.searched_to },
             checkpoints: self.log.checkpoints().to_vec(),
             loaded: self.fitness.loaded,
@@ -149,7 +151,7 @@ impl Consensus {
 
     /// R7: another machine may have made any promise for this member since this disk last spoke for it.
     pub(super) fn on_own_seat_moved(&mut self) {
-        let (mark, head) = (self.mark_and_head().0, Head::OPEN_ENDED);
+        let (mark, head) = (self.mark_and_head().0, AckBound::OPEN_ENDED);
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
@@ -285,7 +287,8 @@ impl Consensus {
 
     /// Raises the term of a node that acknowledges nothing, without making it forget a leader of that term.
     pub(super) fn raise_term_quietly(&mut self, term: Term) {
-        if self.leader().is_some_and(|(leader, reign)| leader != self.config.me && reign.term >= term) {
+        if self.leader().is_some_and(|(leader, leader_id)| leader != self.config.me && leader_id.term >= term)
+        {
             if term > self.term {
                 (self.term, self.vote) = (term, Vote::Free);
                 self.out.save();
@@ -297,7 +300,7 @@ impl Consensus {
 
     /// Step 4.
     fn finish_recovery(&mut self) {
-        (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, Head::default());
+        (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, AckBound::default());
         self.stays.end_loan();
         self.greeting = Default::default();
         if !self.seats.is_known(self.config.me) {

@@ -3,7 +3,7 @@
 
 use super::Consensus;
 use crate::message::Pin;
-use crate::{Config, Identity, Member, PerMember, Stage, Time, Want, Write};
+use crate::{Config, EntryId, FetchRequest, Member, PerMember, Stage, Time, Write};
 use std::time::Duration;
 
 /// How far the mark may lag, so that a batch costs one sync.
@@ -29,9 +29,9 @@ pub struct Retention {
     /// What each peer last asked for and was last offered, and when each of those lapses.
     pins: PerMember<[Option<(Pin, Time)>; 2]>,
     /// What each peer asked for, while it is being read.
-    reads: PerMember<Option<Want>>,
+    reads: PerMember<Option<FetchRequest>>,
     /// The log up to here has been handed over for deletion.
-    deleted: Identity,
+    deleted: EntryId,
 }
 
 impl Retention {
@@ -45,7 +45,7 @@ impl Retention {
             refresh_at: now,
             pins,
             reads,
-            deleted: Identity::GENESIS,
+            deleted: EntryId::GENESIS,
         }
     }
 
@@ -97,11 +97,11 @@ impl Retention {
         self.reads[peer].is_some()
     }
 
-    pub fn begin_read(&mut self, peer: Member, want: Want) {
-        self.reads[peer] = Some(want);
+    pub fn begin_read(&mut self, peer: Member, request: FetchRequest) {
+        self.reads[peer] = Some(request);
     }
 
-    pub fn end_read(&mut self, peer: Member) -> Option<Want> {
+    pub fn end_read(&mut self, peer: Member) -> Option<FetchRequest> {
         self.reads[peer].take()
     }
 }
@@ -123,25 +123,25 @@ impl Consensus {
     }
 
     /// An entry that trims the log up to `trim` was committed.
-    pub fn handle_trim(&mut self, now: Time, trim: Identity) {
+    pub fn handle_trim(&mut self, now: Time, trim: EntryId) {
         self.now = now;
         self.learn_trim(trim);
         // That may have ended a repair, and nothing else need wake the node to record it.
         self.advance_repair();
     }
 
-    pub(super) fn learn_trim(&mut self, trim: Identity) {
+    pub(super) fn learn_trim(&mut self, trim: EntryId) {
         if self.log.learn_trim(trim) {
             self.retention.mark_is_stale(self.now);
         }
     }
 
     /// The newest checkpoint that is beyond a power loss and leads on to the log, or the empty state.
-    pub(super) fn aged_checkpoint(&self) -> Identity {
+    pub(super) fn aged_checkpoint(&self) -> EntryId {
         let aged = self.log.checkpoints().iter().rev().filter(|checkpoint| checkpoint.stage == Stage::Aged);
         aged.map(|checkpoint| checkpoint.at)
             .find(|&at| self.log.leads_on_from(at))
-            .unwrap_or(Identity::GENESIS)
+            .unwrap_or(EntryId::GENESIS)
     }
 
     pub(super) fn advance_retention(&mut self) {
@@ -182,11 +182,11 @@ impl Consensus {
     /// A node deletes only below its own aged checkpoint, and only what no pin holds.
     fn delete_what_is_free(&mut self) {
         let (aged, trim, now) = (self.aged_checkpoint(), self.log.trim(), self.now);
-        if aged == Identity::GENESIS {
+        if aged == EntryId::GENESIS {
             return;
         }
         let free = if aged.end < trim.end { aged } else { trim };
-        let in_bounds = |entry: &Identity| entry.end.saturating_add(self.config.pin_bytes) >= free.end;
+        let in_bounds = |entry: &EntryId| entry.end.saturating_add(self.config.pin_bytes) >= free.end;
         let pins: Vec<Pin> = self
             .retention
             .pins
@@ -205,7 +205,7 @@ impl Consensus {
         let pinned = pinned.chain(followers);
         let held = pinned.filter(|&entry| in_bounds(&entry) && self.log.chain().contains(entry));
         let start = held.chain([free]).min_by_key(|entry| entry.end).unwrap_or(free);
-        let pinned_checkpoints: Vec<Identity> = pins.iter().filter_map(|pin| pin.checkpoint).collect();
+        let pinned_checkpoints: Vec<EntryId> = pins.iter().filter_map(|pin| pin.checkpoint).collect();
 
         if start.end > self.retention.deleted.end {
             self.log.forget_up_to(start);
@@ -216,7 +216,7 @@ impl Consensus {
         // One older checkpoint is kept while the log leads on from it: a second way to rebuild the state.
         let older =
             self.log.checkpoints().iter().map(|checkpoint| checkpoint.at).filter(|at| at.end < aged.end);
-        let mut older: Vec<Identity> = older.collect();
+        let mut older: Vec<EntryId> = older.collect();
         older.pop_if(|&mut at| self.log.leads_on_from(at));
         let (kept, free_checkpoints): (Vec<_>, Vec<_>) =
             older.iter().partition(|at| pinned_checkpoints.contains(at));
@@ -226,7 +226,7 @@ impl Consensus {
         }
     }
 
-    pub(super) fn delete_checkpoint(&mut self, at: Identity) {
+    pub(super) fn delete_checkpoint(&mut self, at: EntryId) {
         self.log.set_stage(at, None);
         self.mark_now(false);
         self.retention.mark_is_stale(self.now);

@@ -3,7 +3,7 @@
 use super::Consensus;
 use crate::message::Note;
 use crate::permits::{Drops, Serial, Trios};
-use crate::{Index, Member, Members, Rank, Time};
+use crate::{Index, Member, Members, TermIndex, Time};
 
 /// A shorter repair is over too soon to be worth the syncs of a permit that may not be needed.
 const LONG_REPAIR_SLICES: u64 = 4;
@@ -32,7 +32,7 @@ impl Consensus {
     /// R3: records a permit for `trio`. Returns it if it is aged, for a promise that reaches `upto`.
     pub(super) fn use_permit(&mut self, trio: Option<Members>, upto: Index) -> Option<Members> {
         let trio = self.aged_permit(trio)?;
-        self.permits.owe(Rank { term: self.term, index: upto });
+        self.permits.owe(TermIndex { term: self.term, index: upto });
         Some(trio)
     }
 
@@ -49,7 +49,7 @@ impl Consensus {
         let (now, held) = (self.now, self.permits.held());
         self.fresh_drop.take_if(|fresh| fresh.until <= now);
         if let (None, Some(index)) = (trio, wide)
-            && self.permits.release(Rank { term: self.term, index })
+            && self.permits.release(TermIndex { term: self.term, index })
         {
             self.out.save();
             self.permits.take_serials().for_each(|serial| _ = self.drops[self.config.me].learn(serial));
@@ -73,7 +73,7 @@ impl Consensus {
     /// promises nothing until it is used, and ages by being on disk, whatever the state of the log.
     pub(super) fn foresee_trio(&mut self, witnesses: Members) {
         let trio = witnesses.with(self.config.me);
-        let is_long = self.lacking_bytes() > LONG_REPAIR_SLICES * self.config.slice_bytes;
+        let is_long = self.lacking_bytes() > LONG_REPAIR_SLICES * self.config.io_unit_bytes;
         if self.config.has_trios() && trio.len() == 3 && is_long && self.leader().is_none() {
             self.aged_permit(Some(trio));
             witnesses.iter().for_each(|peer| self.note(peer, Note::Trio(trio)));

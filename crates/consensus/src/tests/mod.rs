@@ -7,7 +7,7 @@ mod quorums;
 mod ruling;
 mod survey;
 
-use crate::{Chain, Config, Holdings, Identity, Index, Member, Members, Reign, Run, Term};
+use crate::{Chain, Config, EntryId, EntryRange, Holdings, Index, LeaderId, Member, Members, Term};
 use std::time::Duration;
 
 /// The settings of n1.
@@ -21,8 +21,8 @@ fn config(size: usize) -> Config {
         heartbeat_interval: Duration::from_millis(100),
         election_timeout: Duration::from_secs(1),
         commit_delay: Duration::from_millis(1),
-        slice_bytes: 1024,
-        slice_pieces: 4,
+        io_unit_bytes: 1024,
+        io_unit_chunks: 4,
         pin_bytes: 1 << 20,
     }
 }
@@ -33,19 +33,19 @@ fn members(numbers: &[usize]) -> Members {
 }
 
 /// An entry of the one history that most stories need: a single reign, in term 1.
-fn e(index: u64) -> Identity {
-    let reign = Reign { term: Term(index.min(1) as u32), nonce: 0 };
-    Identity { reign, index: Index(index), end: index * 100, ..Identity::GENESIS }
+fn e(index: u64) -> EntryId {
+    let leader_id = LeaderId { term: Term(index.min(1) as u32), nonce: 0 };
+    EntryId { leader_id, index: Index(index), end: index * 100, ..EntryId::GENESIS }
 }
 
 /// That history, up to an entry.
 fn chain(last: u64) -> Chain {
-    Chain::piece_together(e(0), Run::between(e(0), e(last)))
+    Chain::piece_together(e(0), EntryRange::between(e(0), e(last)))
 }
 
 /// Some of that history's entries.
 fn holdings(indexes: &[u64]) -> Holdings {
     let mut holdings = Holdings::default();
-    indexes.iter().for_each(|&index| holdings.insert(Run { after: e(index - 1), last: e(index) }));
+    indexes.iter().for_each(|&index| holdings.insert(EntryRange { after: e(index - 1), last: e(index) }));
     holdings
 }

@@ -1,19 +1,19 @@
 //! Runs, chains, holdings and pieces name many things by their ends. Here each is held to a list of them all.
 
 use super::history::{chain_of, histories};
-use crate::{Chain, Head, Holdings, Identity, Pieces, Run};
+use crate::{AckBound, Chain, ChunkSet, EntryId, EntryRange, Holdings};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::collections::BTreeSet;
 
-fn pieces_of(numbers: &BTreeSet<u32>) -> Pieces {
-    let mut pieces = Pieces::default();
-    numbers.iter().rev().for_each(|&piece| pieces.insert(piece));
-    pieces
+fn pieces_of(numbers: &BTreeSet<u32>) -> ChunkSet {
+    let mut chunks = ChunkSet::default();
+    numbers.iter().rev().for_each(|&chunk| chunks.insert(chunk));
+    chunks
 }
 
-fn numbers_of(pieces: &Pieces) -> BTreeSet<u32> {
-    pieces.ranges().iter().cloned().flatten().collect()
+fn numbers_of(chunks: &ChunkSet) -> BTreeSet<u32> {
+    chunks.ranges().iter().cloned().flatten().collect()
 }
 
 proptest! {
@@ -26,7 +26,7 @@ proptest! {
         for entry in history.entries() {
             assert_eq!(chain.contains(entry), stretch.contains(&entry));
         }
-        assert_eq!(history.spell(chain.runs()), stretch[1..]);
+        assert_eq!(history.spell(chain.ranges()), stretch[1..]);
     }
 
     #[test]
@@ -39,8 +39,8 @@ proptest! {
 
     #[test]
     fn a_lowered_head_passes_no_entry_of_the_chain(history in histories(), ends: (Pick, Pick), at: Pick) {
-        let (stretch, head) = (history.stretch(ends), Head::of(history.pick(at)));
-        let highest = stretch.iter().map(|&entry| Head::of(entry)).filter(|&entry| entry <= head).max();
+        let (stretch, head) = (history.stretch(ends), AckBound::of(history.pick(at)));
+        let highest = stretch.iter().map(|&entry| AckBound::of(entry)).filter(|&entry| entry <= head).max();
         assert_eq!(chain_of(&stretch).highest_within(head), highest.unwrap_or(head));
     }
 
@@ -48,7 +48,7 @@ proptest! {
     fn a_chain_grown_backwards_is_the_same_chain(history in histories(), ends: (Pick, Pick)) {
         let stretch = history.stretch(ends);
         let mut chain = Chain::at(stretch[stretch.len() - 1]);
-        stretch.windows(2).rev().for_each(|pair| chain.push_front(Run { after: pair[0], last: pair[1] }));
+        stretch.windows(2).rev().for_each(|pair| chain.push_front(EntryRange { after: pair[0], last: pair[1] }));
         assert_eq!(chain, chain_of(&stretch));
     }
 
@@ -59,27 +59,27 @@ proptest! {
     }
 
     #[test]
-    fn a_run_overlaps_a_chain_in_their_common_entries(history in histories(), ends: (Pick, Pick), run: (Pick, Pick)) {
-        let (stretch, run) = (history.stretch(ends), history.run(run));
-        let mut common = history.spell([run]);
+    fn a_run_overlaps_a_chain_in_their_common_entries(history in histories(), ends: (Pick, Pick), range: (Pick, Pick)) {
+        let (stretch, range) = (history.stretch(ends), history.range(range));
+        let mut common = history.spell([range]);
         common.retain(|entry| stretch[1..].contains(entry));
-        assert_eq!(history.spell(chain_of(&stretch).overlap(&run)), common);
+        assert_eq!(history.spell(chain_of(&stretch).overlap(&range)), common);
     }
 
     #[test]
     fn piecing_together_finds_the_highest_entry_whose_every_ancestor_is_held(
         history in histories(),
         root in prop::option::of(any::<Pick>()),
-        runs in prop::collection::vec(any::<(Pick, Pick)>(), 0..24),
+        ranges in prop::collection::vec(any::<(Pick, Pick)>(), 0..24),
     ) {
-        let root = root.map_or(Identity::GENESIS, |root| history.pick(root));
-        let runs: Vec<Run> = runs.into_iter().map(|run| history.run(run)).collect();
-        let held = history.spell(runs.iter().copied());
+        let root = root.map_or(EntryId::GENESIS, |root| history.pick(root));
+        let ranges: Vec<EntryRange> = ranges.into_iter().map(|range| history.range(range)).collect();
+        let held = history.spell(ranges.iter().copied());
         let from_root = |entry| history.path(entry).into_iter().skip_while(|&e| e != root).collect::<Vec<_>>();
-        let whole = |path: &Vec<Identity>| !path.is_empty() && path[1..].iter().all(|e| held.contains(e));
+        let whole = |path: &Vec<EntryId>| !path.is_empty() && path[1..].iter().all(|e| held.contains(e));
         let paths = history.entries().into_iter().map(from_root).filter(whole);
-        let best = paths.max_by_key(|path| path[path.len() - 1].rank()).unwrap();
-        assert_eq!(Chain::piece_together(root, runs), chain_of(&best));
+        let best = paths.max_by_key(|path| path[path.len() - 1].term_index()).unwrap();
+        assert_eq!(Chain::piece_together(root, ranges), chain_of(&best));
     }
 
     #[test]
@@ -91,45 +91,45 @@ proptest! {
     ) {
         let (path, wanted) = (history.path(history.pick(end)), history.stretch(wanted));
         let (mut holdings, mut held) = (Holdings::default(), Vec::new());
-        for (put, run) in changes {
-            let Some(run) = chain_of(&path).overlap(&history.run(run)) else { continue };
-            let entries = history.spell([run]);
+        for (put, range) in changes {
+            let Some(range) = chain_of(&path).overlap(&history.range(range)) else { continue };
+            let entries = history.spell([range]);
             held.retain(|entry| !entries.contains(entry));
             if put {
                 held.extend(entries);
-                holdings.insert(run);
+                holdings.insert(range);
             } else {
-                holdings.remove(&run);
+                holdings.remove(&range);
             }
         }
         held.sort_by_key(|entry| entry.end);
-        assert_eq!(history.spell(holdings.runs().iter().copied()), held);
+        assert_eq!(history.spell(holdings.ranges().iter().copied()), held);
 
         let (kept, holes): (Vec<_>, Vec<_>) = wanted[1..].iter().copied().partition(|e| held.contains(e));
         assert_eq!(history.spell(holdings.lacking(&chain_of(&wanted))), holes);
         for pair in path.windows(2) {
             assert_eq!(holdings.after(pair[0]).is_some(), held.contains(&pair[1]));
         }
-        let strays = holdings.keep(|run| chain_of(&wanted).overlap(run));
+        let strays = holdings.keep(|range| chain_of(&wanted).overlap(range));
         held.retain(|entry| !kept.contains(entry));
-        assert_eq!((history.spell(holdings.runs().iter().copied()), history.spell(strays)), (kept, held));
+        assert_eq!((history.spell(holdings.ranges().iter().copied()), history.spell(strays)), (kept, held));
     }
 
     #[test]
     fn holdings_never_claim_an_entry_that_was_written_over(
         history in histories(),
-        runs in prop::collection::vec(any::<(Pick, Pick)>(), 1..12),
+        ranges in prop::collection::vec(any::<(Pick, Pick)>(), 1..12),
     ) {
         let (mut holdings, mut on_disk) = (Holdings::default(), Vec::new());
-        for run in runs.into_iter().map(|run| history.run(run)) {
-            let written = history.spell([run]);
+        for range in ranges.into_iter().map(|range| history.range(range)) {
+            let written = history.spell([range]);
             on_disk.retain(|&old| !written.iter().any(|&new| history.collide(old, new)));
             on_disk.extend(&written);
-            holdings.insert(run);
-            let claimed = history.spell(holdings.runs().iter().copied());
+            holdings.insert(range);
+            let claimed = history.spell(holdings.ranges().iter().copied());
             assert!(claimed.iter().all(|entry| on_disk.contains(entry)));
             assert!(written.iter().all(|entry| claimed.contains(entry)));
-            assert!(Holdings::try_from(holdings.runs().to_vec()).is_ok());
+            assert!(Holdings::try_from(holdings.ranges().to_vec()).is_ok());
         }
     }
 
@@ -139,30 +139,30 @@ proptest! {
         b in prop::collection::btree_set(1..20u32, 0..12),
         gone in (0..20u32, 0..20u32),
     ) {
-        let (mut pieces, gone) = (pieces_of(&a), gone.0.min(gone.1)..gone.0.max(gone.1));
-        assert_eq!((numbers_of(&pieces), pieces.count()), (a.clone(), a.len() as u64));
-        assert_eq!(numbers_of(&pieces.intersection(&pieces_of(&b))), &a & &b);
-        assert_eq!(numbers_of(&pieces.intersection(&Pieces::all())), a);
-        pieces.remove(&gone);
-        assert_eq!(numbers_of(&pieces), &a - &gone.collect());
+        let (mut chunks, gone) = (pieces_of(&a), gone.0.min(gone.1)..gone.0.max(gone.1));
+        assert_eq!((numbers_of(&chunks), chunks.count()), (a.clone(), a.len() as u64));
+        assert_eq!(numbers_of(&chunks.intersection(&pieces_of(&b))), &a & &b);
+        assert_eq!(numbers_of(&chunks.intersection(&ChunkSet::all())), a);
+        chunks.remove(&gone);
+        assert_eq!(numbers_of(&chunks), &a - &gone.collect());
     }
 }
 
 #[test]
 fn without_the_manifest_every_piece_is_lacking() {
-    let mut pieces = pieces_of(&[3].into());
-    pieces.insert(0);
-    assert_eq!(pieces, Pieces::all());
+    let mut chunks = pieces_of(&[3].into());
+    chunks.insert(0);
+    assert_eq!(chunks, ChunkSet::all());
 }
 
 #[test]
 fn a_chain_or_holdings_out_of_order_cannot_be_decoded() {
     use super::e;
-    let run = |after, last| Run { after: e(after), last: e(last) };
+    let range = |after, last| EntryRange { after: e(after), last: e(last) };
     for corners in [vec![], vec![e(2), e(1)], vec![e(1), e(1)]] {
         assert!(postcard::from_bytes::<Chain>(&postcard::to_stdvec(&corners).unwrap()).is_err());
     }
-    for runs in [vec![run(2, 1)], vec![run(0, 2), run(1, 3)]] {
-        assert!(postcard::from_bytes::<Holdings>(&postcard::to_stdvec(&runs).unwrap()).is_err());
+    for ranges in [vec![range(2, 1)], vec![range(0, 2), range(1, 3)]] {
+        assert!(postcard::from_bytes::<Holdings>(&postcard::to_stdvec(&ranges).unwrap()).is_err());
     }
 }

@@ -39,7 +39,7 @@ fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
     permits.synced(at(5));
     assert!(!permits.is_aged(trio, at(1)) && permits.is_aged(trio, at(2)));
 
-    assert!(permits.release(e(1).rank()));
+    assert!(permits.release(e(1).term_index()));
     assert!(permits.record(trio, rng));
     assert!(!permits.is_aged(trio, Time::MAX));
 }
@@ -47,9 +47,9 @@ fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
 #[test]
 fn permits_are_kept_until_four_nodes_hold_all_that_is_owed() {
     let mut permits = Permits::new(Trios::ALL, Serial::default());
-    permits.owe(e(5).rank());
-    assert!(!permits.release(e(4).rank()));
-    assert!(permits.release(e(5).rank()));
+    permits.owe(e(5).term_index());
+    assert!(!permits.release(e(4).term_index()));
+    assert!(permits.release(e(5).term_index()));
     assert_eq!(permits.held(), Trios::default());
 }
 

@@ -3,13 +3,16 @@
 use super::survey::whole;
 use super::{chain, e};
 use crate::survey::Answer;
-use crate::{Chain, Head, Holdings, Identity, Index, PerMember, Reign, Run, Term, Testimony, salvage};
+use crate::{
+    AckBound, Chain, EntryId, EntryRange, Holdings, Index, LeaderId, MemberReport, PerMember, Term,
+    plan_recovery,
+};
 
-fn testimony(answer: Answer, chain: Chain) -> Option<Testimony> {
-    let (ruling, ruined_next, applied, fenced_for, may_forget_fence, inventory) = Default::default();
-    Some(Testimony {
+fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
+    let (forced_recovery, ruined_next, applied, fenced_for, may_forget_fence, inventory) = Default::default();
+    Some(MemberReport {
         term: Term(2),
-        ruling,
+        forced_recovery,
         answer,
         chain,
         ruined_next,
@@ -24,60 +27,63 @@ fn testimony(answer: Answer, chain: Chain) -> Option<Testimony> {
 #[test]
 fn a_branch_that_may_be_dead_is_not_kept_wherever_it_ends() {
     for named_from in 3..=6 {
-        let start = Identity { reign: Reign { term: Term(2), nonce: 0 }, ..e(named_from) };
-        let mut testimonies = PerMember::default();
-        testimonies.0[0] = testimony(Answer { commit: e(2), ..whole(4) }, chain(4));
-        testimonies.0[1] = testimony(Answer { commit: start, ..whole(0) }, Chain::at(start));
-        assert_eq!(salvage(&testimonies, &[], Reign::default()).ruling.chain.end(), e(2));
+        let start = EntryId { leader_id: LeaderId { term: Term(2), nonce: 0 }, ..e(named_from) };
+        let mut reports = PerMember::default();
+        reports.0[0] = report(Answer { commit: e(2), ..whole(4) }, chain(4));
+        reports.0[1] = report(Answer { commit: start, ..whole(0) }, Chain::at(start));
+        assert_eq!(plan_recovery(&reports, &[], LeaderId::default()).forced_recovery.chain.end(), e(2));
     }
 }
 
 /// Term 2 forked after entry 2 and went nowhere. Term 3 went on from entry 4, and only a header of it is left.
 #[test]
 fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
-    let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
+    let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
     let mut dead = whole(2).holdings;
-    dead.insert(Run { after: e(2), last: entry(2, 3) });
-    let head = Head::of(entry(3, 5));
+    dead.insert(EntryRange { after: e(2), last: entry(2, 3) });
+    let head = AckBound::of(entry(3, 5));
     let kept = |ruined_next, holdings: Holdings| {
-        let mut testimonies = PerMember::default();
-        testimonies.0[0] = testimony(Answer { holdings, ..whole(2) }, chain(2));
-        testimonies.0[1] =
-            testimony(Answer { head, ..whole(4) }, chain(2)).map(|told| Testimony { ruined_next, ..told });
-        let salvage = salvage(&testimonies, &[], Reign::default());
-        (salvage.ruling.chain.end(), salvage.rival)
+        let mut reports = PerMember::default();
+        reports.0[0] = report(Answer { holdings, ..whole(2) }, chain(2));
+        reports.0[1] =
+            report(Answer { head, ..whole(4) }, chain(2)).map(|told| MemberReport { ruined_next, ..told });
+        let plan_recovery = plan_recovery(&reports, &[], LeaderId::default());
+        (plan_recovery.forced_recovery.chain.end(), plan_recovery.rival)
     };
     assert_eq!(kept(None, dead.clone()), (entry(2, 3), Some((Index(3), Index(4)))));
-    assert_eq!(kept(Some(Run { after: e(4), last: entry(3, 5) }), dead), (e(4), None));
+    assert_eq!(kept(Some(EntryRange { after: e(4), last: entry(3, 5) }), dead), (e(4), None));
 }
 
 #[test]
 fn a_known_commit_shows_which_branch_is_alive() {
-    let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
+    let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
     let mut dead = whole(2).holdings;
-    dead.insert(Run { after: e(2), last: entry(2, 3) });
-    let mut testimonies = PerMember::default();
-    testimonies.0[0] = testimony(Answer { holdings: dead, commit: e(2), ..whole(2) }, chain(2));
-    testimonies.0[1] = testimony(Answer { head: Head::of(entry(3, 5)), commit: e(4), ..whole(4) }, chain(4));
-    let salvage = salvage(&testimonies, &[], Reign::default());
-    assert_eq!((salvage.ruling.chain.end(), salvage.supplanted, salvage.rival), (e(4), None, None));
+    dead.insert(EntryRange { after: e(2), last: entry(2, 3) });
+    let mut reports = PerMember::default();
+    reports.0[0] = report(Answer { holdings: dead, commit: e(2), ..whole(2) }, chain(2));
+    reports.0[1] = report(Answer { head: AckBound::of(entry(3, 5)), commit: e(4), ..whole(4) }, chain(4));
+    let plan_recovery = plan_recovery(&reports, &[], LeaderId::default());
+    assert_eq!(
+        (plan_recovery.forced_recovery.chain.end(), plan_recovery.supplanted, plan_recovery.rival),
+        (e(4), None, None)
+    );
 }
 
 /// Term 2 forked after entry 2 and went nowhere. One member knows that entry 4 is committed, another that entry 6 is.
 #[test]
 fn a_known_commit_counts_though_a_later_one_is_lost() {
-    let entry = |term, index| Identity { reign: Reign { term: Term(term), nonce: 0 }, ..e(index) };
+    let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
     let (stray, lost) = (entry(2, 3), entry(3, 6));
     let mut dead = whole(2).holdings;
-    dead.insert(Run { after: e(2), last: stray });
+    dead.insert(EntryRange { after: e(2), last: stray });
     let kept = |named: Chain| {
-        let mut testimonies = PerMember::default();
-        let deposed = Answer { holdings: dead.clone(), head: Head::of(stray), commit: e(2), ..whole(2) };
-        testimonies.0[0] = testimony(deposed, Chain::piece_together(e(0), dead.runs().iter().copied()));
-        testimonies.0[1] = testimony(Answer { commit: e(4), ..whole(4) }, chain(4));
-        testimonies.0[2] = testimony(Answer { head: Head::of(lost), commit: lost, ..whole(0) }, named);
-        let salvage = salvage(&testimonies, &[], Reign::default());
-        (salvage.ruling.chain.end(), salvage.supplanted)
+        let mut reports = PerMember::default();
+        let deposed = Answer { holdings: dead.clone(), head: AckBound::of(stray), commit: e(2), ..whole(2) };
+        reports.0[0] = report(deposed, Chain::piece_together(e(0), dead.ranges().iter().copied()));
+        reports.0[1] = report(Answer { commit: e(4), ..whole(4) }, chain(4));
+        reports.0[2] = report(Answer { head: AckBound::of(lost), commit: lost, ..whole(0) }, named);
+        let plan_recovery = plan_recovery(&reports, &[], LeaderId::default());
+        (plan_recovery.forced_recovery.chain.end(), plan_recovery.supplanted)
     };
     assert_eq!([kept(chain(2)), kept(Chain::at(lost))], [(e(4), None); 2]);
 }

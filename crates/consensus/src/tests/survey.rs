@@ -3,7 +3,9 @@
 use super::{chain, config, e, holdings, members};
 use crate::permits::{Permits, Trios};
 use crate::survey::{Answer, Verdict, decide, manifests_to_fetch};
-use crate::{Chain, Checkpoint, Config, Grounds, Head, Index, Loss, LossCause, PerMember, Pieces, Stage};
+use crate::{
+    AckBound, Chain, Checkpoint, ChunkSet, Config, Grounds, Index, Loss, LossCause, PerMember, Stage,
+};
 
 /// A node that lost power, holds these entries intact, and whose tail shows that it wrote no more.
 fn holding(intact: &[u64]) -> Answer {
@@ -11,11 +13,11 @@ fn holding(intact: &[u64]) -> Answer {
     Answer {
         serving: None,
         mending: false,
-        floor: e(0).rank(),
-        head: Head::of(e(unbroken)),
+        floor: e(0).term_index(),
+        head: AckBound::of(e(unbroken)),
         permits: Trios::default(),
         holdings: holdings(intact),
-        leftovers: Default::default(),
+        unchained: Default::default(),
         stays: Default::default(),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
@@ -32,22 +34,22 @@ pub fn whole(last: u64) -> Answer {
 }
 
 fn serving(last: u64) -> Answer {
-    Answer { serving: Some(chain(last)), floor: e(last).rank(), ..whole(last) }
+    Answer { serving: Some(chain(last)), floor: e(last).term_index(), ..whole(last) }
 }
 
 /// Its entry after `last` is corrupt, and lies beyond its mark.
 fn corrupt_after(last: u64) -> Answer {
-    Answer { head: Head::of(e(last + 1)), ..whole(last) }
+    Answer { head: AckBound::of(e(last + 1)), ..whole(last) }
 }
 
 fn wiped() -> Answer {
-    Answer { head: Head::OPEN_ENDED, ..whole(0) }
+    Answer { head: AckBound::OPEN_ENDED, ..whole(0) }
 }
 
 /// Holds entries 3 and 4, and a checkpoint for the trimmed ones that lacks these pieces.
 fn trimmed(bad_pieces: &[u32]) -> Answer {
-    let mut lacking = Pieces::default();
-    bad_pieces.iter().for_each(|&piece| lacking.insert(piece));
+    let mut lacking = ChunkSet::default();
+    bad_pieces.iter().for_each(|&chunk| lacking.insert(chunk));
     let stage = if lacking.is_empty() { Stage::Aged } else { Stage::Lacking(lacking) };
     Answer { trim: e(2), checkpoints: vec![Checkpoint { at: e(2), stage }], ..holding(&[3, 4]) }
 }
@@ -104,7 +106,7 @@ fn row_2_is_barred_by_a_permit_for_the_other_three_or_by_strict_recovery() {
 
 #[test]
 fn row_3_one_floor_above_the_best_chain_may_be_a_loss() {
-    let finished = Answer { floor: e(3).rank(), ..corrupt_after(2) };
+    let finished = Answer { floor: e(3).term_index(), ..corrupt_after(2) };
     assert_eq!(
         verdict([whole(2), whole(2), whole(2), whole(2), finished]),
         lost(3, Some(3), false, LossCause::Floors(members(&[5])))
@@ -118,7 +120,7 @@ fn row_3_a_known_commit_or_four_floors_make_the_loss_certain() {
         verdict([knows, whole(2), whole(2), whole(2), whole(2)]),
         lost(3, None, true, LossCause::Floors(members(&[1])))
     );
-    let holed = || Answer { floor: e(5).rank(), ..holding(&[1, 4, 5]) };
+    let holed = || Answer { floor: e(5).term_index(), ..holding(&[1, 4, 5]) };
     assert_eq!(
         verdict([whole(1), holed(), holed(), holed(), holed()]),
         lost(2, Some(3), true, LossCause::Floors(members(&[2, 3, 4, 5])))
@@ -226,7 +228,7 @@ fn one_member_trusts_its_disk_but_not_a_corrupt_tail() {
 fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
     let permits = permit_for(&[1, 4, 5]);
     let bound = || Answer { permits, ..whole(2) };
-    let finished = |permits| Answer { floor: e(3).rank(), permits, ..corrupt_after(2) };
+    let finished = |permits| Answer { floor: e(3).term_index(), permits, ..corrupt_after(2) };
     let with = |last| verdict_with(config(5), permits, [bound(), serving(2), serving(2), bound(), last]);
     assert_eq!(with(finished(Trios::default())), Verdict::Doubtful(members(&[5])));
     assert!(matches!(with(finished(permits)), Verdict::Lost(_)));
@@ -234,7 +236,7 @@ fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
 
 #[test]
 fn a_proposed_trim_counts_only_past_a_gap_and_if_a_wiped_member_may_have_acted_on_it() {
-    let gapped = || Answer { trim: e(0), proposed_trim: e(2), floor: e(4).rank(), ..trimmed(&[]) };
+    let gapped = || Answer { trim: e(0), proposed_trim: e(2), floor: e(4).term_index(), ..trimmed(&[]) };
     let with = |first, last| verdict_with(config(3), Trios::default(), [first, whole(0), last]);
     let rebuilt = || Answer { permits: Trios::ALL, ..wiped() };
     assert_eq!(with(gapped(), rebuilt()), by_everyone(chain(4).starting_at(e(2))));

@@ -127,8 +127,8 @@ impl Medium for Folder {
 
     fn settle(&self) -> io::Result<()> {
         *self.page.lock().expect("no panic while it is held") = None;
-        let mut leftovers = self.pages()?.into_iter().chain(paths_in(&self.held)?);
-        leftovers.try_for_each(|path| unless(io::ErrorKind::NotFound, fs::remove_file(path)))
+        let mut unchained = self.pages()?.into_iter().chain(paths_in(&self.held)?);
+        unchained.try_for_each(|path| unless(io::ErrorKind::NotFound, fs::remove_file(path)))
     }
 }
 

@@ -183,7 +183,7 @@ impl World {
     /// Whether the log is trimmed much faster than a pin fills up, and a slow link still carries the load.
     fn has_room_for_pins(&self) -> bool {
         let config = &self.setup.config;
-        config.retain_bytes * 16 <= config.pin_bytes && config.slice_bytes >= 4 << 10
+        config.retain_bytes * 16 <= config.pin_bytes && config.io_unit_bytes >= 4 << 10
     }
 
     /// A wiped node behind a slow link catches up, though the log is trimmed several times in the meanwhile.

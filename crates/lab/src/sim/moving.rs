@@ -12,7 +12,7 @@ use super::process::Process;
 use super::trace::note;
 use super::world::{Site, Twin, World};
 use crate::disk::damage::Harm;
-use caulk_consensus::{Identity, Member, Members};
+use caulk_consensus::{EntryId, Member, Members};
 use caulk_node::State;
 
 /// How often an old machine that is needed comes back.
@@ -131,7 +131,7 @@ impl World {
         let is_stuck = |Process { status, node, .. }: &Process| {
             status.state == State::Waiting
                 && status.waiting_for == [format!("{member:?}")]
-                && (node.end() == Identity::GENESIS || !status.damage.is_empty())
+                && (node.end() == EntryId::GENESIS || !status.damage.is_empty())
                 && (!is_pair || status.permits.contains(&trio))
         };
         let stuck = everyone.filter(|other| self[other].process.as_ref().is_some_and(is_stuck));

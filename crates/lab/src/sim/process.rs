@@ -2,7 +2,7 @@
 
 use super::network::Packet;
 use super::oracle::Sighting;
-use caulk_consensus::{Identity, Member, Reign};
+use caulk_consensus::{EntryId, LeaderId, Member};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId};
 use std::time::Duration;
@@ -51,7 +51,7 @@ impl Process {
         let (node, mut heard) = (&mut self.node, None);
         first(node);
         // A ruling may come in between, and what was committed before it belongs to the old era.
-        let newer = |seen: (Reign, Identity), node: &Node| {
+        let newer = |seen: (LeaderId, EntryId), node: &Node| {
             std::cmp::max_by_key(seen, (node.era(), node.commit()), |(era, commit)| (*era, commit.end))
         };
         let mut seen = (node.era(), node.commit());

@@ -10,7 +10,7 @@ use super::outcome::{Check, Stop, require};
 use super::process::Input;
 use super::trace::note;
 use super::world::World;
-use caulk_consensus::{Identity, Member, Members, Reign};
+use caulk_consensus::{EntryId, LeaderId, Member, Members};
 use caulk_node::kv::{Command, Keys, Op, Put, Range};
 use caulk_node::{Error, Plan, RecoverError, RecoverStep, Reply, Request, RequestId, State, Statement};
 use std::time::Duration;
@@ -39,7 +39,7 @@ impl World {
     pub fn overrule_false_loss(&mut self) -> Check {
         let owed = self.oracle.newest_commit();
         let mut ends = self.overrule(self.setup.everyone(), 0)?;
-        ends.push(self.judge().commits.values().next_back().copied().unwrap_or(Identity::GENESIS));
+        ends.push(self.judge().commits.values().next_back().copied().unwrap_or(EntryId::GENESIS));
         for end in ends {
             require!(
                 self.oracle.leads_to(owed, end),
@@ -50,7 +50,7 @@ impl World {
     }
 
     /// The others come back afterwards. Returns the last entry that each ruling kept.
-    pub fn overrule(&mut self, present: Members, interruptions: u32) -> Check<Vec<Identity>> {
+    pub fn overrule(&mut self, present: Members, interruptions: u32) -> Check<Vec<EntryId>> {
         let everyone = self.setup.everyone();
         self.retire_the_judges();
         note!(self, Story, "== an operator rules, and reaches {present:?}");
@@ -93,7 +93,7 @@ impl World {
     }
 
     fn retire_the_judges(&mut self) {
-        let shown = [(Reign::default(), self.clients.seen())].into();
+        let shown = [(LeaderId::default(), self.clients.seen())].into();
         self.aftermath.get_or_insert(Aftermath { shown, ..Aftermath::default() });
     }
 
@@ -159,7 +159,7 @@ impl World {
         }
         note!(self, Story, "== RULING {:?}", plan.salvage);
         self.tally.add("rulings", 1);
-        self.judge().kept.push(plan.salvage.ruling.chain.end());
+        self.judge().kept.push(plan.salvage.forced_recovery.chain.end());
         if self.judge().kept.len() == 1 {
             self.oracle.judge_plan(&plan)?;
         }
@@ -223,7 +223,7 @@ impl World {
             self.run_for(self.patience())?;
             let judge = self.judge();
             let (era, _, answer) = judge.calls[call].clone();
-            let top = judge.commits.get(&era).copied().unwrap_or(Identity::GENESIS);
+            let top = judge.commits.get(&era).copied().unwrap_or(EntryId::GENESIS);
             let answer =
                 answer.ok_or_else(|| Stop::Violation(format!("in the end {member:?} does not answer")))?;
             self.oracle.judge_state(top, &everything(false), &answer)?;
@@ -237,7 +237,7 @@ impl World {
 
     pub(super) fn judge_ruled_step(&mut self, member: Member, seen: &Sighting) -> Check {
         self.judge().eras.insert(member, seen.era);
-        let top = self.judge().commits.entry(seen.era).or_insert(Identity::GENESIS);
+        let top = self.judge().commits.entry(seen.era).or_insert(EntryId::GENESIS);
         let (low, high) =
             if top.index < seen.commit.index { (*top, seen.commit) } else { (seen.commit, *top) };
         *top = high;

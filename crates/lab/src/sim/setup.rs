@@ -173,7 +173,7 @@ fn small_config(size: usize) -> Config {
         segment_bytes: 8 << 10,
         retain_bytes: 1 << 30,
         pin_bytes: 32 << 10,
-        slice_bytes: 4 << 10,
+        io_unit_bytes: 4 << 10,
         chunk_bytes: 512,
         ..Config::new(names, first, address(first))
     }
@@ -192,14 +192,14 @@ fn draw_config(rng: &mut Rng) -> Config {
         segment_bytes: rng.pick(&[2, 4, 4, 8, 16]) << 10,
         retain_bytes: rng.pick(&[4, 8, 16, 32, 1 << 20]) << 10,
         pin_bytes: rng.pick(&[8, 32, 128]) << 10,
-        slice_bytes: rng.pick(&[1, 2, 4, 16]) << 10,
+        io_unit_bytes: rng.pick(&[1, 2, 4, 16]) << 10,
         chunk_bytes: rng.pick(&[128, 512, 4096]),
         verify_on_start: rng.pick(&[VerifyOnStart::Tail, VerifyOnStart::Budget, VerifyOnStart::Full]),
         watch_progress_interval: election_timeout * 3,
         ..small_config(size)
     };
     // Bursts are small here. With the smaller slices, they are made aside as a saturated leader's are.
-    let commands_aside = if config.slice_bytes <= 2 << 10 { 2 } else { config.commands_aside };
+    let commands_aside = if config.io_unit_bytes <= 2 << 10 { 2 } else { config.commands_aside };
     Config { commands_aside, ..config }
 }
 

@@ -4,7 +4,7 @@ use super::{Context, Era, Life, Open, Replica};
 use crate::api::Chunks;
 use crate::packet::Packet;
 use bytes::Bytes;
-use caulk_consensus::{Batch, Condition, Consensus, Identity, Log, Member, Reign, Time};
+use caulk_consensus::{Batch, Condition, Consensus, EntryId, LeaderId, Log, Member, Time};
 use caulk_storage::{Draft, Failure, Reader, Suspect};
 
 impl Replica {
@@ -23,7 +23,7 @@ impl Replica {
     }
 
     /// Who leads, as far as this node knows; it may be this node.
-    pub fn leader(&self) -> Option<(Member, Reign)> {
+    pub fn leader(&self) -> Option<(Member, LeaderId)> {
         self.consensus()?.leader()
     }
 
@@ -40,33 +40,33 @@ impl Replica {
     }
 
     /// The end of this node's log.
-    pub fn end(&self) -> Identity {
-        self.log().map_or(Identity::GENESIS, Log::end)
+    pub fn end(&self) -> EntryId {
+        self.log().map_or(EntryId::GENESIS, Log::end)
     }
 
     /// The newest entry known to be committed. It is on this node's chain, though perhaps not yet fetched.
     /// It falls back if the node has to read its disk afresh.
-    pub fn commit(&self) -> Identity {
-        self.log().map_or(Identity::GENESIS, Log::commit)
+    pub fn commit(&self) -> EntryId {
+        self.log().map_or(EntryId::GENESIS, Log::commit)
     }
 
     /// As `commit`, but it stays where it was while the disk is failed.
-    pub fn last_commit(&self) -> Identity {
+    pub fn last_commit(&self) -> EntryId {
         if let Life::Failed { .. } = self.life { self.context.commit } else { self.commit() }
     }
 
     /// Entries up to this one may be gone.
-    pub fn trim(&self) -> Identity {
-        self.log().map_or(Identity::GENESIS, Log::trim)
+    pub fn trim(&self) -> EntryId {
+        self.log().map_or(EntryId::GENESIS, Log::trim)
     }
 
     /// The entries that follow `after`, if they are still in memory. They may go past `commit`.
-    pub fn recent(&self, after: Identity) -> Option<Batch> {
+    pub fn recent(&self, after: EntryId) -> Option<Batch> {
         self.log()?.recent(after)
     }
 
     /// Whether the entry after `after` is on this node's disk, as far as it knows.
-    pub fn holds_after(&self, after: Identity) -> bool {
+    pub fn holds_after(&self, after: EntryId) -> bool {
         self.log().is_some_and(|log| log.holdings().after(after).is_some())
     }
 
@@ -88,8 +88,8 @@ impl Replica {
     /// over, or while too much is uncommitted. The replica itself writes each reign's opening entry.
     pub fn draft(&mut self) -> Option<Draft> {
         let (open, end) = (self.opened()?, self.end());
-        let reign = open.consensus.may_propose().filter(|&reign| reign == end.reign)?;
-        Some(open.storage.draft(end, reign))
+        let leader_id = open.consensus.may_propose().filter(|&leader_id| leader_id == end.leader_id)?;
+        Some(open.storage.draft(end, leader_id))
     }
 
     /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with
@@ -128,7 +128,7 @@ impl Replica {
     pub fn hand_over(&mut self, to: Option<Member>) {
         let now = self.now();
         if let Some(consensus) = self.consensus_mut() {
-            consensus.hand_over(now, to);
+            consensus.transfer_leadership(now, to);
         }
     }
 
@@ -137,14 +137,14 @@ impl Replica {
         self.context.loaded = loaded;
     }
 
-    /// The newest whole checkpoint from which the held log leads on; `Identity::GENESIS` for the empty state.
-    pub fn rebuild_from(&self) -> Option<Identity> {
+    /// The newest whole checkpoint from which the held log leads on; `EntryId::GENESIS` for the empty state.
+    pub fn rebuild_from(&self) -> Option<EntryId> {
         self.log()?.rebuild_from()
     }
 
     /// Writes the state after the committed entry `at`, in the background. While one is being written, only
     /// the newest request waits. One that the node already has is ignored.
-    pub fn write_checkpoint(&mut self, at: Identity, chunks: Chunks, state_bytes: u64) {
+    pub fn write_checkpoint(&mut self, at: EntryId, chunks: Chunks, state_bytes: u64) {
         if let Life::Open(open) = &mut self.life {
             open.checkpointer.request(at, chunks, state_bytes);
         }
@@ -161,12 +161,12 @@ impl Replica {
     }
 
     /// On a leader: the log may be trimmed up to here, for a majority has an aged checkpoint that new.
-    pub fn trimmable(&self) -> Option<Identity> {
+    pub fn trimmable(&self) -> Option<EntryId> {
         self.consensus()?.trimmable()
     }
 
     /// A `Content::Trim` was applied.
-    pub fn handle_trim(&mut self, to: Identity) {
+    pub fn handle_trim(&mut self, to: EntryId) {
         let now = self.now();
         if let Some(consensus) = self.consensus_mut() {
             consensus.handle_trim(now, to);
@@ -197,7 +197,7 @@ impl Open {
 
     pub(super) fn propose(&mut self, context: &mut Context, draft: Draft) -> Result<Option<Batch>, Failure> {
         let batch = draft.finish();
-        if !self.make_room(context, batch.run.span())? {
+        if !self.make_room(context, batch.range.span())? {
             return Ok(None);
         }
         self.consensus.propose(context.now(), batch.clone());

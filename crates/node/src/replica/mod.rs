@@ -23,7 +23,7 @@ use crate::packet::{Outgoing, Packet};
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
-    self as consensus, Consensus, Head, Identity, Loss, Member, PerMember, Record, Rng, Term, Time,
+    self as consensus, AckBound, Consensus, EntryId, Loss, Member, Metadata, PerMember, Rng, Term, Time,
 };
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
@@ -57,7 +57,7 @@ pub struct Replica {
     /// Since when this node has reported a loss, and when it last searched its disk for what is missing.
     lost: Option<(Time, Time)>,
     /// R6: between two openings of the disk, the most that this process knows it may have acknowledged.
-    known_head: Option<Head>,
+    known_head: Option<AckBound>,
 }
 
 /// What outlasts a failure of the disk.
@@ -71,7 +71,7 @@ struct Context {
     /// The highest term so far. Clients drop a node whose term falls.
     term: Term,
     /// As last known, for a checker: the step that commits an entry may be the one in which the disk fails.
-    commit: Identity,
+    commit: EntryId,
     /// As last known, so that a failed disk does not look like a change of history.
     era: Era,
     /// The leader that was last reported.
@@ -152,7 +152,7 @@ impl Replica {
             Packet::Consensus { cluster, message } if self.is_of(cluster) => {
                 self.with_open(|open, context| open.on_message(context, from, *message));
             }
-            Packet::Parcel { cluster, era, parcel } if self.is_of(cluster) && era == self.era().reign => {
+            Packet::Parcel { cluster, era, parcel } if self.is_of(cluster) && era == self.era().leader_id => {
                 return Some(parcel);
             }
             Packet::Consensus { .. } | Packet::Parcel { .. } => {}
@@ -274,7 +274,7 @@ impl Replica {
         match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), join) {
             Ok(Some(mut boot)) => {
                 if let Occasion::Founding(_, addresses) = occasion {
-                    let record = Record::founding(addresses);
+                    let record = Metadata::founding(addresses);
                     boot.remembered = Consensus::founding_memo(&record);
                     (boot.found.record, boot.found.moved) = (Some(record), false);
                 }
@@ -323,8 +323,8 @@ impl Context {
             heartbeat_interval: config.heartbeat_interval,
             election_timeout: config.election_timeout,
             commit_delay: (config.batch_interval * 3 / 2).max(Duration::from_micros(500)),
-            slice_bytes: config.slice_bytes,
-            slice_pieces: (config.slice_bytes / config.chunk_bytes).clamp(1, 1024) as u32,
+            io_unit_bytes: config.io_unit_bytes,
+            io_unit_chunks: (config.io_unit_bytes / config.chunk_bytes).clamp(1, 1024) as u32,
             pin_bytes: config.pin_bytes,
         }
     }

@@ -4,7 +4,7 @@ use super::scrub::Scrubber;
 use super::work::{Checkpointer, Room};
 use super::{Context, Era, Open};
 use crate::packet::Packet;
-use caulk_consensus::{Consensus, Head, Member, Message, PerMember, Write};
+use caulk_consensus::{AckBound, Consensus, Member, Message, PerMember, Write};
 use caulk_storage::{self as storage, Boot, Failure};
 use std::sync::Arc;
 
@@ -12,8 +12,9 @@ impl Open {
     pub(super) fn new(context: &mut Context, boot: Boot, links: &PerMember<Option<bool>>) -> Open {
         context.report_boot(&boot);
         let (config, now) = (context.consensus_config(), context.now());
-        let last = boot.found.holdings.runs().last().map(|run| run.last);
-        let damaged_after = last.filter(|&last| boot.found.head > Head::of(last)).map(|last| last.index.0);
+        let last = boot.found.holdings.ranges().last().map(|run| run.last);
+        let damaged_after =
+            last.filter(|&last| boot.found.head > AckBound::of(last)).map(|last| last.index.0);
         let peers = config.peers();
         let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found, boot.remembered);
         for (peer, up) in peers.iter().filter_map(|peer| Some((peer, links[peer]?))) {
@@ -44,10 +45,10 @@ impl Open {
                 return Ok(());
             }
             if message.is_bulk() {
-                context.counters.bytes_fetched += batch.run.bytes();
-                self.mended_bytes += batch.run.bytes();
+                context.counters.bytes_fetched += batch.range.bytes();
+                self.mended_bytes += batch.range.bytes();
             }
-            for hole in self.consensus.holes_in(&batch.run) {
+            for hole in self.consensus.holes_in(&batch.range) {
                 self.flush(context)?;
                 self.look_before_rewriting(context, hole.after.end)?;
                 self.look_before_rewriting(context, hole.last.end)?;
@@ -68,9 +69,9 @@ impl Open {
         self.consensus.set_fitness(context.loaded, self.room.is_left());
         self.consensus.advance(context.now());
         if self.consensus.needs_entry()
-            && let Some(reign) = self.consensus.may_propose()
+            && let Some(leader_id) = self.consensus.may_propose()
         {
-            let draft = self.storage.draft(self.consensus.log().end(), reign);
+            let draft = self.storage.draft(self.consensus.log().end(), leader_id);
             self.propose(context, draft)?;
         }
         self.flush(context)?;
@@ -114,7 +115,7 @@ impl Open {
         );
     }
 
-    pub(super) fn known_head(&self) -> Option<Head> {
+    pub(super) fn known_head(&self) -> Option<AckBound> {
         self.consensus.unproven_head().or(self.storage.remembered_head())
     }
 }

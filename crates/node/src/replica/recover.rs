@@ -5,8 +5,8 @@
 
 use super::{Life, Occasion, Replica};
 use caulk_consensus::{
-    self as consensus, Condition, Consensus, Identity, MAX_MEMBERS, Manifest, Member, Members, PerMember,
-    Rank, Reign, Ruling, Salvage, Testimony,
+    self as consensus, Condition, Consensus, EntryId, ForcedRecovery, LeaderId, MAX_MEMBERS, Manifest,
+    Member, MemberReport, Members, PerMember, RecoveryPlan, TermIndex,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
@@ -15,22 +15,25 @@ use serde::{Deserialize, Serialize};
 /// The history that a node is in. It is the default until there has been a ruling.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Era {
-    pub reign: Reign,
+    pub leader_id: LeaderId,
     /// Above any revision that a client can have seen before.
     pub first_revision: Revision,
 }
 
 impl Era {
     pub(super) fn of(consensus: &Consensus) -> Era {
-        consensus.ruling().map_or(Era::default(), Era::begun_by)
+        consensus.forced_recovery().map_or(Era::default(), Era::begun_by)
     }
 
-    fn begun_by(ruling: &Ruling) -> Era {
-        Era { reign: ruling.era, first_revision: Revision(ruling.ceiling.min(1 << 62).cast_signed()) }
+    fn begun_by(ruling: &ForcedRecovery) -> Era {
+        Era {
+            leader_id: ruling.era,
+            first_revision: Revision(ruling.first_revision.min(1 << 62).cast_signed()),
+        }
     }
 
     pub fn is_news_to(&self, store: &Store) -> bool {
-        store.era() < self.reign.term.0
+        store.era() < self.leader_id.term.0
     }
 }
 
@@ -42,11 +45,11 @@ pub enum RecoverStep {
     /// Halts the cluster until there is a ruling.
     Fence {
         cluster: ClusterId,
-        era: Reign,
+        era: LeaderId,
     },
     /// Has a fenced member look for the chunks of another's damaged checkpoint.
     Search(Manifest),
-    Rule(Ruling),
+    Rule(ForcedRecovery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub struct Statement {
     address: String,
     outlook: Outlook,
     /// `None` from a blank node.
-    testimony: Option<(ClusterId, Testimony)>,
+    testimony: Option<(ClusterId, MemberReport)>,
 }
 
 /// What would become of a member if it were left alone.
@@ -99,13 +102,13 @@ pub enum RecoverError {
 #[derive(Clone, Debug)]
 pub struct Plan {
     cluster: ClusterId,
-    pub salvage: Salvage,
+    pub salvage: RecoveryPlan,
     /// Whatever only they hold is given up.
     pub absent: Members,
     /// Those that answer at another address than their seat's, and will be seated there.
     pub moved: Members,
     /// The end of the history that a person has accepted.
-    foreseen: Rank,
+    foreseen: TermIndex,
     /// What the members must be told, or asked again, before they have offered all that they hold and can be ruled on.
     search: Option<RecoverStep>,
 }
@@ -124,19 +127,19 @@ impl Plan {
     }
 
     pub fn fence(&self) -> RecoverStep {
-        RecoverStep::Fence { cluster: self.cluster, era: self.salvage.ruling.era }
+        RecoverStep::Fence { cluster: self.cluster, era: self.salvage.forced_recovery.era }
     }
 
     /// From what the fenced members say now. Go on while the result has a [`Plan::next_step`]; if that takes
     /// too long, do without what is only `in_memory`.
     pub fn revise(&self, statements: &[Statement], in_memory: bool) -> Result<Plan, RecoverError> {
-        let (era, mut statements) = (self.salvage.ruling.era, statements.to_vec());
+        let (era, mut statements) = (self.salvage.forced_recovery.era, statements.to_vec());
         let is_fenced = |s: &Statement| s.testimony.as_ref().is_some_and(|(_, t)| t.fenced_for == Some(era));
         if !statements.iter().all(is_fenced) {
             return Err(RecoverError::NotFenced);
         }
         let mut plan = Plan::for_era(&statements, era)?;
-        if plan.search.is_none() && plan.salvage.ruling.chain.end().rank() < self.foreseen {
+        if plan.search.is_none() && plan.salvage.forced_recovery.chain.end().term_index() < self.foreseen {
             return Err(RecoverError::Worse);
         }
         if !in_memory {
@@ -153,15 +156,15 @@ impl Plan {
 
     pub fn rule(&self) -> RecoverStep {
         assert!(self.next_step().is_none());
-        RecoverStep::Rule(self.salvage.ruling.clone())
+        RecoverStep::Rule(self.salvage.forced_recovery.clone())
     }
 
     /// The revision goes on from here, or from higher.
     pub fn first_revision(&self) -> Revision {
-        Era::begun_by(&self.salvage.ruling).first_revision
+        Era::begun_by(&self.salvage.forced_recovery).first_revision
     }
 
-    fn for_era(statements: &[Statement], era: Reign) -> Result<Plan, RecoverError> {
+    fn for_era(statements: &[Statement], era: LeaderId) -> Result<Plan, RecoverError> {
         let testified = || statements.iter().filter_map(|statement| statement.testimony.as_ref());
         let members = statements.first().map_or(&[][..], |statement| &statement.members);
         let everyone = Members::all(members.len().min(MAX_MEMBERS));
@@ -185,7 +188,7 @@ impl Plan {
         let moved = addresses.iter().filter(|(member, address)| {
             testified().any(|(_, testimony)| testimony.seats_elsewhere(*member, address))
         });
-        let salvage = consensus::salvage(&testimonies(statements), &addresses, era);
+        let salvage = consensus::plan_recovery(&testimonies(statements), &addresses, era);
         let (absent, heard) = (everyone.except(present), Vec::from_iter(testified().map(|(_, t)| t)));
         let moved: Members = moved.map(|(member, _)| *member).collect();
         // Two machines that miss the ruling could vouch for a member that forgot its fence (R5), and go on with it.
@@ -193,7 +196,7 @@ impl Plan {
             absent.len() + moved.len() >= 2 && heard.iter().any(|testimony| testimony.may_forget_fence);
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
-            foreseen: salvage.ruling.chain.end().rank(),
+            foreseen: salvage.forced_recovery.chain.end().term_index(),
             search: next_search(&heard, &salvage).or(must_age.then_some(RecoverStep::Ask)),
             salvage,
             absent,
@@ -203,17 +206,18 @@ impl Plan {
 }
 
 /// One search at a time, so that two never work on the same file.
-fn next_search(testimonies: &[&Testimony], salvage: &Salvage) -> Option<RecoverStep> {
+fn next_search(testimonies: &[&MemberReport], salvage: &RecoveryPlan) -> Option<RecoverStep> {
     if testimonies.iter().any(|testimony| testimony.is_searching()) {
         return Some(RecoverStep::Ask);
     }
-    let untried = salvage.hopes.iter().filter(|&&at| !testimonies.iter().all(|t| t.has_searched_for(at)));
+    let untried =
+        salvage.partial_checkpoints.iter().filter(|&&at| !testimonies.iter().all(|t| t.has_searched_for(at)));
     let mut manifests = untried.filter_map(|&at| testimonies.iter().find_map(|t| t.manifest(at)));
     manifests.next().cloned().map(RecoverStep::Search)
 }
 
-fn testimonies(statements: &[Statement]) -> PerMember<Option<Testimony>> {
-    let mut testimonies = PerMember::<Option<Testimony>>::default();
+fn testimonies(statements: &[Statement]) -> PerMember<Option<MemberReport>> {
+    let mut testimonies = PerMember::<Option<MemberReport>>::default();
     for statement in statements {
         testimonies[statement.member] = statement.testimony.clone().map(|(_, testimony)| testimony);
     }
@@ -225,7 +229,7 @@ impl Replica {
     pub fn handle_recover(
         &mut self,
         step: RecoverStep,
-        applied: Option<Identity>,
+        applied: Option<EntryId>,
     ) -> Result<Statement, RecoverError> {
         let obeyed = match step {
             RecoverStep::Ask => Some(true),
@@ -263,13 +267,13 @@ impl Replica {
             members: config.names.clone(),
             address: config.address.clone(),
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
-            testimony: self.opened().map(|open| (open.storage.cluster(), open.consensus.testimony(applied))),
+            testimony: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
     }
 
     /// A boot does not search everywhere, and a read that failed may work now. This must come first, since
     /// opening the disk again ends a fence.
-    fn search_log_before_fence(&mut self, era: Reign) {
+    fn search_log_before_fence(&mut self, era: LeaderId) {
         let Some(consensus) = self.consensus() else { return };
         let is_whole = consensus.log().is_anchored() && consensus.log().is_whole();
         if !is_whole && consensus.fenced_for() != Some(era) {

@@ -5,7 +5,7 @@ use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::status::{Damage, Loss, Role, State, Status};
 use caulk_consensus::{
-    self as consensus, Condition, Event, Grounds, LossCause, Members, RoleName, Run, Stage,
+    self as consensus, Condition, EntryRange, Event, Grounds, LossCause, Members, RoleName, Stage,
 };
 use caulk_storage::Boot;
 
@@ -98,7 +98,7 @@ impl Open {
 
     fn damage(&self) -> Vec<Damage> {
         let log = self.consensus.log();
-        let entries = |hole: &Run| Damage::Entries {
+        let entries = |hole: &EntryRange| Damage::Entries {
             first: hole.after.index.0 + 1,
             last: hole.last.index.0,
             bytes: hole.bytes(),
@@ -183,7 +183,7 @@ fn words(config: &Config, event: Event) -> (Level, String) {
         Event::Damaged(run) => {
             (Warning, format!("{} damaged or missing", entries(run.after.index.0 + 1, run.last.index.0)))
         }
-        Event::CheckpointDamaged { at, pieces } => {
+        Event::CheckpointDamaged { at, chunks: pieces } => {
             (Warning, format!("checkpoint {} has {pieces} bad pieces", at.index.0))
         }
         Event::Repaired => (Info, "repaired: no known damage is left".into()),
@@ -199,7 +199,10 @@ fn words(config: &Config, event: Event) -> (Level, String) {
             };
             (
                 Info,
-                format!("recovers to entry {} of term {}: {evidence}", target.index.0, target.reign.term.0),
+                format!(
+                    "recovers to entry {} of term {}: {evidence}",
+                    target.index.0, target.leader_id.term.0
+                ),
             )
         }
         Event::Recovered(end) => (Info, format!("recovered: proven up to entry {}", end.index.0)),

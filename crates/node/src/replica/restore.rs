@@ -1,7 +1,7 @@
 //! `caulk restore`: the first files of a new cluster that does not start empty.
 
 use crate::config::{Config, Machine};
-use caulk_consensus::{Chain, Checkpoint, Identity, Index, Member, Record, Stage, Write};
+use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Member, Metadata, Stage, Write};
 use caulk_kv::Store;
 use caulk_storage::{self as storage, ClusterId, Failure, Storage};
 
@@ -30,7 +30,7 @@ pub fn restore(
     let chunks = store.chunks(config.chunk_bytes);
     // A ruling finds a bound on the revision by counting entries, even if every checkpoint is gone (R10).
     let index = Index(store.revision().0.cast_unsigned());
-    let at = Identity { index, end: machine.disk.block_bytes(), ..Identity::GENESIS };
+    let at = EntryId { index, end: machine.disk.block_bytes(), ..EntryId::GENESIS };
     let memory = &mut *machine.memory;
     memory.delete().map_err(Failure::Write)?;
     let settings = storage::Settings { members: Vec::new(), ..config.storage() };
@@ -43,7 +43,7 @@ pub fn restore(
     storage.checkpoints().write(at, &temporary, chunks, &mut |_| {})?;
     let checkpoints = vec![Checkpoint { at, stage: Stage::Written }];
     let record =
-        Record { to_mark: Chain::at(at), trim: at, commit: at, checkpoints, ..Record::founding(&[]) };
+        Metadata { synced_to: Chain::at(at), trim: at, commit: at, checkpoints, ..Metadata::founding(&[]) };
     storage.write(Write::Cut(at.end), memory)?;
     Ok(storage.write(Write::Save(Box::new(record)), memory)?)
 }

@@ -8,7 +8,7 @@
 use super::{Context, Open};
 use crate::config::VerifyOnStart;
 use crate::job::Pace;
-use caulk_consensus::{Identity, Offset, Time};
+use caulk_consensus::{EntryId, Offset, Time};
 use caulk_storage::{Failure, Suspect};
 use std::ops::Range;
 use std::time::Duration;
@@ -73,7 +73,7 @@ pub struct Scrubbed {
 /// What looked wrong to a job. It may only have raced with a write, so the node's own thread looks again.
 enum Doubt {
     Log(Range<Offset>),
-    Pieces(Identity, Vec<u32>),
+    ChunkSet(EntryId, Vec<u32>),
     Fill(Range<Offset>),
 }
 
@@ -136,7 +136,7 @@ impl Open {
             }
         };
         while context.now() < until
-            && (until == Time::MAX || pace.allows(context.config.slice_bytes))
+            && (until == Time::MAX || pace.allows(context.config.io_unit_bytes))
             && let Some(slice) = self.next_slice(context, 1)
         {
             let scrubbed = slice(pace);
@@ -156,7 +156,7 @@ impl Open {
         if scrubber.due_at <= now && is_swamped && now < scrubber.began_at + SLOW_TRICKLE.most {
             scrubber.due_at = now + context.config.election_timeout;
         }
-        let held = self.consensus.log().holdings().bytes() / context.config.slice_bytes;
+        let held = self.consensus.log().holdings().bytes() / context.config.io_unit_bytes;
         let slices =
             if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB.max(held / JOBS_PER_LOG) };
         let slice = (self.scrubber.due_at <= now).then(|| self.next_slice(context, slices))??;
@@ -166,11 +166,11 @@ impl Open {
 
     /// Returns `None`, having set when to look again, if there is nothing to read now.
     fn next_slice(&mut self, context: &mut Context, slices: u64) -> Option<Slice> {
-        let (log, size) = (self.consensus.log(), context.config.slice_bytes);
+        let (log, size) = (self.consensus.log(), context.config.io_unit_bytes);
         loop {
             self.scrubber.place = match self.scrubber.place.clone() {
                 Place::Log(before) => {
-                    let runs = log.holdings().runs();
+                    let runs = log.holdings().ranges();
                     match runs.iter().rfind(|run| run.after.end < before) {
                         Some(run) => {
                             let end = run.last.end.min(before);
@@ -222,7 +222,7 @@ impl Open {
         })
     }
 
-    fn checkpoint_slice(&self, at: Identity, first: u32, size: u64) -> Slice {
+    fn checkpoint_slice(&self, at: EntryId, first: u32, size: u64) -> Slice {
         let checkpoints = self.storage.checkpoints().clone();
         Box::new(move |pace| {
             let mut bytes = 0;
@@ -235,7 +235,7 @@ impl Open {
             let next = next.map_or(Place::Checkpoint(at.end.saturating_sub(1), 0), |piece| {
                 Place::Checkpoint(at.end, piece)
             });
-            Scrubbed { next, bytes, doubt: Some(Doubt::Pieces(at, pieces)) }
+            Scrubbed { next, bytes, doubt: Some(Doubt::ChunkSet(at, pieces)) }
         })
     }
 
@@ -276,7 +276,7 @@ impl Open {
         match scrubbed.doubt {
             None => {}
             Some(Doubt::Log(span)) => self.examine_log(context, span)?,
-            Some(Doubt::Pieces(at, pieces)) => {
+            Some(Doubt::ChunkSet(at, pieces)) => {
                 pieces
                     .into_iter()
                     .try_for_each(|piece| self.examine(context, Suspect::Checkpoint { at, piece }))?;
@@ -295,7 +295,7 @@ impl Open {
             Suspect::Checkpoint { at, piece } => {
                 if self.storage.checkpoints().is_bad(at, piece) {
                     self.scrubber.on_damage(context.now());
-                    self.consensus.handle_bad_piece(context.now(), at, piece);
+                    self.consensus.handle_bad_chunk(context.now(), at, piece);
                 }
                 self.flush(context)
             }
@@ -324,7 +324,7 @@ impl Open {
     fn report_damage_in(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
         let log = self.consensus.log();
         let (mut holes, mended_padding) = self.storage.examine(log.holdings(), span.clone())?;
-        holes.extend(self.storage.examine_leftovers(log.leftovers(), span));
+        holes.extend(self.storage.examine_leftovers(log.unchained(), span));
         context.report_blemish(mended_padding, "padding in the log");
         if mended_padding || !holes.is_empty() {
             self.scrubber.on_damage(context.now());

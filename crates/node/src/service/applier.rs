@@ -19,7 +19,7 @@ use crate::config::Config;
 use crate::job::{Pace, Priority};
 use crate::replica::Replica;
 use bytes::Bytes;
-use caulk_consensus::{Identity, Time};
+use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
 use caulk_storage::{ReadError, Reader, entries};
 
@@ -53,7 +53,7 @@ pub(super) struct Applier {
 }
 
 pub(super) struct Loading {
-    at: Identity,
+    at: EntryId,
     loader: Loader,
     chunks: Box<dyn Iterator<Item = Result<Bytes, ReadError>> + Send>,
 }
@@ -69,7 +69,7 @@ pub(super) struct Progress {
 
 enum Failure {
     Unreadable(ReadError),
-    Malformed(Identity),
+    Malformed(EntryId),
 }
 
 impl Applier {
@@ -106,7 +106,7 @@ impl Applier {
     }
 
     pub fn shrink_recent(&mut self, config: &Config) {
-        self.recent.shrink_to(SLICES_OF_RECENT_CHANGES * config.slice_bytes);
+        self.recent.shrink_to(SLICES_OF_RECENT_CHANGES * config.io_unit_bytes);
     }
 
     /// Returns true if `step` may be left out this time. Another is then due at once.
@@ -127,7 +127,7 @@ impl Applier {
         config: &Config,
         replica: &mut Replica,
         out: &mut Outbox,
-        known: impl FnMut(Identity) -> Option<Effects>,
+        known: impl FnMut(EntryId) -> Option<Effects>,
     ) {
         (self.wake, self.steps_put_off) = (Time::MAX, 0);
         if self.working {
@@ -138,9 +138,9 @@ impl Applier {
             self.wake = self.retry_at;
             return;
         }
-        if self.state.is_none() && self.loading.is_none() && replica.rebuild_from() == Some(Identity::GENESIS)
+        if self.state.is_none() && self.loading.is_none() && replica.rebuild_from() == Some(EntryId::GENESIS)
         {
-            self.adopt(State::new(Store::default(), Identity::GENESIS));
+            self.adopt(State::new(Store::default(), EntryId::GENESIS));
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
@@ -152,7 +152,7 @@ impl Applier {
             self.loaded = follows;
             replica.set_loaded(follows);
         }
-        if let Some(state) = self.state.as_ref().filter(|state| state.at != Identity::GENESIS)
+        if let Some(state) = self.state.as_ref().filter(|state| state.at != EntryId::GENESIS)
             && replica.wants_checkpoint()
         {
             if now >= self.offer_at {
@@ -169,11 +169,11 @@ impl Applier {
         config: &Config,
         replica: &mut Replica,
         out: &mut Outbox,
-        mut known: impl FnMut(Identity) -> Option<Effects>,
+        mut known: impl FnMut(EntryId) -> Option<Effects>,
     ) -> bool {
         let Some(state) = &mut self.state else { return false };
         let (commit, mut duties) = (replica.commit(), Duties::default());
-        let enough = state.at.end + SLICES_PER_STEP * config.slice_bytes;
+        let enough = state.at.end + SLICES_PER_STEP * config.io_unit_bytes;
         let (mut follows, mut failure) = (true, None);
         while follows && state.at.index < commit.index && state.at.end < enough {
             let Some(batch) = replica.recent(state.at) else {
@@ -216,7 +216,7 @@ impl Applier {
             // This node may be elected, but no election happens before the repairs that make a quorum.
             None => Priority::Quorum { lacking_bytes: u64::MAX },
         };
-        let slice = config.slice_bytes;
+        let slice = config.io_unit_bytes;
         if let Some(state) = self.state.clone().filter(|state| replica.holds_after(state.at)) {
             let commit = replica.commit();
             out.spawn("replay", priority, move |pace| {
@@ -239,7 +239,7 @@ impl Applier {
         replica: &Replica,
         out: &mut Outbox,
     ) -> Option<Box<Loading>> {
-        let at = replica.rebuild_from().filter(|&at| at != Identity::GENESIS)?;
+        let at = replica.rebuild_from().filter(|&at| at != EntryId::GENESIS)?;
         if self.state.as_ref().is_some_and(|state| state.at.index >= at.index) {
             return None;
         }
@@ -298,7 +298,7 @@ impl Applier {
     }
 }
 
-fn write_checkpoint(store: &Store, at: Identity, config: &Config, replica: &mut Replica) {
+fn write_checkpoint(store: &Store, at: EntryId, config: &Config, replica: &mut Replica) {
     replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)), store.bytes());
 }
 
@@ -307,7 +307,7 @@ fn leads(config: &Config, replica: &Replica) -> bool {
 }
 
 /// Whether applying the rest of the committed log could replace too much of a snapshot of `store`, taken `at` an entry.
-fn would_keep_too_much(store: &Store, at: Identity, config: &Config, replica: &Replica) -> bool {
+fn would_keep_too_much(store: &Store, at: EntryId, config: &Config, replica: &Replica) -> bool {
     store.bytes().min(replica.commit().end.saturating_sub(at.end)) > config.old_version_bytes()
 }
 
@@ -338,7 +338,7 @@ impl Loading {
     }
 }
 
-fn replay(mut state: State, reader: &Reader, commit: Identity, slice: u64, pace: &mut dyn Pace) -> Progress {
+fn replay(mut state: State, reader: &Reader, commit: EntryId, slice: u64, pace: &mut dyn Pace) -> Progress {
     let (start, mut duties) = (state.at.end, Box::<Duties>::default());
     let mut run = || {
         while state.at.end < commit.end.min(start + SLICES_PER_JOB * slice) {

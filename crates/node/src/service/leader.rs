@@ -10,7 +10,7 @@ use super::order::Order;
 use super::post::{Answer, Ticket};
 use super::state::Fate;
 use crate::api::Error;
-use caulk_consensus::{Identity, Reign, Time};
+use caulk_consensus::{EntryId, LeaderId, Time};
 use caulk_kv::Effects;
 use std::collections::VecDeque;
 
@@ -25,18 +25,18 @@ pub(super) struct Leader {
 }
 
 struct Former {
-    reign: Reign,
+    leader_id: LeaderId,
     owed: VecDeque<Owed>,
     /// By then, whoever asked has given up.
     until: Time,
 }
 
 impl Leader {
-    pub fn handle_write(&mut self, ticket: Ticket, reign: Reign, order: Order, cx: &mut Context) {
+    pub fn handle_write(&mut self, ticket: Ticket, leader_id: LeaderId, order: Order, cx: &mut Context) {
         self.follow_reign(cx);
         match &mut self.office {
-            Some(office) if office.reign == reign => office.admit(ticket, order, cx),
-            _ if self.former.iter().any(|former| former.reign == reign) => {
+            Some(office) if office.leader_id == leader_id => office.admit(ticket, order, cx),
+            _ if self.former.iter().any(|former| former.leader_id == leader_id) => {
                 cx.post.answer(ticket, Answer::NotExecuted)
             }
             // An earlier process may have had another copy of this question.
@@ -54,12 +54,12 @@ impl Leader {
     pub fn finish_batch(&mut self, drafting: Drafting, cx: &mut Context) {
         self.follow_reign(cx);
         match &mut self.office {
-            Some(office) if office.reign == drafting.reign() => office.finish_batch(drafting, cx),
+            Some(office) if office.leader_id == drafting.leader_id() => office.finish_batch(drafting, cx),
             _ => drafting.abandon(cx),
         }
     }
 
-    pub fn take_effects(&mut self, entry: Identity) -> Option<Effects> {
+    pub fn take_effects(&mut self, entry: EntryId) -> Option<Effects> {
         self.office.as_mut()?.take_effects(entry)
     }
 
@@ -94,18 +94,19 @@ impl Leader {
     }
 
     fn follow_reign(&mut self, cx: &mut Context) {
-        let reign = cx.replica.leader().filter(|&(leader, _)| leader == cx.config.me).map(|(_, reign)| reign);
-        if reign != self.office.as_ref().map(|office| office.reign) {
+        let leader_id =
+            cx.replica.leader().filter(|&(leader, _)| leader == cx.config.me).map(|(_, leader_id)| leader_id);
+        if leader_id != self.office.as_ref().map(|office| office.leader_id) {
             self.step_down(cx);
-            self.office = reign.map(|reign| Office::new(reign, cx));
+            self.office = leader_id.map(|leader_id| Office::new(leader_id, cx));
         }
     }
 
     fn step_down(&mut self, cx: &mut Context) {
         if let Some(office) = self.office.take() {
-            let (reign, until) = (office.reign, cx.now + cx.config.request_timeout);
+            let (leader_id, until) = (office.leader_id, cx.now + cx.config.request_timeout);
             self.former.truncate(REIGNS_KEPT - 1);
-            self.former.push_front(Former { reign, owed: office.close(cx), until });
+            self.former.push_front(Former { leader_id, owed: office.close(cx), until });
         }
     }
 }
@@ -117,7 +118,7 @@ impl Former {
         }
         let Some(state) = cx.applier.state() else { return };
         while let Some(owed) = self.owed.pop_front() {
-            match state.fate(self.reign, owed.index) {
+            match state.fate(self.leader_id, owed.index) {
                 Fate::Committed => cx.post.answer(owed.ticket, Answer::Done(owed.result)),
                 Fate::Replaced => cx.post.answer(owed.ticket, Answer::NotExecuted),
                 Fate::Undecided => return self.owed.push_front(owed),

@@ -27,7 +27,7 @@ use crate::status::Status;
 use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult};
-use caulk_consensus::{Identity, Member, Time};
+use caulk_consensus::{EntryId, Member, Time};
 use caulk_kv::{Past, WatchRequest};
 use caulk_storage::ReadError;
 use leader::Leader;
@@ -188,7 +188,7 @@ impl Service {
     }
 
     /// The last entry applied to the state in memory.
-    pub fn applied(&mut self, replica: &mut Replica) -> Option<Identity> {
+    pub fn applied(&mut self, replica: &mut Replica) -> Option<EntryId> {
         self.follow_era(replica);
         self.applier.state().map(|state| state.at)
     }
@@ -249,8 +249,8 @@ impl Actors<'_> {
             Letter::Question { ticket, question: Question::Read(request), .. } => {
                 self.calls.admit(Caller::Peer(ticket), request, cx);
             }
-            Letter::Question { ticket, reign, question: Question::Write(order) } => {
-                self.leader.handle_write(ticket, reign, order, cx);
+            Letter::Question { ticket, leader_id, question: Question::Write(order) } => {
+                self.leader.handle_write(ticket, leader_id, order, cx);
             }
             Letter::Question { ticket, question: Question::Commit, .. } => {
                 self.leader.handle_commit_question(ticket, cx)

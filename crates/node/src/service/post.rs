@@ -10,7 +10,7 @@ use crate::api::{Error, Receipt, Reply, Request, Verdict};
 use crate::config::Config;
 use crate::replica::Replica;
 use bytes::Bytes;
-use caulk_consensus::{Index, Member, Members, PerMember, Reign, Time};
+use caulk_consensus::{Index, LeaderId, Member, Members, PerMember, Time};
 use caulk_kv as kv;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -70,7 +70,7 @@ impl From<Served> for Reply {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Letter {
-    Question { ticket: Ticket, reign: Reign, question: Question },
+    Question { ticket: Ticket, leader_id: LeaderId, question: Question },
     Answer { ticket: Ticket, answer: Answer },
 }
 
@@ -120,9 +120,15 @@ impl Post {
         Post { me, process, own: VecDeque::new(), outgoing, parcels_sent, seen: BTreeMap::new() }
     }
 
-    pub fn ask(&mut self, (leader, reign): (Member, Reign), number: u64, attempt: u32, question: Question) {
+    pub fn ask(
+        &mut self,
+        (leader, leader_id): (Member, LeaderId),
+        number: u64,
+        attempt: u32,
+        question: Question,
+    ) {
         let ticket = Ticket { member: self.me, process: self.process, number, attempt };
-        self.send(leader, Letter::Question { ticket, reign, question });
+        self.send(leader, Letter::Question { ticket, leader_id, question });
     }
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
@@ -185,7 +191,7 @@ impl Post {
                         let answer = Answer::Done(Err(Error::TooLargeToForward));
                         encode(&Letter::Answer { ticket, answer }, &mut parcel);
                     }
-                    if parcel.len() as u64 >= config.slice_bytes {
+                    if parcel.len() as u64 >= config.io_unit_bytes {
                         break;
                     }
                 }

@@ -1,6 +1,6 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
-use caulk_consensus::{Identity, Index, Reign};
+use caulk_consensus::{EntryId, Index, LeaderId};
 use caulk_kv::{Change, Effects, Malformed, Store};
 use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
@@ -12,18 +12,18 @@ const REIGNS_KEPT: usize = 16;
 pub(super) struct State {
     pub store: Store,
     /// The last entry applied.
-    pub at: Identity,
+    pub at: EntryId,
     /// No record of the log service lies after this entry.
     pub last_record: Index,
     /// The last committed entry of each recent reign.
-    reign_ends: VecDeque<Identity>,
+    reign_ends: VecDeque<EntryId>,
 }
 
 /// What applying some entries leaves for the replica to do. Only the newest of each matters.
 #[derive(Default)]
 pub(super) struct Duties {
-    pub checkpoint: Option<(Identity, Store)>,
-    pub trim: Option<Identity>,
+    pub checkpoint: Option<(EntryId, Store)>,
+    pub trim: Option<EntryId>,
 }
 
 /// What became of an entry that this node proposed.
@@ -36,7 +36,7 @@ pub(super) enum Fate {
 }
 
 impl State {
-    pub fn new(store: Store, at: Identity) -> State {
+    pub fn new(store: Store, at: EntryId) -> State {
         State { store, at, last_record: at.index, reign_ends: VecDeque::new() }
     }
 
@@ -45,10 +45,10 @@ impl State {
     pub fn apply_all(
         &mut self,
         entries: impl Iterator<Item = Entry>,
-        mut known: impl FnMut(Identity) -> Option<Effects>,
+        mut known: impl FnMut(EntryId) -> Option<Effects>,
         duties: &mut Duties,
         mut observe: impl FnMut(Change),
-    ) -> Result<(), Identity> {
+    ) -> Result<(), EntryId> {
         let mut decoded = entries.map(|entry| {
             let effects = match &entry.content {
                 Content::Data(payload) => known(entry.identity).or_else(|| Effects::decode(payload).ok()),
@@ -96,7 +96,7 @@ impl State {
                 }
             }
         }
-        if entry.identity.reign != self.at.reign {
+        if entry.identity.leader_id != self.at.leader_id {
             self.reign_ends.truncate(REIGNS_KEPT - 1);
             self.reign_ends.push_front(self.at);
         }
@@ -105,11 +105,11 @@ impl State {
     }
 
     /// Stays `Undecided` for ever if the state has jumped over the end of that reign.
-    pub fn fate(&self, reign: Reign, index: Index) -> Fate {
-        match self.reign_ends.iter().find(|end| end.reign == reign) {
+    pub fn fate(&self, leader_id: LeaderId, index: Index) -> Fate {
+        match self.reign_ends.iter().find(|end| end.leader_id == leader_id) {
             Some(end) if index <= end.index => Fate::Committed,
             Some(_) => Fate::Replaced,
-            None if self.at.reign == reign && index <= self.at.index => Fate::Committed,
+            None if self.at.leader_id == leader_id && index <= self.at.index => Fate::Committed,
             None => Fate::Undecided,
         }
     }

@@ -44,7 +44,7 @@ pub(super) struct CaughtUp {
 impl Watches {
     pub fn new(config: &Config) -> Watches {
         Watches {
-            watchers: Watchers::new(SLICES_PER_STREAM * config.slice_bytes),
+            watchers: Watchers::new(SLICES_PER_STREAM * config.io_unit_bytes),
             deferred: VecDeque::new(),
             reading: false,
             versions: None,

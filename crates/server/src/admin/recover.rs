@@ -76,14 +76,14 @@ impl Inquiry {
             self.plan = self.plan.revise(&statements, true)?;
             let Some(step) = self.plan.next_step() else { return Ok(true) };
             if !retry.again().await {
-                let end = self.plan.salvage.ruling.chain.end();
+                let end = self.plan.salvage.forced_recovery.chain.end();
                 self.plan = self.plan.revise(&statements, false)?;
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(
                     is_ready,
                     "the members are still reading their checkpoints, or waiting out --fsync-window, and need a longer --timeout"
                 );
-                return Ok(self.plan.salvage.ruling.chain.end() == end);
+                return Ok(self.plan.salvage.forced_recovery.chain.end() == end);
             }
             statements = self.tell_all(&step, timeout).await?;
         }

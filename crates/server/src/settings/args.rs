@@ -81,7 +81,7 @@ pub struct StorageArgs {
     pub pin_bytes: u64,
     /// The unit in which the log is fetched and scrubbed
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1MiB")]
-    pub slice_bytes: u64,
+    pub io_unit_bytes: u64,
     /// How much of the log is read before this member may vote
     #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
     pub verify_on_start: VerifyOnStart,

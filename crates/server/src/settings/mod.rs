@@ -57,7 +57,7 @@ impl ServeArgs {
         );
         ensure!(!tuning.request_timeout.is_zero(), "--request-timeout must not be zero");
         ensure!(tuning.max_request_bytes <= 256 << 20, "--max-request-bytes must be at most 256MiB");
-        for (flag, bytes) in [("segment", storage.segment_bytes), ("slice", storage.slice_bytes)] {
+        for (flag, bytes) in [("segment", storage.segment_bytes), ("slice", storage.io_unit_bytes)] {
             ensure!((16_000..=1 << 30).contains(&bytes), "--{flag}-bytes must be between 16KB and 1GiB");
         }
         Ok(Config {
@@ -70,7 +70,7 @@ impl ServeArgs {
             segment_bytes: storage.segment_bytes,
             retain_bytes: storage.retain_bytes,
             pin_bytes: storage.pin_bytes,
-            slice_bytes: storage.slice_bytes.next_multiple_of(4096),
+            io_unit_bytes: storage.io_unit_bytes.next_multiple_of(4096),
             verify_on_start: storage.verify_on_start,
             max_txn_ops: tuning.max_txn_ops,
             // etcd's floor.

@@ -3,13 +3,15 @@
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
-use crate::memo::MemoFile;
-use crate::metadata::{self, COPIES, Copy, Metadata};
+use crate::memo::StoredMemo;
+use crate::metadata::{self, COPIES, Copy, MetadataFile};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{self, Segments, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, Memory};
-use caulk_consensus::{Checkpoint, Found, Index, Offset, Pieces, Record, Remembered, Rng, Run, Stage};
+use caulk_consensus::{
+    Checkpoint, ChunkSet, EntryRange, Found, Index, MemoMatch, Metadata, Offset, Rng, Stage,
+};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -26,9 +28,9 @@ pub enum OpenError {
 pub struct Boot {
     pub storage: Storage,
     pub found: Found,
-    pub remembered: Remembered,
+    pub remembered: MemoMatch,
     /// Entries that the metadata listed, and that are not intact.
-    pub damage: Vec<Run>,
+    pub damage: Vec<EntryRange>,
     /// Copies of the metadata and stretches of padding that were bad, and need no peer to mend.
     pub blemishes: usize,
     pub bytes_read: u64,
@@ -48,7 +50,7 @@ impl Storage {
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
         let files = disk.list().map_err(Failure::Write)?;
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
-        let memo = MemoFile::load(memory, &settings.member);
+        let memo = StoredMemo::load(memory, &settings.member);
         let (cluster, copies) = identify(&files, copies, &settings.member)?;
         let mut lists = copies.iter().map(|copy| &copy.metadata.members);
         if let Some(members) = lists.find(|&members| !members.is_empty() && *members != settings.members) {
@@ -71,7 +73,7 @@ impl Storage {
         seed: u64,
         files: &[(String, u64)],
         copies: Vec<Copy>,
-        memo: Option<MemoFile>,
+        memo: Option<StoredMemo>,
     ) -> Result<Boot, Failure> {
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         let newest = newest(&copies);
@@ -83,12 +85,12 @@ impl Storage {
         // A copy has its original's run id.
         let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run));
         let memo = memo.filter(|memo| !memo.revoked);
-        let remembered = memo.map_or(Remembered::Nothing, |memo| memo.about(last_run));
+        let remembered = memo.map_or(MemoMatch::Nothing, |memo| memo.about(last_run));
         let record = newest.map(|copy| &copy.metadata.record);
 
         let mut storage = Storage::new(segments.clone(), memory, settings, seed, files, &copies, moved);
         storage.memo_file.previous_run =
-            last_run.filter(|_| !matches!(remembered, Remembered::AnotherDisk(_)));
+            last_run.filter(|_| !matches!(remembered, MemoMatch::AnotherDisk(_)));
         // A copy that is left alone may be the one that rested through the last elections.
         let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
             || record.is_some_and(|record| record.term_may_be_old);
@@ -112,7 +114,7 @@ impl Storage {
             moved,
             term_may_be_old,
             holdings: scan.holdings,
-            leftovers: scan.leftovers,
+            unchained: scan.unchained,
             head,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,
@@ -146,7 +148,7 @@ impl Storage {
     ) -> Storage {
         let (disk, cluster, mut rng) = (segments.disk.clone(), segments.cluster, Rng::new(seed));
         let (run, member) = (rng.draw(), settings.member.clone());
-        let metadata = Metadata {
+        let metadata = MetadataFile {
             cluster,
             member: member.clone(),
             members: settings.members.clone(),
@@ -154,14 +156,14 @@ impl Storage {
             run,
             machine: memory.machine(),
             origin: Default::default(),
-            record: Record::founding(&[]),
+            record: Metadata::founding(&[]),
         };
         let names = files.iter().map(|(name, _)| name.clone());
         Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
             metadata: metadata::Writer::new(metadata, copies, moved, settings.may_lie),
             checkpoints: Checkpoints::new(disk, cluster),
-            memo_file: MemoFile {
+            memo_file: StoredMemo {
                 cluster,
                 member,
                 run,
@@ -190,12 +192,12 @@ impl Storage {
         &mut self,
         segments: &Segments,
         files: &[(String, u64)],
-        record: Option<&Record>,
+        record: Option<&Metadata>,
         term_may_be_old: bool,
     ) -> Result<Scan, Failure> {
         self.log.replay_journal()?;
         self.restore_lengths(files)?;
-        let slice = self.settings.slice_bytes;
+        let slice = self.settings.io_unit_bytes;
         let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
         let depth = match self.settings.effort {
             // With no mark the tail begins after the last entry found, and what it shows is saved for good.
@@ -203,10 +205,10 @@ impl Storage {
             Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };
-        let term = record.filter(|_| !term_may_be_old).map(|record| record.promises.term);
+        let term = record.filter(|_| !term_may_be_old).map(|record| record.hard_state.term);
         let scan = scan::scan(segments, record, term, files, depth);
         self.log.found_written_to(scan.written_to);
-        let mut unlisted = scan.unlisted.iter().chain(scan.leftovers.runs());
+        let mut unlisted = scan.unlisted.iter().chain(scan.unchained.ranges());
         unlisted.try_for_each(|run| self.log.distrust(run.span()))?;
         self.restore_padding(&scan.findings)?;
         self.log.sync()?;
@@ -249,7 +251,7 @@ impl Storage {
         found.extend(
             unreadable
                 .iter()
-                .map(|listed| Checkpoint { at: listed.at, stage: Stage::Lacking(Pieces::all()) }),
+                .map(|listed| Checkpoint { at: listed.at, stage: Stage::Lacking(ChunkSet::all()) }),
         );
         found.sort_by_key(|checkpoint| checkpoint.at.end);
         (found, unnamed)
@@ -259,7 +261,7 @@ impl Storage {
         let Some(lacking) = known.lacking().filter(|_| self.settings.effort != Effort::Quick) else {
             return known.clone();
         };
-        let mut bad = Pieces::default();
+        let mut bad = ChunkSet::default();
         if lacking.contains(0) {
             bad = self.checkpoints.verify(known.at, 0, u64::MAX, &mut |_| {}).0;
         } else {

@@ -3,26 +3,30 @@
 use super::Storage;
 use crate::failure::Failure;
 use crate::scan::{self, Findings};
-use caulk_consensus::{Holdings, Leftovers, Offset, Run};
+use caulk_consensus::{EntryRange, Holdings, Offset, Unchained};
 use std::ops::Range;
 
 impl Storage {
     /// Looks again at a suspect part of the log, with no write under way. Mends its padding, and returns the
     /// entries that need a peer, and whether any padding was bad.
-    pub fn examine(&mut self, holdings: &Holdings, span: Range<Offset>) -> Result<(Vec<Run>, bool), Failure> {
+    pub fn examine(
+        &mut self,
+        holdings: &Holdings,
+        span: Range<Offset>,
+    ) -> Result<(Vec<EntryRange>, bool), Failure> {
         self.log.relist()?;
-        let findings = self.check(holdings.runs(), span);
+        let findings = self.check(holdings.ranges(), span);
         self.restore_padding(&findings)?;
         self.log.sync()?;
         Ok((findings.holes, !findings.smudges.is_empty()))
     }
 
     /// As `examine`, but what lies in a leftover's padding is another entry, and stays.
-    pub fn examine_leftovers(&self, leftovers: &Leftovers, span: Range<Offset>) -> Vec<Run> {
-        self.check(leftovers.runs(), span).holes
+    pub fn examine_leftovers(&self, unchained: &Unchained, span: Range<Offset>) -> Vec<EntryRange> {
+        self.check(unchained.ranges(), span).holes
     }
 
-    pub(super) fn check(&self, runs: &[Run], span: Range<Offset>) -> Findings {
+    pub(super) fn check(&self, runs: &[EntryRange], span: Range<Offset>) -> Findings {
         let mut findings = Findings::default();
         runs.iter().for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
         findings

@@ -8,12 +8,12 @@ pub use boot::{Boot, OpenError};
 
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
-use crate::memo::MemoFile;
+use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::segments::Spare;
 use crate::writer::Writer;
 use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Reader, aside};
-use caulk_consensus::{Head, Holdings, Identity, Offset, Reign, Write};
+use caulk_consensus::{AckBound, EntryId, Holdings, LeaderId, Offset, Write};
 use std::ops::Range;
 
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct Settings {
     pub members: Vec<String>,
     pub segment_bytes: u64,
     /// The newest eight slices are verified at boot.
-    pub slice_bytes: u64,
+    pub io_unit_bytes: u64,
     /// The disk may forget its last writes.
     pub may_lie: bool,
     pub effort: Effort,
@@ -44,7 +44,7 @@ pub struct Storage {
     log: Writer,
     metadata: metadata::Writer,
     checkpoints: Checkpoints,
-    memo_file: MemoFile,
+    memo_file: StoredMemo,
     deletable_to: Offset,
     /// Files that are out of use, for someone with time to remove.
     condemned: Vec<String>,
@@ -57,7 +57,7 @@ impl Storage {
     }
 
     /// By what was last left in the machine's memory. Nothing past it has been acknowledged.
-    pub fn remembered_head(&self) -> Option<Head> {
+    pub fn remembered_head(&self) -> Option<AckBound> {
         self.memo_file.head()
     }
 
@@ -65,8 +65,14 @@ impl Storage {
         self.bytes_set_aside
     }
 
-    pub fn draft(&self, after: Identity, reign: Reign) -> Draft {
-        Draft::new(self.cluster(), self.log.segments.block_bytes(), self.settings.segment_bytes, after, reign)
+    pub fn draft(&self, after: EntryId, leader_id: LeaderId) -> Draft {
+        Draft::new(
+            self.cluster(),
+            self.log.segments.block_bytes(),
+            self.settings.segment_bytes,
+            after,
+            leader_id,
+        )
     }
 
     pub fn reader(&self, holdings: &Holdings) -> Reader {
@@ -78,7 +84,7 @@ impl Storage {
         &self.checkpoints
     }
 
-    pub fn has_checkpoint_file(&self, at: Identity) -> bool {
+    pub fn has_checkpoint_file(&self, at: EntryId) -> bool {
         self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
     }
 
@@ -130,12 +136,12 @@ impl Storage {
     pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
         let disk = self.log.segments.disk.clone();
         match write {
-            Write::Put(batch) => self.log.put(batch.run.after.end, batch.bytes)?,
+            Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
             Write::SetAside(strays) if strays.is_empty() => {}
             Write::SetAside(strays) => {
                 self.log.sync()?;
                 // Nobody is owed them, so a disk too full to keep them is no reason to stop.
-                match aside::set_aside(&self.log.segments, &strays, 8 * self.settings.slice_bytes) {
+                match aside::set_aside(&self.log.segments, &strays, 8 * self.settings.io_unit_bytes) {
                     Ok(kept) => self.bytes_set_aside += kept,
                     Err(Failure::Write(_)) => {}
                     Err(failure @ Failure::Sync(_)) => return Err(failure),
@@ -154,7 +160,7 @@ impl Storage {
             }
             Write::Save(record) => {
                 self.log.sync()?;
-                let head = record.head.filter(|_| record.refilling != Head::default());
+                let head = record.head.filter(|_| record.refilling != AckBound::default());
                 self.log.unacknowledged_from = head.map_or(Offset::MAX, |head| head.end);
                 self.metadata.save(&*disk, *record)?;
                 if self.memo_file.previous_run.take().is_some() {
@@ -209,7 +215,7 @@ impl Storage {
 /// R6: a failed sync is as bad as a power loss, so the memo must not vouch for the disk.
 fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory, member: &str) -> Failure {
     if let Failure::Sync(_) = failure {
-        MemoFile::revoke(memory, member)
+        StoredMemo::revoke(memory, member)
             .expect("a memo that cannot be deleted would vouch for a failed disk");
     }
     failure

@@ -5,7 +5,7 @@ use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, open, reopen, settings};
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
 use crate::{Disk, Effort, OpenError, Settings, Storage, verify};
-use caulk_consensus::{Batch, Head, Identity, Remembered, Remembrance, Run, Trios, Write};
+use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, MemoMatch, Trios, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 /// A log of so many segments, with its mark at its end.
 fn filled(segments: u64) -> Node {
     let mut node = Node::new();
-    while node.append(&[900]).run.last.end < segments * SEGMENT {}
+    while node.append(&[900]).range.last.end < segments * SEGMENT {}
     node.save();
     node
 }
@@ -30,7 +30,7 @@ fn a_quick_boot_reads_little_and_still_finds_a_missing_and_a_short_segment() {
     node.disk.remove(&node.segment(3 * SEGMENT)).unwrap();
     node.disk.change(&node.segment(7 * SEGMENT), Vec::clear);
     let boot = open(node.disk.clone(), Settings { effort: Effort::Quick, ..settings() }).unwrap();
-    let mut holes: Vec<_> = boot.damage.iter().map(Run::span).collect();
+    let mut holes: Vec<_> = boot.damage.iter().map(EntryRange::span).collect();
     holes.sort_by_key(|hole| hole.start);
     assert_eq!(holes, [3 * SEGMENT..4 * SEGMENT, 7 * SEGMENT..8 * SEGMENT]);
     assert!(boot.bytes_read < 25 * SEGMENT, "{} bytes", boot.bytes_read);
@@ -41,7 +41,7 @@ fn with_no_metadata_the_segments_speak_for_themselves_and_few_are_open_at_once()
     let node = filled(100);
     remove_metadata(&node.disk, None);
     let found = reopen(&node.disk).found;
-    let head = Head::of(node.record.to_mark.end());
+    let head = AckBound::of(node.record.synced_to.end());
     assert_eq!((found.record, &found.holdings, found.head), (None, &node.record.holdings, head));
     assert!(node.disk.state().most_open_files < 50);
 }
@@ -49,12 +49,12 @@ fn with_no_metadata_the_segments_speak_for_themselves_and_few_are_open_at_once()
 #[test]
 fn any_one_copy_of_the_metadata_has_a_new_permit() {
     let mut node = Node::new();
-    node.record.promises.permits = Trios::ALL;
+    node.record.hard_state.permits = Trios::ALL;
     node.save();
     for survivor in 0..COPIES {
         let disk = node.disk.copy();
         remove_metadata(&disk, Some(survivor));
-        assert_eq!(reopen(&disk).found.record.unwrap().promises.permits, Trios::ALL);
+        assert_eq!(reopen(&disk).found.record.unwrap().hard_state.permits, Trios::ALL);
     }
 }
 
@@ -63,7 +63,7 @@ fn a_torn_save_leaves_the_old_metadata_or_the_new() {
     for writes in 0..COPIES - 1 {
         let mut node = filled(1);
         let old = node.record.clone();
-        node.record.commit = old.to_mark.end();
+        node.record.commit = old.synced_to.end();
         node.disk.state().tears_after = Some(writes);
         assert!(node.write(Write::Save(Box::new(node.record.clone()))).is_err());
         assert!([old, node.record].contains(&reopen(&node.disk).found.record.unwrap()));
@@ -82,28 +82,28 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
         }
         boot.remembered
     };
-    assert!(matches!(start(&node.disk, 2), Remembered::Nothing));
-    assert!(matches!(start(&node.disk, 3), Remembered::ThisDisk(_)));
-    assert!(matches!(start(&backup, 4), Remembered::AnotherDisk(_)));
+    assert!(matches!(start(&node.disk, 2), MemoMatch::Nothing));
+    assert!(matches!(start(&node.disk, 3), MemoMatch::ThisDisk(_)));
+    assert!(matches!(start(&backup, 4), MemoMatch::AnotherDisk(_)));
 }
 
 #[test]
 fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
     let mut node = filled(1);
-    let end = node.record.to_mark.end();
-    let kept = Remembrance { head: Some(Head::of(end)), ..Remembrance::default() };
+    let end = node.record.synced_to.end();
+    let kept = MemoFile { head: Some(AckBound::of(end)), ..MemoFile::default() };
     node.write(Write::Remember(Box::new(kept))).unwrap();
     node.harm(end.end..end.end + BLOCK, |bytes| bytes.fill(0));
     let crashed = Storage::open(Arc::new(node.disk.clone()), &mut node.memory, settings(), 2, None);
-    assert_eq!(crashed.unwrap().unwrap().found.head, Head::of(end));
-    assert!(reopen(&node.disk).found.head > Head::of(end));
+    assert_eq!(crashed.unwrap().unwrap().found.head, AckBound::of(end));
+    assert!(reopen(&node.disk).found.head > AckBound::of(end));
 }
 
 #[test]
 fn a_head_that_was_left_bounds_a_node_that_has_recovered_but_not_yet_written_its_memo() {
     let mut node = filled(1);
-    let head = Some(Head::of(node.record.to_mark.end()));
-    node.write(Write::Remember(Box::new(Remembrance { head, ..Remembrance::default() }))).unwrap();
+    let head = Some(AckBound::of(node.record.synced_to.end()));
+    node.write(Write::Remember(Box::new(MemoFile { head, ..MemoFile::default() }))).unwrap();
     assert_eq!(node.storage.remembered_head(), head);
 }
 
@@ -122,7 +122,7 @@ fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows
 #[test]
 fn a_failed_sync_of_entries_that_are_set_aside_is_a_failed_sync() {
     let mut node = filled(1);
-    let strays = node.record.holdings.runs().to_vec();
+    let strays = node.record.holdings.ranges().to_vec();
     node.disk.state().syncs_fail = true;
     assert!(matches!(node.write(Write::SetAside(strays)), Err(crate::Failure::Sync(_))));
 }
@@ -157,7 +157,7 @@ enum Harm {
 }
 
 fn do_harm(node: &Node, (harm, place, words): (Harm, Pick, u64)) {
-    let start = place.index(node.record.to_mark.end().end as usize / 8) as u64 * 8;
+    let start = place.index(node.record.synced_to.end().end as usize / 8) as u64 * 8;
     let segments = node.segments();
     let Some(segment) = segments.at(start) else { return };
     let (name, at) = (segments.name(&segment), (start - segment.start) as usize);
@@ -176,17 +176,17 @@ fn do_harm(node: &Node, (harm, place, words): (Harm, Pick, u64)) {
 }
 
 /// The entries whose header or payload differs from what was written.
-fn changed(node: &Node, batches: &[Batch]) -> Vec<Run> {
+fn changed(node: &Node, batches: &[Batch]) -> Vec<EntryRange> {
     let mut log = Vec::new();
-    node.segments().read(0..node.record.to_mark.end().end, &mut log);
+    node.segments().read(0..node.record.synced_to.end().end, &mut log);
     let differs = |entry: &Batch| {
-        let start = entry.run.after.end;
+        let start = entry.range.after.end;
         let length = Header::read(CLUSTER, start, &entry.bytes).unwrap().padding_from();
         log[start as usize..][..length] != entry.bytes[..length]
     };
     let entries =
         batches.iter().flat_map(|batch| each(batch).into_iter().filter_map(|run| batch.within(&run)));
-    entries.filter(differs).map(|entry| entry.run).collect()
+    entries.filter(differs).map(|entry| entry.range).collect()
 }
 
 proptest! {
@@ -211,7 +211,7 @@ proptest! {
             }
         }
         harms.into_iter().for_each(|harm| do_harm(&node, harm));
-        let (holes, end) = (changed(&node, &batches), node.record.to_mark.end());
+        let (holes, end) = (changed(&node, &batches), node.record.synced_to.end());
         let settings = Settings { segment_bytes: segment_blocks * BLOCK, ..settings() };
         let boot = open(node.disk.clone(), settings).unwrap();
         assert_eq!(boot.found.holdings, node.holdings_without(&holes));
@@ -223,9 +223,9 @@ proptest! {
         }
         let found = reopen(&node.disk).found;
         assert_eq!(found.holdings, node.record.holdings);
-        assert!(found.head <= Head { term: REIGN.term, end: end.end });
-        let read = node.storage.reader(&found.holdings).batch(Identity::GENESIS, end.end, u64::MAX).unwrap();
-        assert!(read.run.last == end && verify(CLUSTER, &read));
+        assert!(found.head <= AckBound { term: REIGN.term, end: end.end });
+        let read = node.storage.reader(&found.holdings).batch(EntryId::GENESIS, end.end, u64::MAX).unwrap();
+        assert!(read.range.last == end && verify(CLUSTER, &read));
     }
 }
 

@@ -66,7 +66,8 @@ fn removing_a_large_file_leaves_its_other_names_whole() {
 fn a_log_outlasts_a_restart_and_a_copy_of_it_is_known_for_one() {
     let (original, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let start = |folder: &tempfile::TempDir| {
-        let settings = Settings { segment_bytes: 4 * BLOCK as u64, slice_bytes: BLOCK as u64, ..settings() };
+        let settings =
+            Settings { segment_bytes: 4 * BLOCK as u64, io_unit_bytes: BLOCK as u64, ..settings() };
         open(Directory::open(folder.path()).unwrap(), settings).unwrap()
     };
     let mut node = Node::found((), start(&original).storage);

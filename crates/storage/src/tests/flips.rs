@@ -4,7 +4,7 @@ use super::{BLOCK, CLUSTER, Node, each, reopen};
 use crate::entry::Header;
 use crate::envelope::{self, Purpose};
 use crate::{ClusterId, checkpoint, inspect, verify};
-use caulk_consensus::{Batch, Run};
+use caulk_consensus::{Batch, EntryRange};
 use std::sync::Arc;
 
 /// `bytes` with each bit flipped in turn, and where that was.
@@ -31,7 +31,7 @@ fn a_batch_is_refused_if_it_is_short_or_of_another_run_or_cluster() {
     for length in 0..batch.bytes.len() {
         assert!(!verify(CLUSTER, &Batch { bytes: batch.bytes.slice(..length), ..batch }));
     }
-    assert!(each(&batch).into_iter().all(|run| !verify(CLUSTER, &Batch { run, ..batch.clone() })));
+    assert!(each(&batch).into_iter().all(|run| !verify(CLUSTER, &Batch { range: run, ..batch.clone() })));
     assert!(!verify(ClusterId(CLUSTER.0 ^ 1), &batch));
 }
 
@@ -44,7 +44,8 @@ fn a_flipped_bit_on_disk_costs_just_its_entry_and_in_padding_nothing() {
         let entry = each(&batch).into_iter().find(|run| run.span().contains(&(byte as u64))).unwrap();
         let start = entry.after.end as usize;
         let header = Header::read(CLUSTER, entry.after.end, &batch.bytes[start..]).unwrap();
-        let holes: Vec<Run> = (byte < start + header.padding_from()).then_some(entry).into_iter().collect();
+        let holes: Vec<EntryRange> =
+            (byte < start + header.padding_from()).then_some(entry).into_iter().collect();
 
         let disk = node.disk.copy();
         disk.change(&node.segment(0), |file| file[..flipped.len()].copy_from_slice(&flipped));
@@ -57,18 +58,21 @@ fn a_flipped_bit_on_disk_costs_just_its_entry_and_in_padding_nothing() {
 #[test]
 fn every_flipped_bit_of_an_envelope_is_noticed_and_so_is_another_purpose() {
     let open = envelope::open::<String>;
-    let sealed = envelope::seal(Purpose::Metadata { copy: 0 }, &"promise", BLOCK);
-    assert_eq!(open(Purpose::Metadata { copy: 0 }, &sealed).unwrap(), "promise");
-    assert_eq!((open(Purpose::Metadata { copy: 1 }, &sealed), open(Purpose::Memo, &sealed)), (None, None));
+    let sealed = envelope::seal(Purpose::MetadataFile { copy: 0 }, &"promise", BLOCK);
+    assert_eq!(open(Purpose::MetadataFile { copy: 0 }, &sealed).unwrap(), "promise");
+    assert_eq!(
+        (open(Purpose::MetadataFile { copy: 1 }, &sealed), open(Purpose::Memo, &sealed)),
+        (None, None)
+    );
     for (byte, flipped) in flips(&sealed) {
-        assert_eq!(open(Purpose::Metadata { copy: 0 }, &flipped), None, "byte {byte}");
+        assert_eq!(open(Purpose::MetadataFile { copy: 0 }, &flipped), None, "byte {byte}");
     }
 }
 
 #[test]
 fn a_flipped_bit_of_a_checkpoint_costs_just_its_piece() {
     let mut node = Node::new();
-    let at = node.append(&[]).run.last;
+    let at = node.append(&[]).range.last;
     node.checkpoint(at, &["one block", "", "each"]);
     let whole = node.disk.state().files[&checkpoint::name(at)].clone();
     for (byte, flipped) in flips(&whole) {
@@ -82,7 +86,7 @@ fn a_flipped_bit_of_a_checkpoint_costs_just_its_piece() {
 #[test]
 fn inspect_notices_a_change_to_any_byte_of_any_file() {
     let mut node = Node::new();
-    let at = node.append(&[13, 200]).run.last;
+    let at = node.append(&[13, 200]).range.last;
     node.checkpoint(at, &["state"]);
     node.save();
     assert_eq!(inspect(Arc::new(node.disk.clone())).unwrap().damage, [""; 0]);

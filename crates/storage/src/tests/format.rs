@@ -6,7 +6,7 @@
 use super::disk::TestDisk;
 use super::{Node, REIGN, each, reopen};
 use crate::{Content, entries};
-use caulk_consensus::{Checkpoint, Identity, Record, Seats, Stage, Trios};
+use caulk_consensus::{Checkpoint, EntryId, Metadata, Seats, Stage, Trios};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -18,14 +18,14 @@ fn sample() -> Node {
     let mut node = Node::new();
     let at = each(&node.append(&[3, 1500]))[1].last;
     node.checkpoint(at, &["first", "second"]);
-    let mut draft = node.storage.draft(node.record.to_mark.end(), REIGN);
+    let mut draft = node.storage.draft(node.record.synced_to.end(), REIGN);
     draft.push(&[b'x'; 400]);
     draft.push_trim(at);
     node.put(draft.finish());
     let checkpoints = vec![Checkpoint { at, stage: Stage::Aged }];
-    node.record = Record { trim: at, commit: at, checkpoints, ..node.record };
-    node.record.promises.permits = Trios::ALL;
-    node.record.promises.seats = Seats::founding(&["a", "b", "c"].map(String::from));
+    node.record = Metadata { trim: at, commit: at, checkpoints, ..node.record };
+    node.record.hard_state.permits = Trios::ALL;
+    node.record.hard_state.seats = Seats::founding(&["a", "b", "c"].map(String::from));
     node.save();
     node
 }
@@ -49,7 +49,7 @@ fn format_1_is_still_read() {
     let (boot, record) = (reopen(&TestDisk::with(fixture())), sample().record);
     assert_eq!((boot.found.record.as_ref(), boot.blemishes), (Some(&record), 0));
     let reader = boot.storage.reader(&boot.found.holdings);
-    let log = reader.batch(Identity::GENESIS, u64::MAX, u64::MAX).unwrap();
+    let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
     let words = entries(&log).map(|entry| match entry.content {
         Content::Data(payload) => payload.len().to_string(),
         other => format!("{other:?}"),

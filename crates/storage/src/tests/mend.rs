@@ -4,10 +4,10 @@ use super::{BLOCK, CLUSTER, Node, REIGN, each, reopen};
 use crate::envelope::{self, Purpose};
 use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
-use caulk_consensus::{Head, Identity, Reign, Run, Term, Write};
+use caulk_consensus::{AckBound, EntryId, EntryRange, LeaderId, Term, Write};
 
 /// A log with a hole that shares both its first and its last block, and the write that mends it.
-fn holed() -> (Node, Run, Write) {
+fn holed() -> (Node, EntryRange, Write) {
     let mut node = Node::new();
     let batch = node.append(&[30, 300, 10]);
     node.save();
@@ -17,7 +17,7 @@ fn holed() -> (Node, Run, Write) {
 }
 
 /// Tears each of the disk writes that `write` makes in turn. `hurt` are the only entries that it may cost.
-fn tear_everywhere(setup: impl Fn() -> (Node, Run, Write)) {
+fn tear_everywhere(setup: impl Fn() -> (Node, EntryRange, Write)) {
     for writes in 0.. {
         let (mut node, hurt, write) = setup();
         node.disk.state().tears_after = Some(writes);
@@ -47,7 +47,7 @@ fn a_torn_mend_harms_no_neighbour() {
 fn a_torn_cut_harms_no_entry_before_it() {
     tear_everywhere(|| {
         let (node, hole, _) = holed();
-        let cut = Run { after: hole.after, last: node.record.to_mark.end() };
+        let cut = EntryRange { after: hole.after, last: node.record.synced_to.end() };
         (node, cut, Write::Cut(cut.after.end))
     });
 }
@@ -117,7 +117,7 @@ fn an_append_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read()
 #[test]
 fn an_append_and_what_shows_through_its_padding_are_both_found() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut newer = node.storage.draft(Identity::GENESIS, Reign { term: Term(2), ..REIGN });
+    let mut newer = node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..REIGN });
     newer.push(&[]);
     let newer = newer.finish();
     node.write(Write::Put(newer.clone())).unwrap();
@@ -126,16 +126,16 @@ fn an_append_and_what_shows_through_its_padding_are_both_found() {
     node.write(Write::Put(older.within(&each(&older)[2]).unwrap())).unwrap();
     let both_are_found = |node: &Node| {
         let found = reopen(&node.disk).found;
-        assert_eq!(found.holdings.runs(), [each(&newer)[0], each(&older)[2]]);
-        assert_eq!(found.leftovers.runs(), [each(&newer)[1]]);
+        assert_eq!(found.holdings.ranges(), [each(&newer)[0], each(&older)[2]]);
+        assert_eq!(found.unchained.ranges(), [each(&newer)[1]]);
     };
     both_are_found(&node);
-    node.record.holdings.insert(newer.run);
+    node.record.holdings.insert(newer.range);
     node.save();
     both_are_found(&node);
 
     node.write(Write::Claim(vec![each(&newer)[1]])).unwrap();
-    assert_eq!(reopen(&node.disk).found.holdings.runs(), [newer.run]);
+    assert_eq!(reopen(&node.disk).found.holdings.ranges(), [newer.range]);
 }
 
 #[test]
@@ -145,13 +145,13 @@ fn what_is_cut_is_gone_and_the_fill_proves_the_new_end() {
     node.append(&[1500, 1500]);
     node.write(Write::Cut(kept.end)).unwrap();
     let found = reopen(&node.disk).found;
-    assert_eq!((found.holdings.bytes(), found.head), (kept.end, Head::of(kept)));
+    assert_eq!((found.holdings.bytes(), found.head), (kept.end, AckBound::of(kept)));
 }
 
 #[test]
 fn the_padding_of_a_stray_is_not_restored_over_what_a_repair_put_there() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut strays = node.storage.draft(Identity::GENESIS, Reign { nonce: 8, ..REIGN });
+    let mut strays = node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..REIGN });
     strays.push(&[]);
     let strays = strays.finish();
     node.write(Write::Put(strays.clone())).unwrap();
@@ -163,13 +163,13 @@ fn the_padding_of_a_stray_is_not_restored_over_what_a_repair_put_there() {
     node.write(Write::Put(target.within(&later).unwrap())).unwrap();
     node.record.holdings.insert(later);
     node.save();
-    assert_eq!(reopen(&node.disk).found.holdings.runs().last(), Some(&later));
+    assert_eq!(reopen(&node.disk).found.holdings.ranges().last(), Some(&later));
 }
 
 #[test]
 fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_same_file() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let (old, new) = (source.append(&[]).run.last, source.append(&[]).run.last);
+    let (old, new) = (source.append(&[]).range.last, source.append(&[]).range.last);
     node.checkpoint(old, &["same", "old"]);
     source.checkpoint(new, &["same", "new"]);
     let pieces: Vec<Bytes> = source.storage.checkpoints().read(new, 0..3).map(Result::unwrap).collect();

@@ -10,13 +10,13 @@ mod tail;
 
 use crate::segments::{Segments, parse_name};
 use crate::{Boot, ClusterId, Disk, Effort, Failure, OpenError, Settings, Storage, entries};
-use caulk_consensus::{Batch, Holdings, Identity, Offset, Record, Reign, Run, Term, Write};
+use caulk_consensus::{Batch, EntryId, EntryRange, Holdings, LeaderId, Metadata, Offset, Term, Write};
 use disk::{BLOCK, TestDisk, TestMemory};
 use std::ops::Range;
 use std::sync::Arc;
 
 const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef_fedc_ba98_7654_3210);
-const REIGN: Reign = Reign { term: Term(1), nonce: 7 };
+const REIGN: LeaderId = LeaderId { term: Term(1), nonce: 7 };
 const SEGMENT: u64 = 16 * BLOCK;
 
 fn settings() -> Settings {
@@ -24,7 +24,7 @@ fn settings() -> Settings {
         member: "n1".into(),
         members: ["n1", "n2", "n3"].map(String::from).into(),
         segment_bytes: SEGMENT,
-        slice_bytes: 2 * BLOCK,
+        io_unit_bytes: 2 * BLOCK,
         may_lie: true,
         effort: Effort::Full,
     }
@@ -46,13 +46,13 @@ struct Node<D = TestDisk> {
     storage: Storage,
     memory: TestMemory,
     /// What the next `save` writes.
-    record: Record,
+    record: Metadata,
 }
 
 impl<D> Node<D> {
     fn found(disk: D, storage: Storage) -> Node<D> {
-        let mut node = Node { disk, storage, memory: TestMemory::default(), record: Record::founding(&[]) };
-        node.record.promises.term = REIGN.term;
+        let mut node = Node { disk, storage, memory: TestMemory::default(), record: Metadata::founding(&[]) };
+        node.record.hard_state.term = REIGN.term;
         node.write(Write::Cut(0)).unwrap();
         node.save();
         node
@@ -65,7 +65,7 @@ impl<D> Node<D> {
 
     /// Writes a batch with payloads of these sizes. The first batch begins with the opening entry too.
     fn append(&mut self, sizes: &[usize]) -> Batch {
-        let mut draft = self.storage.draft(self.record.to_mark.end(), REIGN);
+        let mut draft = self.storage.draft(self.record.synced_to.end(), REIGN);
         for &size in sizes {
             draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
         }
@@ -74,8 +74,8 @@ impl<D> Node<D> {
 
     fn put(&mut self, batch: Batch) -> Batch {
         self.write(Write::Put(batch.clone())).unwrap();
-        self.record.to_mark.push(batch.run);
-        self.record.holdings.insert(batch.run);
+        self.record.synced_to.push(batch.range);
+        self.record.holdings.insert(batch.range);
         batch
     }
 
@@ -84,13 +84,13 @@ impl<D> Node<D> {
         self.write(Write::Save(Box::new(self.record.clone()))).unwrap();
     }
 
-    fn checkpoint(&mut self, at: Identity, chunks: &[&str]) {
+    fn checkpoint(&mut self, at: EntryId, chunks: &[&str]) {
         let chunks = chunks.iter().map(|chunk| chunk.as_bytes().to_vec());
         self.storage.checkpoints().write(at, "tmp-checkpoint", chunks, &mut |_| {}).unwrap();
     }
 
     /// The holdings, if these entries were gone.
-    fn holdings_without(&self, gone: &[Run]) -> Holdings {
+    fn holdings_without(&self, gone: &[EntryRange]) -> Holdings {
         let mut holdings = self.record.holdings.clone();
         gone.iter().for_each(|run| holdings.remove(run));
         holdings
@@ -133,6 +133,6 @@ impl Node {
 }
 
 /// Each entry of a batch, as a run of its own.
-fn each(batch: &Batch) -> Vec<Run> {
-    entries(batch).map(|entry| Run { after: entry.parent, last: entry.identity }).collect()
+fn each(batch: &Batch) -> Vec<EntryRange> {
+    entries(batch).map(|entry| EntryRange { after: entry.parent, last: entry.identity }).collect()
 }

@@ -4,12 +4,12 @@ use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, reopen};
 use crate::cursor::Cursor;
 use crate::tail::Row::{self, *};
 use crate::{Disk, Draft, HEADER_BYTES, metadata, tail};
-use caulk_consensus::{Head, Offset, Run, Term};
+use caulk_consensus::{AckBound, EntryRange, Offset, Term};
 
 const HEADER: u64 = HEADER_BYTES as u64;
 
 /// A log whose last batch lies beyond the mark, and that batch's two entries of a few blocks each.
-fn log() -> (Node, [Run; 2]) {
+fn log() -> (Node, [EntryRange; 2]) {
     let mut node = Node::new();
     node.append(&[10]);
     node.save();
@@ -19,39 +19,42 @@ fn log() -> (Node, [Run; 2]) {
 
 /// Checks the rows met after `mark`, and the head that a boot then finds.
 #[track_caller]
-fn assert_tail(node: &Node, mark: Offset, rows: &[Row], head: Head) {
-    assert_eq!(tail::read(&mut Cursor::new(&node.segments()), mark, REIGN.term, Head::default()).rows, rows);
+fn assert_tail(node: &Node, mark: Offset, rows: &[Row], head: AckBound) {
+    assert_eq!(
+        tail::read(&mut Cursor::new(&node.segments()), mark, REIGN.term, AckBound::default()).rows,
+        rows
+    );
     let boot = reopen(&node.disk);
-    let marked = Head::of(boot.found.record.unwrap().to_mark.end());
+    let marked = AckBound::of(boot.found.record.unwrap().synced_to.end());
     assert_eq!(boot.found.head.max(marked), head);
 }
 
 #[test]
 fn row_a_intact_entries_are_taken_in() {
     let (node, [first, last]) = log();
-    assert_tail(&node, first.after.end, &[Intact, Unwritten], Head::of(last.last));
+    assert_tail(&node, first.after.end, &[Intact, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
 fn row_b_a_flipped_bit_is_never_taken_for_a_tear() {
     let (node, [first, last]) = log();
     node.flip(last.after.end + HEADER);
-    assert_tail(&node, first.after.end, &[Intact, Corrupt, Unwritten], Head::of(last.last));
+    assert_tail(&node, first.after.end, &[Intact, Corrupt, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
 fn row_c_fill_in_a_payload_shows_that_it_was_never_finished() {
     let (node, [first, last]) = log();
     node.unwrite(last.last.end - BLOCK..last.last.end);
-    assert_tail(&node, first.after.end, &[Intact, TornPayload], Head::of(first.last));
+    assert_tail(&node, first.after.end, &[Intact, TornPayload], AckBound::of(first.last));
 }
 
 #[test]
 fn row_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
     let (node, [first, last]) = log();
     node.unwrite(first.after.end..first.after.end + BLOCK);
-    assert_tail(&node, first.after.end, &[Unwritten], Head::of(first.after));
-    assert_eq!(reopen(&node.disk).found.holdings.runs().last(), Some(&last), "it is still a copy");
+    assert_tail(&node, first.after.end, &[Unwritten], AckBound::of(first.after));
+    assert_eq!(reopen(&node.disk).found.holdings.ranges().last(), Some(&last), "it is still a copy");
 }
 
 #[test]
@@ -59,21 +62,21 @@ fn row_b_counts_beyond_a_write_that_the_disk_may_have_dropped() {
     let (node, [first, last]) = log();
     node.unwrite(first.after.end..first.after.end + BLOCK);
     node.flip(last.after.end + HEADER);
-    assert_tail(&node, first.after.end, &[Unwritten], Head::of(last.last));
+    assert_tail(&node, first.after.end, &[Unwritten], AckBound::of(last.last));
 }
 
 #[test]
 fn row_e_a_garbled_header_is_bounded_by_the_next() {
     let (node, [first, last]) = log();
     node.flip(first.after.end);
-    assert_tail(&node, first.after.end, &[Garbled, Intact, Unwritten], Head::of(last.last));
+    assert_tail(&node, first.after.end, &[Garbled, Intact, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
 fn row_e_a_zeroed_batch_is_bounded_by_the_fill_after_it() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
-    assert_tail(&node, first.after.end, &[Garbled, Unwritten], Head::of(last.last));
+    assert_tail(&node, first.after.end, &[Garbled, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
@@ -81,17 +84,17 @@ fn row_e_may_be_of_any_term_if_one_copy_of_the_metadata_is_all_that_is_left() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
     (1..metadata::COPIES).for_each(|copy| node.disk.change(&metadata::name(copy), Vec::clear));
-    assert_eq!(reopen(&node.disk).found.head, Head { end: last.last.end, ..Head::OPEN_ENDED });
+    assert_eq!(reopen(&node.disk).found.head, AckBound { end: last.last.end, ..AckBound::OPEN_ENDED });
 }
 
 #[test]
 fn row_e_is_of_no_lower_term_than_the_entry_before_it() {
     let (mut node, [_, last]) = log();
-    node.record.promises.term = Term(0);
+    node.record.hard_state.term = Term(0);
     node.save();
     let batch = node.append(&[300]);
-    node.harm(last.last.end..batch.run.last.end, |bytes| bytes.fill(0));
-    assert_eq!(reopen(&node.disk).found.head, Head::of(batch.run.last));
+    node.harm(last.last.end..batch.range.last.end, |bytes| bytes.fill(0));
+    assert_eq!(reopen(&node.disk).found.head, AckBound::of(batch.range.last));
 }
 
 #[test]
@@ -101,14 +104,14 @@ fn row_e_fill_from_another_place_proves_nothing() {
         let (batch, fill) = bytes.split_at_mut((last.last.end - first.after.end) as usize);
         batch.copy_from_slice(&fill[..batch.len()]);
     });
-    assert_tail(&node, first.after.end, &[Garbled, Unwritten], Head::of(last.last));
+    assert_tail(&node, first.after.end, &[Garbled, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
 fn row_f_a_file_that_ends_with_an_entry_may_have_gone_on() {
     let (node, [first, last]) = log();
     node.disk.change(&node.segment(0), |file| file.truncate(last.last.end as usize));
-    assert_tail(&node, first.after.end, &[Intact, Endless], Head::OPEN_ENDED);
+    assert_tail(&node, first.after.end, &[Intact, Endless], AckBound::OPEN_ENDED);
 }
 
 #[test]
@@ -116,7 +119,7 @@ fn row_f_mending_padding_does_not_make_up_a_missing_segment() {
     // A leader with larger segments can pad an entry into this node's next one.
     let mut node = Node::new();
     node.append(&[1000]);
-    let mut draft = Draft::new(CLUSTER, BLOCK, 3 * SEGMENT / 2, node.record.to_mark.end(), REIGN);
+    let mut draft = Draft::new(CLUSTER, BLOCK, 3 * SEGMENT / 2, node.record.synced_to.end(), REIGN);
     draft.push(&[b'x'; 2000]);
     let batch = draft.finish();
     node.put(batch.within(&each(&batch)[0]).unwrap());
@@ -125,7 +128,7 @@ fn row_f_mending_padding_does_not_make_up_a_missing_segment() {
 
     let mut boot = reopen(&node.disk);
     boot.storage.examine(&boot.found.holdings, 0..SEGMENT).unwrap();
-    assert_eq!(reopen(&node.disk).found.head, Head::OPEN_ENDED);
+    assert_eq!(reopen(&node.disk).found.head, AckBound::OPEN_ENDED);
 }
 
 #[test]
@@ -133,5 +136,5 @@ fn row_f_a_missing_last_segment_does_not_look_like_a_short_log() {
     let (mut node, [first, _]) = log();
     node.append(&[1500]);
     node.disk.remove(&node.segment(SEGMENT)).unwrap();
-    assert_tail(&node, first.after.end, &[Intact, Endless], Head::OPEN_ENDED);
+    assert_tail(&node, first.after.end, &[Intact, Endless], AckBound::OPEN_ENDED);
 }

@@ -6,18 +6,18 @@ mod replication;
 
 use super::{Consensus, Role};
 use crate::message::{Ack, Cargo, Fitness};
-use crate::{Batch, Event, Identity, Index, Member, Members, PerMember, Reign, Time};
+use crate::{Batch, EntryId, Event, Index, LeaderId, Member, Members, PerMember, Time};
 use progress::Progress;
 
 /// How much may be uncommitted, in slices.
 const BACKLOG_SLICES: u64 = 8;
 
 pub struct Leadership {
-    reign: Reign,
+    leader_id: LeaderId,
     since: Time,
     followers: PerMember<Progress>,
     /// How far this node's own log is synced.
-    synced: Identity,
+    synced: EntryId,
     /// The trio that it asks permits for, while no fourth node keeps up.
     trio: Option<Members>,
     trio_changes: u32,
@@ -45,8 +45,8 @@ struct Handover {
 }
 
 impl Leadership {
-    pub fn reign(&self) -> Reign {
-        self.reign
+    pub fn leader_id(&self) -> LeaderId {
+        self.leader_id
     }
 
     pub fn since(&self) -> Time {
@@ -76,7 +76,7 @@ impl Leadership {
     }
 
     /// The oldest entries that live followers still need.
-    pub fn needs(&self, alive: Members) -> impl Iterator<Item = Identity> {
+    pub fn needs(&self, alive: Members) -> impl Iterator<Item = EntryId> {
         alive.iter().map(|peer| self.followers[peer].sent)
     }
 }
@@ -84,12 +84,12 @@ impl Leadership {
 /// For the node.
 impl Consensus {
     /// The reign in which this node may add to its log now, if any.
-    pub fn may_propose(&self) -> Option<Reign> {
+    pub fn may_propose(&self) -> Option<LeaderId> {
         let leadership = self.leadership().filter(|leadership| leadership.handover.is_none())?;
         let backlog = self.log.end().end - self.log.commit().end;
-        let opened = self.log.end().reign == leadership.reign;
+        let opened = self.log.end().leader_id == leadership.leader_id;
         // A commit index that is merely not yet known must not keep the opening entry out.
-        (!opened || backlog < BACKLOG_SLICES * self.config.slice_bytes).then_some(leadership.reign)
+        (!opened || backlog < BACKLOG_SLICES * self.config.io_unit_bytes).then_some(leadership.leader_id)
     }
 
     /// Whether the protocol needs an entry, however empty: to open a reign, or to complete a move.
@@ -97,25 +97,25 @@ impl Consensus {
         self.leadership().is_some_and(|leadership| {
             let moving =
                 leadership.seats_open_at.is_none() && !self.seats.barred(self.config.peers()).is_empty();
-            moving || self.log.end().reign != leadership.reign
+            moving || self.log.end().leader_id != leadership.leader_id
         })
     }
 
     pub fn propose(&mut self, now: Time, batch: Batch) {
         self.now = now;
-        assert_eq!(Some(batch.run.reign()), self.may_propose());
+        assert_eq!(Some(batch.range.leader_id()), self.may_propose());
         let moving = !self.seats.barred(self.config.peers()).is_empty();
         if let Role::Leader(leadership) = &mut self.role
             && moving
         {
-            leadership.seats_open_at.get_or_insert(batch.run.last.index);
+            leadership.seats_open_at.get_or_insert(batch.range.last.index);
         }
         self.append(batch);
         self.config.peers().iter().for_each(|peer| self.replicate(peer));
     }
 
     /// Stops taking entries and asks `to`, or the fittest follower, to stand.
-    pub fn hand_over(&mut self, now: Time, to: Option<Member>) {
+    pub fn transfer_leadership(&mut self, now: Time, to: Option<Member>) {
         self.now = now;
         let to = to
             .filter(|&to| self.config.peers().contains(to))
@@ -145,10 +145,10 @@ impl Consensus {
             followers[peer] = Progress::new(end, now, voters.contains(peer) || voters.len() > 3);
         }
         self.role = Role::Leader(Box::new(Leadership {
-            reign: Reign { term: self.term, nonce: self.rng.draw() },
+            leader_id: LeaderId { term: self.term, nonce: self.rng.draw() },
             since: now,
             followers,
-            synced: Identity::GENESIS,
+            synced: EntryId::GENESIS,
             trio: trio.filter(|_| voters.len() == 3),
             trio_changes: 0,
             wide: None,
@@ -214,7 +214,7 @@ impl Consensus {
         self.choose_trio();
         let fitter = |&peer: &Member| self.leadership().is_some_and(|l| l.followers[peer].fitness > own);
         if let Some(peer) = self.fittest().filter(fitter).filter(|_| restless) {
-            self.hand_over(now, Some(peer));
+            self.transfer_leadership(now, Some(peer));
         }
     }
 

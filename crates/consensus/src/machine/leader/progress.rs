@@ -2,7 +2,7 @@
 
 use crate::message::{Ack, Fitness};
 use crate::stride::Stride;
-use crate::{Config, Identity, Offset, Time};
+use crate::{Config, EntryId, Offset, Time};
 use std::time::Duration;
 
 #[derive(Clone, Debug, Default)]
@@ -10,7 +10,7 @@ pub struct Progress {
     /// The follower's best reply of this round. Nothing else here counts towards a quorum.
     pub ack: Option<Ack>,
     /// The next append follows this entry.
-    pub sent: Identity,
+    pub sent: EntryId,
     /// Up to here nothing is in flight.
     pub landed: Offset,
     /// Counts rewinds, so that the other mismatches from the same gap are ignored.
@@ -37,7 +37,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(end: Identity, now: Time, voted: bool) -> Progress {
+    pub fn new(end: EntryId, now: Time, voted: bool) -> Progress {
         let heard_at = voted.then_some(now);
         Progress {
             sent: end,
@@ -70,7 +70,7 @@ impl Progress {
         }
         self.stride.count_step(now, config.election_timeout);
         self.reading = true;
-        self.stride.slices(config.slice_bytes) * config.slice_bytes
+        self.stride.slices(config.io_unit_bytes) * config.io_unit_bytes
     }
 
     pub fn acknowledged(&mut self, ack: Ack, leaders_end: Offset, now: Time) {
@@ -90,7 +90,7 @@ impl Progress {
         }
     }
 
-    pub fn rewind(&mut self, to: Identity, now: Time, pause: Duration) {
+    pub fn rewind(&mut self, to: EntryId, now: Time, pause: Duration) {
         // Only a heartbeat has gone out since the last rewind. Pausing for that could go on for ever.
         if self.sent == to {
             return;

@@ -5,7 +5,7 @@ use super::Leadership;
 use crate::machine::{Consensus, Role};
 use crate::message::Ack;
 use crate::permits::is_quorum;
-use crate::{Event, Identity, Member, Members};
+use crate::{EntryId, Event, Member, Members};
 
 impl Consensus {
     /// Starts to confirm that this node still leads. The ticket is confirmed once `confirmed` reaches it.
@@ -20,14 +20,15 @@ impl Consensus {
 
     /// A read needs any majority, and a commit of this reign to read at.
     pub fn confirmed(&self) -> u64 {
-        let leading = self.leadership().filter(|leadership| self.log.commit().reign == leadership.reign);
+        let leading =
+            self.leadership().filter(|leadership| self.log.commit().leader_id == leadership.leader_id);
         leading.map_or(0, |leadership| {
             self.majority_reaches(leadership.ticket, |ack| ack.ticket, |&ticket| ticket)
         })
     }
 
     /// A checkpoint that a majority has aged: the log may be trimmed up to it.
-    pub fn trimmable(&self) -> Option<Identity> {
+    pub fn trimmable(&self) -> Option<EntryId> {
         let reached = self.majority_reaches(self.aged_checkpoint(), |ack| ack.checkpoint, |at| at.end);
         Some(reached).filter(|at| self.leadership().is_some() && at.end > 0)
     }
@@ -42,7 +43,7 @@ impl Consensus {
             };
             let quorum = |members| is_quorum(&self.config, members, permit);
             let trio = leadership.trio.filter(|trio| trio.without(me).except(alive).is_empty());
-            self.log.commit().reign == leadership.reign
+            self.log.commit().leader_id == leadership.leader_id
                 && (quorum(alive.with(me)) || trio.is_some_and(quorum))
         })
     }
@@ -92,7 +93,7 @@ impl Consensus {
 
     /// Commits the newest entry of this reign that has a quorum.
     pub(super) fn count_acks(&mut self) {
-        let Some(&Leadership { reign, synced, trio, .. }) = self.leadership() else { return };
+        let Some(&Leadership { leader_id, synced, trio, .. }) = self.leadership() else { return };
         let own = (synced, self.use_permit(trio, synced.index));
         let (me, config) = (self.config.me, &self.config);
         let Role::Leader(leadership) = &mut self.role else { return };
@@ -103,7 +104,7 @@ impl Consensus {
 
         let (mut commit, mut wide) = (self.log.commit(), leadership.wide);
         for (entry, _) in
-            config.everyone().iter().filter_map(promise).filter(|(entry, _)| entry.reign == reign)
+            config.everyone().iter().filter_map(promise).filter(|(entry, _)| entry.leader_id == leader_id)
         {
             let holders =
                 config.everyone().filter(|m| promise(m).is_some_and(|(upto, _)| upto.end >= entry.end));

@@ -2,7 +2,7 @@
 
 use crate::machine::{Consensus, Role};
 use crate::message::{Ack, Append, Body, Cargo, Note, Request};
-use crate::{Batch, Chain, Identity, Member, Message, Task, Time};
+use crate::{Batch, Chain, EntryId, Member, Message, Task, Time};
 
 /// How much may be on its way to one follower, in slices.
 const WINDOW_SLICES: u64 = 4;
@@ -22,7 +22,9 @@ impl Consensus {
         let follower = &mut leadership.followers[peer];
         (follower.reading, follower.read_at) = (false, now);
         match batch {
-            Some(batch) if batch.run.after == follower.sent && self.log.chain().contains(batch.run.last) => {
+            Some(batch)
+                if batch.range.after == follower.sent && self.log.chain().contains(batch.range.last) =>
+            {
                 self.send_append(peer, Cargo::Entries(batch));
             }
             Some(_) => {}
@@ -33,18 +35,18 @@ impl Consensus {
 
     /// Sends `peer` what it lacks, as far as its window allows.
     pub(super) fn replicate(&mut self, peer: Member) {
-        let window = WINDOW_SLICES * self.config.slice_bytes;
+        let window = WINDOW_SLICES * self.config.io_unit_bytes;
         while let Some(leadership) = self.leadership() {
             let follower = &leadership.followers[peer];
             // However long a stride is, it counts as one slice here, so that the next can follow it.
             let beyond_a_slice =
-                (follower.stride.slices(self.config.slice_bytes) - 1) * self.config.slice_bytes;
+                (follower.stride.slices(self.config.io_unit_bytes) - 1) * self.config.io_unit_bytes;
             let (after, in_flight) = (follower.sent, follower.in_flight().saturating_sub(beyond_a_slice));
             if after == self.log.end() || in_flight >= window || self.now < follower.paused_until {
                 return;
             }
             // Memory may reach back to the very first entry, but a follower that shares none may have trimmed that.
-            let shares_none = after == Identity::GENESIS && self.log.chain().start() != after;
+            let shares_none = after == EntryId::GENESIS && self.log.chain().start() != after;
             if let Some(batch) = self.log.recent(after).filter(|_| !shares_none) {
                 self.send_append(peer, Cargo::Entries(batch));
                 continue;
@@ -80,12 +82,12 @@ impl Consensus {
         let (follower, commit) = (&mut leadership.followers[peer], self.log.commit());
         let after = follower.sent;
         if let Cargo::Entries(batch) = &cargo {
-            follower.sent = batch.run.last;
+            follower.sent = batch.range.last;
         }
         (follower.due, follower.sent_at, follower.commit_sent) = (false, self.now, commit.end);
         leadership.ticket_sent = true;
         let append = Append {
-            reign: leadership.reign,
+            leader_id: leadership.leader_id,
             after,
             cargo,
             commit,
@@ -125,7 +127,7 @@ impl Consensus {
         follower.heard_at = Some(self.now);
         if attempt == follower.attempt {
             // With nothing shared, the follower ends before this node's log begins, and will be sent a jump.
-            let shared = self.log.chain().shared(theirs).unwrap_or(Identity::GENESIS);
+            let shared = self.log.chain().shared(theirs).unwrap_or(EntryId::GENESIS);
             follower.rewind(shared, self.now, self.config.heartbeat_interval);
             self.replicate(from);
         }

@@ -3,7 +3,7 @@
 
 use crate::machine::Consensus;
 use crate::message::{Note, Offer, Pin};
-use crate::{Checkpoint, Event, Identity, Member, Pieces, Stage, Task, Term, Time, Want, Write};
+use crate::{Checkpoint, ChunkSet, EntryId, Event, FetchRequest, Member, Stage, Task, Term, Time, Write};
 use std::ops::Range;
 
 /// Unfinished checkpoints that are kept for their chunks, or mended at a time.
@@ -11,33 +11,33 @@ pub(super) const MAX_UNFINISHED: usize = 3;
 
 impl Consensus {
     /// A piece of a checkpoint is not intact on disk after all.
-    pub fn handle_bad_piece(&mut self, now: Time, at: Identity, piece: u32) {
+    pub fn handle_bad_chunk(&mut self, now: Time, at: EntryId, chunk: u32) {
         let mut lacking = match self.log.stage(at) {
             None => return,
-            Some(Stage::Lacking(lacking)) if lacking.contains(piece) => return,
+            Some(Stage::Lacking(lacking)) if lacking.contains(chunk) => return,
             Some(Stage::Lacking(lacking)) => lacking.clone(),
-            Some(_) => Pieces::default(),
+            Some(_) => ChunkSet::default(),
         };
-        lacking.insert(piece);
+        lacking.insert(chunk);
         self.handle_checkpoint(now, at, lacking);
     }
 
     /// Answers `Task::Verify`.
-    pub fn handle_verified(&mut self, now: Time, at: Identity, lacking: Pieces) {
+    pub fn handle_verified(&mut self, now: Time, at: EntryId, lacking: ChunkSet) {
         if self.log.stage(at) == Some(&Stage::Written) {
             self.handle_checkpoint(now, at, lacking);
         }
     }
 
     /// A checkpoint was written and read back, and `lacking` are its bad pieces.
-    pub fn handle_checkpoint(&mut self, now: Time, at: Identity, lacking: Pieces) {
+    pub fn handle_checkpoint(&mut self, now: Time, at: EntryId, lacking: ChunkSet) {
         self.now = now;
-        if self.ruling.as_ref().is_some_and(|ruling| !ruling.admits(at)) {
+        if self.forced_recovery.as_ref().is_some_and(|forced_recovery| !forced_recovery.admits(at)) {
             return self.delete_checkpoint(at);
         }
         let held_whole = matches!(self.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged));
         if !lacking.is_empty() {
-            self.out.tell(Event::CheckpointDamaged { at, pieces: lacking.count() });
+            self.out.tell(Event::CheckpointDamaged { at, chunks: lacking.count() });
             self.log.set_stage(at, Some(Stage::Lacking(lacking)));
             self.on_damage();
         } else if !held_whole {
@@ -51,13 +51,13 @@ impl Consensus {
 
     /// Answers `Task::Store` with the pieces that are now in place, or `None` if it failed. A manifest may
     /// bring many with it, from this node's other checkpoints.
-    pub fn handle_stored(&mut self, now: Time, peer: Member, at: Identity, stored: Option<Vec<Range<u32>>>) {
+    pub fn handle_stored(&mut self, now: Time, peer: Member, at: EntryId, stored: Option<Vec<Range<u32>>>) {
         self.now = now;
         let (Some(stored), Some(Stage::Lacking(lacking))) = (stored, self.log.stage(at)) else {
             return self.repair.fetcher.refused(peer, now);
         };
         let mut lacking = lacking.clone();
-        stored.iter().for_each(|pieces| lacking.remove(pieces));
+        stored.iter().for_each(|chunks| lacking.remove(chunks));
         if lacking.is_empty() {
             self.out.start(Task::Verify(at));
         }
@@ -85,10 +85,10 @@ impl Consensus {
     }
 
     /// Takes on a checkpoint, unless it is known. Until the manifest comes, nothing of it counts.
-    pub(crate) fn list_checkpoint(&mut self, at: Identity) {
+    pub(crate) fn list_checkpoint(&mut self, at: EntryId) {
         self.repair.unnamed.retain(|&index| index != at.index);
         if self.log.stage(at).is_none() {
-            self.log.set_stage(at, Some(Stage::Lacking(Pieces::all())));
+            self.log.set_stage(at, Some(Stage::Lacking(ChunkSet::all())));
             self.out.save();
         }
     }
@@ -103,19 +103,19 @@ impl Consensus {
 
     /// Without its manifest a node cannot tell which chunks of a checkpoint it has, and `caulk recover` would
     /// foresee a greater loss than there is. So a node with no target still fetches it, from those who answered.
-    pub(crate) fn fetch_manifests(&mut self, offers: Vec<(Member, Identity)>) {
+    pub(crate) fn fetch_manifests(&mut self, offers: Vec<(Member, EntryId)>) {
         if self.log.is_anchored() {
             return;
         }
         self.repair.fetcher.expire(self.config.peers(), self.now);
         for (peer, at) in offers {
-            let (fetcher, want) = (&mut self.repair.fetcher, Want::Pieces { at, pieces: 0..1 });
-            let is_willing = fetcher.willing(self.config.peers(), &want).contains(peer);
-            if is_willing && !fetcher.is_busy(peer) && !fetcher.is_asked_for(self.config.peers(), &want) {
-                fetcher.reserve(peer, want.clone());
+            let (fetcher, request) = (&mut self.repair.fetcher, FetchRequest::Chunks { at, chunks: 0..1 });
+            let is_willing = fetcher.willing(self.config.peers(), &request).contains(peer);
+            if is_willing && !fetcher.is_busy(peer) && !fetcher.is_asked_for(self.config.peers(), &request) {
+                fetcher.reserve(peer, request.clone());
                 fetcher.send(peer, self.now);
                 let pin = Pin { log_after: at, checkpoint: Some(at) };
-                self.note(peer, Note::Fetch { want, pin, urgent: true });
+                self.note(peer, Note::Fetch { request, pin, urgent: true });
             }
         }
     }
@@ -124,7 +124,7 @@ impl Consensus {
     /// will do for one that lies past a hole: if that is never filled, a ruling may need these chunks.
     pub(super) fn drop_needless_checkpoints(&mut self) {
         let unfinished = self.log.checkpoints().iter().filter(|checkpoint| checkpoint.lacking().is_some());
-        let unfinished: Vec<Identity> = unfinished.map(|checkpoint| checkpoint.at).collect();
+        let unfinished: Vec<EntryId> = unfinished.map(|checkpoint| checkpoint.at).collect();
         for (older, &at) in unfinished.iter().enumerate() {
             let needless = match self.log.rebuild_from() {
                 Some(base) => {
@@ -156,7 +156,7 @@ impl Consensus {
     /// newer checkpoint in its place.
     pub(super) fn consider(&mut self, term: Term, offer: &Offer) {
         let start = self.log.chain().start();
-        let new = |at: &&Identity| {
+        let new = |at: &&EntryId| {
             self.log.stage(**at).is_none() && at.end >= start.end && offer.chain.contains(**at)
         };
         // No checkpoint of its own will do once the log between that and the peer's is gone.

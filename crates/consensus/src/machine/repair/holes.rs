@@ -1,22 +1,23 @@
 //! Holes in the log: how they become known, and putting fetched entries into them.
 
 use crate::machine::Consensus;
-use crate::{Batch, Event, Offset, Run, Time, Write};
+use crate::{Batch, EntryRange, Event, Offset, Time, Write};
 use std::ops::Range;
 
 impl Consensus {
     /// These entries are not intact on disk after all.
-    pub fn handle_damage(&mut self, now: Time, run: Run) {
+    pub fn handle_damage(&mut self, now: Time, range: EntryRange) {
         self.now = now;
-        self.log.lose(&run);
-        self.out.tell(Event::Damaged(run));
+        self.log.lose(&range);
+        self.out.tell(Event::Damaged(range));
         self.on_damage();
     }
 
-    /// The entries of `run` that would go into holes. A write that shares a block with others fails if it
+    /// The entries of `range` that would go into holes. A write that shares a block with others fails if it
     /// cannot read that block, so look at both ends of each first.
-    pub fn holes_in(&self, run: &Run) -> Vec<Run> {
-        let known = self.log.chain().overlap(run).filter(|_| self.log.is_anchored() && !self.log.is_whole());
+    pub fn holes_in(&self, range: &EntryRange) -> Vec<EntryRange> {
+        let known =
+            self.log.chain().overlap(range).filter(|_| self.log.is_anchored() && !self.log.is_whole());
         let Some(known) = known else { return Vec::new() };
         let holes = self.repair.unreadable.yet_to_come(self.log.lacking_after(self.log.chain().start()));
         holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
@@ -25,7 +26,7 @@ impl Consensus {
     /// A block that is about to be rewritten cannot be read, and its entries have been reported as damage.
     pub fn handle_unreadable(&mut self, block: Range<Offset>) {
         // If one of them is still held, the error has passed.
-        if !self.log.intact().any(|run| run.touches(&block)) {
+        if !self.log.intact().any(|range| range.touches(&block)) {
             self.repair.unreadable.insert(block);
             self.give_up_blocks();
         }
@@ -33,11 +34,11 @@ impl Consensus {
 
     /// Takes from `batch` the entries that are in this node's chain and not on its disk.
     pub(crate) fn fill_holes(&mut self, batch: &Batch) {
-        for part in self.holes_in(&batch.run).iter().filter_map(|hole| batch.within(hole)) {
-            if self.repair.unreadable.bars(&part.run) {
+        for part in self.holes_in(&batch.range).iter().filter_map(|hole| batch.within(hole)) {
+            if self.repair.unreadable.bars(&part.range) {
                 self.repair.unreadable.hold_back(part);
             } else {
-                self.log.fill(part.run);
+                self.log.fill(part.range);
                 self.out.write(Write::Put(part));
             }
         }

@@ -11,14 +11,17 @@ use crate::fetch::Fetcher;
 use crate::message::{Note, Offer};
 use crate::survey::{Answer, lacking_everywhere};
 use crate::unreadable::Unreadable;
-use crate::{Config, Event, Goods, Identity, Index, Member, Offset, Pieces, Stage, Task, Term, Time, Want};
+use crate::{
+    ChunkSet, Config, EntryId, Event, FetchRequest, FetchResponse, Index, Member, Offset, Stage, Task, Term,
+    Time,
+};
 use std::time::Duration;
 
 pub struct Repair {
     pub fetcher: Fetcher,
     pub unreadable: Unreadable,
     /// Checkpoints (or the empty state) that no peer could complete, or link to the trim point.
-    hopeless: Vec<Identity>,
+    hopeless: Vec<EntryId>,
     /// When something last arrived, or repair began.
     progress_at: Time,
     /// There was damage at the last look.
@@ -75,8 +78,8 @@ impl Consensus {
         if !self.log.is_anchored() {
             // A ruling has come in between.
             self.repair.fetcher.delivered(peer);
-        } else if let Some(want) = self.repair.fetcher.send(peer, now) {
-            self.note(peer, Note::Fetch { want, pin: self.pin(), urgent: self.leader().is_none() });
+        } else if let Some(request) = self.repair.fetcher.send(peer, now) {
+            self.note(peer, Note::Fetch { request, pin: self.pin(), urgent: self.leader().is_none() });
         }
     }
 
@@ -117,22 +120,22 @@ impl Consensus {
         // A machine that has lost power closes no connection. It is asked last, and nothing waits for it.
         let peers = self.config.peers();
         let awake = peers.filter(|peer| self.heard_lately(peer) || !self.repair.fetcher.is_tardy(peer));
-        for want in self.wants() {
+        for request in self.wants() {
             let fetcher = &self.repair.fetcher;
-            if fetcher.is_asked_for(awake, &want) {
+            if fetcher.is_asked_for(awake, &request) {
                 continue;
             }
-            let willing = fetcher.willing(sources, &want);
+            let willing = fetcher.willing(sources, &request);
             let likely = willing.filter(|peer| awake.contains(peer));
             let asked =
-                if likely.is_empty() && !fetcher.is_asked_for(peers, &want) { willing } else { likely };
+                if likely.is_empty() && !fetcher.is_asked_for(peers, &request) { willing } else { likely };
             let idle = asked.filter(|peer| !fetcher.is_busy(peer));
             if let Some(peer) = idle.iter().max_by_key(|&peer| self.preference(peer)) {
-                self.out.start(Task::Allowance { peer, bytes: self.size_of(&want) });
-                self.repair.fetcher.reserve(peer, want.clone());
+                self.out.start(Task::Allowance { peer, bytes: self.size_of(&request) });
+                self.repair.fetcher.reserve(peer, request.clone());
             }
             if likely.is_empty() && conclusive {
-                self.on_nobody_has(&want);
+                self.on_nobody_has(&request);
             }
         }
         self.drop_needless_checkpoints();
@@ -157,26 +160,26 @@ impl Consensus {
         (self.heard_lately(peer), self.leader().is_none_or(|(leader, _)| leader != peer))
     }
 
-    pub(super) fn on_fetched(&mut self, from: Member, goods: Goods) {
+    pub(super) fn on_fetched(&mut self, from: Member, response: FetchResponse) {
         let asked = self.repair.fetcher.was_sent(from).is_some();
-        match goods {
+        match response {
             // A slice may reach past its reign's end, where a deposed leader has entries of its own.
-            Goods::Entries(batch) if asked && self.log.chain().overlap(&batch.run).is_none() => {
+            FetchResponse::Entries(batch) if asked && self.log.chain().overlap(&batch.range).is_none() => {
                 self.repair.fetcher.refused(from, self.now)
             }
-            Goods::Entries(batch) => {
+            FetchResponse::Entries(batch) => {
                 self.fill_holes(&batch);
                 if asked {
                     self.on_progress(from);
                 }
             }
-            Goods::Sequel(batch) => self.fill_holes(&batch),
-            Goods::Pieces { at, first, pieces } => {
+            FetchResponse::Sequel(batch) => self.fill_holes(&batch),
+            FetchResponse::Chunks { at, first, chunks } => {
                 let wanted =
-                    |lacking: &Pieces| lacking.contains(first) && lacking.contains(0) == (first == 0);
+                    |lacking: &ChunkSet| lacking.contains(first) && lacking.contains(0) == (first == 0);
                 if matches!(self.log.stage(at), Some(Stage::Lacking(lacking)) if wanted(lacking)) {
                     self.repair.fetcher.hold(from);
-                    self.out.start(Task::Store { peer: from, at, first, pieces });
+                    self.out.start(Task::Store { peer: from, at, first, chunks });
                 } else if asked {
                     self.repair.fetcher.delivered(from);
                 }
@@ -194,25 +197,33 @@ impl Consensus {
     /// Whatever a peer's answer to a survey shows that it has, it is asked for again.
     pub(super) fn reconsider_refusals(&mut self, peer: Member, answer: &Answer) {
         let checkpoints = || answer.checkpoints.iter();
-        let is_new = |at: Identity| self.log.stage(at).is_none() && at.end >= self.log.chain().start().end;
-        let has = |want: &Want| match want {
-            Want::Entries { reign, span } => {
-                let mut in_chain = answer.intact().filter_map(|run| self.log.chain().overlap(run));
-                in_chain.any(|run| run.reign() == *reign && run.touches(span))
+        let is_new = |at: EntryId| self.log.stage(at).is_none() && at.end >= self.log.chain().start().end;
+        let has = |request: &FetchRequest| match request {
+            FetchRequest::Entries { leader_id, span } => {
+                let mut in_chain = answer.intact().filter_map(|range| self.log.chain().overlap(range));
+                in_chain.any(|range| range.leader_id() == *leader_id && range.touches(span))
             }
-            Want::Pieces { at, pieces } => !lacking_everywhere(checkpoints(), *at).contains(pieces.start),
-            Want::AnyCheckpoint => checkpoints().any(|held| held.is_whole() && is_new(held.at)),
+            FetchRequest::Chunks { at, chunks } => {
+                !lacking_everywhere(checkpoints(), *at).contains(chunks.start)
+            }
+            FetchRequest::AnyCheckpoint => checkpoints().any(|held| held.is_whole() && is_new(held.at)),
         };
         // That is as good as progress, so that no loss is reported in the meantime.
-        let may_fetch = |want: &Want| *want != Want::AnyCheckpoint && has(want);
+        let may_fetch = |request: &FetchRequest| *request != FetchRequest::AnyCheckpoint && has(request);
         if self.log.is_anchored() && self.wants().iter().any(may_fetch) {
             self.repair.progress_at = self.now;
         }
         self.repair.fetcher.reconsider(peer, has);
     }
 
-    pub(super) fn on_refused(&mut self, from: Member, term: Term, want: &Want, offer: Option<Offer>) {
-        if self.repair.fetcher.was_sent(from) == Some(want) {
+    pub(super) fn on_refused(
+        &mut self,
+        from: Member,
+        term: Term,
+        request: &FetchRequest,
+        offer: Option<Offer>,
+    ) {
+        if self.repair.fetcher.was_sent(from) == Some(request) {
             self.repair.fetcher.refused(from, self.now);
         }
         if let Some(offer) = offer.filter(|_| self.log.is_anchored() && !self.log.is_whole()) {

@@ -4,7 +4,7 @@ use super::checkpoints::MAX_UNFINISHED;
 use crate::fetch::MAX_REFUSALS;
 use crate::machine::Consensus;
 use crate::message::Pin;
-use crate::{Identity, Pieces, Run, Stage, Want};
+use crate::{ChunkSet, EntryId, EntryRange, FetchRequest, Stage};
 use std::ops::Range;
 
 /// How many slices of each kind are considered at a time.
@@ -15,53 +15,54 @@ const _: () = assert!((MAX_UNFINISHED + 2) * LOOKAHEAD < MAX_REFUSALS);
 impl Consensus {
     /// About how much repair has yet to fetch.
     pub fn lacking_bytes(&self) -> u64 {
-        let pieces =
-            self.log.checkpoints().iter().filter_map(|checkpoint| checkpoint.lacking()).map(Pieces::count);
-        self.log.holes().iter().map(Run::bytes).sum::<u64>() + pieces.sum::<u64>() * self.piece_bytes()
+        let chunks =
+            self.log.checkpoints().iter().filter_map(|checkpoint| checkpoint.lacking()).map(ChunkSet::count);
+        self.log.holes().iter().map(EntryRange::bytes).sum::<u64>() + chunks.sum::<u64>() * self.piece_bytes()
     }
 
     /// What to fetch next: first the state, then the log, unless trimming is gaining on it.
-    pub(super) fn wants(&self) -> Vec<Want> {
+    pub(super) fn wants(&self) -> Vec<FetchRequest> {
         let (config, mut wants) = (&self.config, Vec::new());
-        let stride = self.repair.fetcher.stride(config.slice_bytes);
+        let stride = self.repair.fetcher.stride(config.io_unit_bytes);
         let holes = self.repair.unreadable.yet_to_come(self.wanted_holes());
         if self.log.rebuild_from().is_none() && !self.has_hope() {
-            wants.push(Want::AnyCheckpoint);
+            wants.push(FetchRequest::AnyCheckpoint);
         }
         let in_chain = self.log.checkpoints().iter().rev().filter(|held| self.log.chain().contains(held.at));
         for (at, lacking) in in_chain.filter_map(|held| Some((held.at, held.lacking()?))).take(MAX_UNFINISHED)
         {
             if lacking.contains(0) {
-                wants.push(Want::Pieces { at, pieces: 0..1 });
+                wants.push(FetchRequest::Chunks { at, chunks: 0..1 });
                 continue;
             }
-            let spans = lacking.ranges().iter().map(|pieces| pieces.start.into()..pieces.end.into());
-            let slices =
-                spans.flat_map(|span| slices(span, stride * u64::from(config.slice_pieces))).take(LOOKAHEAD);
+            let spans = lacking.ranges().iter().map(|chunks| chunks.start.into()..chunks.end.into());
+            let slices = spans
+                .flat_map(|span| slices(span, stride * u64::from(config.io_unit_chunks)))
+                .take(LOOKAHEAD);
             wants.extend(
-                slices.map(|slice| Want::Pieces { at, pieces: slice.start as u32..slice.end as u32 }),
+                slices.map(|slice| FetchRequest::Chunks { at, chunks: slice.start as u32..slice.end as u32 }),
             );
         }
-        let (below_trim, owed): (Vec<Run>, Vec<Run>) =
+        let (below_trim, owed): (Vec<EntryRange>, Vec<EntryRange>) =
             holes.iter().partition(|hole| hole.last.end <= self.log.trim().end);
         for holes in [below_trim, owed] {
-            wants.extend(slice_up(&holes, stride * config.slice_bytes, stride > 1));
+            wants.extend(slice_up(&holes, stride * config.io_unit_bytes, stride > 1));
         }
         // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
         if self.repair.fetcher.is_hurried() {
             let base = self.bases().last().unwrap_or_default();
-            wants.sort_by_key(|want| match want {
-                Want::AnyCheckpoint => 0,
-                Want::Entries { span, .. } if span.end > base.end => 1,
-                Want::Pieces { .. } => 2,
-                Want::Entries { .. } => 3,
+            wants.sort_by_key(|request| match request {
+                FetchRequest::AnyCheckpoint => 0,
+                FetchRequest::Entries { span, .. } if span.end > base.end => 1,
+                FetchRequest::Chunks { .. } => 2,
+                FetchRequest::Entries { .. } => 3,
             });
         }
         wants
     }
 
     /// The holes, and whatever else is lacking between the likeliest checkpoint and the trim point.
-    pub(super) fn wanted_holes(&self) -> Vec<Run> {
+    pub(super) fn wanted_holes(&self) -> Vec<EntryRange> {
         let hopeful = self.bases().filter(|base| !self.repair.hopeless.contains(base)).last();
         match hopeful.or(self.bases().next()) {
             Some(base) if self.log.rebuild_from().is_none() && base.end < self.log.trim().end => {
@@ -72,22 +73,22 @@ impl Consensus {
     }
 
     /// Where the state could be rebuilt from, once enough is fetched. Oldest first.
-    fn bases(&self) -> impl Iterator<Item = Identity> {
+    fn bases(&self) -> impl Iterator<Item = EntryId> {
         let checkpoints = self.log.checkpoints().iter().map(|checkpoint| checkpoint.at);
-        std::iter::once(Identity::GENESIS).chain(checkpoints).filter(|&base| self.log.chain().contains(base))
+        std::iter::once(EntryId::GENESIS).chain(checkpoints).filter(|&base| self.log.chain().contains(base))
     }
 
     pub(super) fn has_hope(&self) -> bool {
         self.bases().any(|base| !self.repair.hopeless.contains(&base))
     }
 
-    pub(super) fn on_nobody_has(&mut self, want: &Want) {
-        let hopeless: Vec<Identity> = match want {
-            Want::Entries { span, .. } if span.start < self.log.trim().end => {
+    pub(super) fn on_nobody_has(&mut self, request: &FetchRequest) {
+        let hopeless: Vec<EntryId> = match request {
+            FetchRequest::Entries { span, .. } if span.start < self.log.trim().end => {
                 self.bases().filter(|base| base.end <= span.start).collect()
             }
-            Want::Pieces { at, .. } => vec![*at],
-            Want::Entries { .. } | Want::AnyCheckpoint => return self.on_repair_stalled(),
+            FetchRequest::Chunks { at, .. } => vec![*at],
+            FetchRequest::Entries { .. } | FetchRequest::AnyCheckpoint => return self.on_repair_stalled(),
         };
         self.repair.hopeless.retain(|base| !hopeless.contains(base) && self.log.chain().contains(*base));
         self.repair.hopeless.extend(hopeless);
@@ -102,14 +103,14 @@ impl Consensus {
     }
 
     fn piece_bytes(&self) -> u64 {
-        self.config.slice_bytes / u64::from(self.config.slice_pieces)
+        self.config.io_unit_bytes / u64::from(self.config.io_unit_chunks)
     }
 
-    pub(super) fn size_of(&self, want: &Want) -> u64 {
-        match want {
-            Want::Entries { span, .. } => span.end - span.start,
-            Want::Pieces { pieces, .. } => pieces.len() as u64 * self.piece_bytes(),
-            Want::AnyCheckpoint => 0,
+    pub(super) fn size_of(&self, request: &FetchRequest) -> u64 {
+        match request {
+            FetchRequest::Entries { span, .. } => span.end - span.start,
+            FetchRequest::Chunks { chunks, .. } => chunks.len() as u64 * self.piece_bytes(),
+            FetchRequest::AnyCheckpoint => 0,
         }
     }
 }
@@ -122,20 +123,20 @@ fn slices(span: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
 
 /// The first slices of `holes`. With `across_reigns`, adjoining holes share one, under the first one's reign: a
 /// log of many short reigns would otherwise take a round trip for each.
-fn slice_up(holes: &[Run], size: u64, across_reigns: bool) -> Vec<Want> {
+fn slice_up(holes: &[EntryRange], size: u64, across_reigns: bool) -> Vec<FetchRequest> {
     let mut wants = Vec::new();
-    for (reign, span) in
-        holes.iter().flat_map(|hole| slices(hole.span(), size).map(|span| (hole.reign(), span)))
+    for (leader_id, span) in
+        holes.iter().flat_map(|hole| slices(hole.span(), size).map(|span| (hole.leader_id(), span)))
     {
         let is_full = wants.len() == LOOKAHEAD;
         match wants.last_mut() {
-            Some(Want::Entries { span: last, .. })
+            Some(FetchRequest::Entries { span: last, .. })
                 if across_reigns && last.end == span.start && span.start % size != 0 =>
             {
                 last.end = span.end
             }
             _ if is_full => break,
-            _ => wants.push(Want::Entries { reign, span }),
+            _ => wants.push(FetchRequest::Entries { leader_id, span }),
         }
     }
     wants

@@ -3,7 +3,7 @@
 use super::{Oracle, format};
 use crate::disk::Rng;
 use crate::disk::damage::Spot;
-use caulk_consensus::{Identity, Member};
+use caulk_consensus::{EntryId, Member};
 
 impl Oracle {
     /// A byte of one of the newest entries, or just past them.
@@ -19,7 +19,7 @@ impl Oracle {
         self.spot_in_entry(member, entry.identity, rng)
     }
 
-    pub fn spot_in_entry(&self, member: Member, entry: Identity, rng: &mut Rng) -> Option<Spot> {
+    pub fn spot_in_entry(&self, member: Member, entry: EntryId, rng: &mut Rng) -> Option<Spot> {
         let entry = self.ledger.get(entry)?;
         self.spot(member, entry.start() + rng.u64(..(entry.bytes.len() as u64).min(160)))
     }

@@ -3,7 +3,7 @@
 use super::{Oracle, Sighting, platter};
 use crate::sim::outcome::{Check, Stop, require};
 use crate::sim::trace::standing;
-use caulk_consensus::{Identity, Index, Member, Term};
+use caulk_consensus::{EntryId, Index, Member, Term};
 use caulk_node::{Damage, Role, State, Status};
 
 impl Oracle {
@@ -86,14 +86,14 @@ impl Oracle {
     }
 
     /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
-    pub(super) fn check_winner(&self, member: Member, term: Term, end: Identity) -> Check {
+    pub(super) fn check_winner(&self, member: Member, term: Term, end: EntryId) -> Check {
         // A lone member proposes in the step in which it wins, and writes that in the next.
         if self.setup.size() == 1 && self.ledger.get(end).is_none() {
             return Ok(());
         }
         let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
         match self.ledger.committer(first_lacked) {
-            Some(committer) if committer.reign.term <= term => {
+            Some(committer) if committer.leader_id.term <= term => {
                 Err(self.judge_rewrite(first_lacked, format!("{member:?} won {term:?} with {end:?}")))
             }
             _ => Ok(()),

@@ -5,7 +5,7 @@
 use super::Sighting;
 use crate::sim::outcome::{Check, require};
 use crate::sim::setup::Setup;
-use caulk_consensus::{Identity, Member, Members, PerMember, Rank};
+use caulk_consensus::{EntryId, Member, Members, PerMember, TermIndex};
 use caulk_node::{Damage, Status};
 
 #[derive(Default)]
@@ -14,11 +14,11 @@ pub struct Duties(PerMember<Duty>);
 #[derive(Default)]
 struct Duty {
     /// The highest that its log has ever been, so a bound on all that it has acknowledged.
-    reached: Rank,
+    reached: TermIndex,
     /// It has been proven, in one process, since before it had any entry above this.
-    steady_above: Rank,
+    steady_above: TermIndex,
     /// The newest entry that it helped a trio to commit, and that trio.
-    debt: Option<(Identity, Members)>,
+    debt: Option<(EntryId, Members)>,
     /// A sync on its own thread has failed, and it has not opened its disk since.
     sync_failed: bool,
 }
@@ -36,12 +36,12 @@ impl Duties {
         member: Member,
         seen: &Sighting,
         status: &Status,
-        new_commit: Option<Identity>,
+        new_commit: Option<EntryId>,
     ) -> Check {
-        let mut reached = self.0[member].reached.max(seen.end.rank());
+        let mut reached = self.0[member].reached.max(seen.end.term_index());
         if !status.proven && seen.before.proven {
             // It may have acknowledged anything earlier in this step, and its log no longer shows what.
-            reached = self.0.0.iter().map(|duty| duty.reached).fold(reached, Rank::max);
+            reached = self.0.0.iter().map(|duty| duty.reached).fold(reached, TermIndex::max);
         }
         let duty = &mut self.0[member];
         duty.reached = reached;
@@ -56,7 +56,7 @@ impl Duties {
             && let trio = self.as_far_as(setup, entry)
             && (trio.len(), setup.everyone().len()) == (3, 5)
         {
-            for helper in trio.filter(|helper| self.0[helper].steady_above < entry.rank()).iter() {
+            for helper in trio.filter(|helper| self.0[helper].steady_above < entry.term_index()).iter() {
                 self.0[helper].debt = Some((entry, trio));
             }
         }
@@ -69,8 +69,8 @@ impl Duties {
         Ok(())
     }
 
-    fn as_far_as(&self, setup: &Setup, entry: Identity) -> Members {
-        setup.everyone().filter(|member| self.0[member].reached >= entry.rank())
+    fn as_far_as(&self, setup: &Setup, entry: EntryId) -> Members {
+        setup.everyone().filter(|member| self.0[member].reached >= entry.term_index())
     }
 
     /// R6: a node whose sync failed is unproven when it opens its disk again.

@@ -2,7 +2,7 @@
 
 use super::{Oracle, Written, format, platter};
 use crate::sim::setup::BLOCK_BYTES;
-use caulk_consensus::{Head, Index, Member, Members, Offset, Rank};
+use caulk_consensus::{AckBound, Index, Member, Members, Offset, TermIndex};
 use caulk_storage::{HEADER_BYTES, Header};
 use std::ops::Range;
 use std::rc::Rc;
@@ -44,7 +44,9 @@ impl Oracle {
     }
 
     pub(super) fn has_saved_open_end(&self, member: Member) -> bool {
-        platter::metadata(self.host(member)).saved_head.is_some_and(|head| head.term == Head::OPEN_ENDED.term)
+        platter::metadata(self.host(member))
+            .saved_head
+            .is_some_and(|head| head.term == AckBound::OPEN_ENDED.term)
     }
 
     /// Its header is there, and its payload is neither intact nor visibly unfinished.
@@ -94,10 +96,10 @@ impl Oracle {
     }
 
     /// The highest entry that a node can still tell that it finished writing.
-    pub(super) fn witnesses_up_to(&self, member: Member) -> Rank {
+    pub(super) fn witnesses_up_to(&self, member: Member) -> TermIndex {
         let known = &self.nodes[member];
-        let remembered = Some(known.end.rank().min(known.proven_end)).filter(|_| !known.unproven);
-        remembered.max(platter::mark(self.host(member)).map(|mark| mark.rank())).unwrap_or_default()
+        let remembered = Some(known.end.term_index().min(known.proven_end)).filter(|_| !known.unproven);
+        remembered.max(platter::mark(self.host(member)).map(|mark| mark.term_index())).unwrap_or_default()
     }
 
     /// The entries up to this one are owed to nobody: their trim is decided, and some node has heard so.

@@ -1,7 +1,7 @@
 //! What the oracle reads of `docs/internals/format.md`: enough to name what was written, and to find it again.
 
 use bytes::Bytes;
-use caulk_consensus::{Batch, Hash, Identity, Index, Offset, Reign, Rng, Run, Term};
+use caulk_consensus::{Batch, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Rng, Term};
 use caulk_storage::{ClusterId, Entry, HEADER_BYTES};
 use std::ops::Range;
 
@@ -24,11 +24,11 @@ pub fn checkpoint(name: &str) -> Option<Index> {
 }
 
 /// The identity that a header claims, and the length of header and payload, if it names `parent` as its parent.
-pub fn header(parent: Identity, header: &[u8]) -> Option<(Identity, u64)> {
+pub fn header(parent: EntryId, header: &[u8]) -> Option<(EntryId, u64)> {
     let number =
         |span: Range<usize>| header[span].iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
-    let identity = Identity {
-        reign: Reign { term: Term(number(28..32) as u32), nonce: number(32..40) },
+    let identity = EntryId {
+        leader_id: LeaderId { term: Term(number(28..32) as u32), nonce: number(32..40) },
         index: Index(number(40..48)),
         end: parent.end + number(24..28),
         hash: Hash(header[4..20].try_into().ok()?),
@@ -40,10 +40,10 @@ pub fn header(parent: Identity, header: &[u8]) -> Option<(Identity, u64)> {
 }
 
 /// `None` if the write that made these bytes was cut short.
-pub fn entry(cluster: ClusterId, run: Run, header_and_payload: &[u8]) -> Option<Entry> {
+pub fn entry(cluster: ClusterId, run: EntryRange, header_and_payload: &[u8]) -> Option<Entry> {
     let mut bytes = header_and_payload.to_vec();
     bytes.resize(run.bytes() as usize, 0);
-    let batch = Batch { run, bytes: Bytes::from(bytes) };
+    let batch = Batch { range: run, bytes: Bytes::from(bytes) };
     caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
 }
 
@@ -65,7 +65,7 @@ pub fn fill_words(cluster: ClusterId, start: Offset, bytes: &[u8]) -> impl Itera
 pub fn pieces(file: &[u8], block_bytes: usize) -> Vec<Range<usize>> {
     let inside = |envelope: usize| &file[envelope + ENVELOPE_HEAD_BYTES..];
     let manifest: usize = postcard::from_bytes(inside(file.len() - block_bytes)).expect("a pointer");
-    let (_, chunks): (Identity, Vec<(usize, u32, Hash)>) =
+    let (_, chunks): (EntryId, Vec<(usize, u32, Hash)>) =
         postcard::from_bytes(inside(manifest)).expect("a manifest");
     let edges: Vec<_> = chunks.iter().map(|&(offset, ..)| offset).chain([manifest, file.len()]).collect();
     edges.windows(2).map(|edges| edges[0]..edges[1]).collect()

@@ -4,7 +4,7 @@ use super::format;
 use crate::sim::host::Host;
 use crate::sim::outcome::{Check, Stop};
 use bytes::Bytes;
-use caulk_consensus::{Hash, Identity, Index, Offset, Run};
+use caulk_consensus::{EntryId, EntryRange, Hash, Index, Offset};
 use caulk_node::ClusterId;
 use caulk_storage::{Content, HEADER_BYTES};
 use std::cell::Cell;
@@ -13,8 +13,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 pub struct Written {
-    pub parent: Identity,
-    pub identity: Identity,
+    pub parent: EntryId,
+    pub identity: EntryId,
     pub content: Content,
     /// Its header and payload. Padding holds nothing that could be lost.
     pub bytes: Bytes,
@@ -45,10 +45,10 @@ pub struct Ledger {
     /// Entry 1 first.
     committed: Vec<Rc<Written>>,
     /// For each of those, the first entry that could not have been committed without it, of the reign that did.
-    committers: Vec<Identity>,
+    committers: Vec<EntryId>,
     /// The highest trim point that is in force, and the highest that a leader has written.
-    pub trim: Identity,
-    pub written_trim: Identity,
+    pub trim: EntryId,
+    pub written_trim: EntryId,
     /// By file name.
     pub checkpoints: BTreeMap<String, Bytes>,
 }
@@ -61,13 +61,13 @@ impl Ledger {
             entries,
             committed,
             committers,
-            trim: Identity::GENESIS,
-            written_trim: Identity::GENESIS,
+            trim: EntryId::GENESIS,
+            written_trim: EntryId::GENESIS,
             checkpoints,
         }
     }
 
-    pub fn get(&self, identity: Identity) -> Option<&Rc<Written>> {
+    pub fn get(&self, identity: EntryId) -> Option<&Rc<Written>> {
         self.entries.get(&(identity.end, identity.hash)).filter(|entry| entry.identity == identity)
     }
 
@@ -77,8 +77,8 @@ impl Ledger {
         entries.map(|(_, entry)| entry).take_while(move |entry| entry.identity.end <= span.end)
     }
 
-    pub fn top(&self) -> Identity {
-        self.committed.last().map_or(Identity::GENESIS, |entry| entry.identity)
+    pub fn top(&self) -> EntryId {
+        self.committed.last().map_or(EntryId::GENESIS, |entry| entry.identity)
     }
 
     pub fn committed(&self, index: Index) -> Option<&Written> {
@@ -89,12 +89,12 @@ impl Ledger {
         self.committed.get(index.0 as usize..).unwrap_or_default()
     }
 
-    pub fn is_committed(&self, identity: Identity) -> bool {
-        identity == Identity::GENESIS
+    pub fn is_committed(&self, identity: EntryId) -> bool {
+        identity == EntryId::GENESIS
             || self.committed(identity.index).is_some_and(|entry| entry.identity == identity)
     }
 
-    pub fn committer(&self, index: Index) -> Option<Identity> {
+    pub fn committer(&self, index: Index) -> Option<EntryId> {
         self.committers.get(index.0.checked_sub(1)? as usize).copied()
     }
 
@@ -104,13 +104,13 @@ impl Ledger {
     }
 
     /// The entries that lead to `end` and are not committed, newest first.
-    pub fn branch(&self, end: Identity) -> impl Iterator<Item = &Rc<Written>> {
+    pub fn branch(&self, end: EntryId) -> impl Iterator<Item = &Rc<Written>> {
         let chain = std::iter::successors(self.get(end), |entry| self.get(entry.parent));
         chain.take_while(|entry| !self.is_committed(entry.identity))
     }
 
     /// The first index at which the chain to `end` has another entry than the committed one.
-    pub fn fork(&self, end: Identity) -> Check<Option<Index>> {
+    pub fn fork(&self, end: EntryId) -> Check<Option<Index>> {
         let root = if self.is_committed(end) {
             end
         } else {
@@ -123,16 +123,23 @@ impl Ledger {
     }
 
     /// Returns what is new. `end` must not fork.
-    pub fn commit(&mut self, end: Identity) -> Vec<Rc<Written>> {
+    pub fn commit(&mut self, end: EntryId) -> Vec<Rc<Written>> {
         if end.index <= self.top().index {
             return Vec::new();
         }
         let mut new: Vec<_> = self.branch(end).cloned().collect();
         new.reverse();
-        let opening =
-            new.iter().map(|entry| entry.identity).find(|entry| entry.reign == end.reign).unwrap_or(end);
+        let opening = new
+            .iter()
+            .map(|entry| entry.identity)
+            .find(|entry| entry.leader_id == end.leader_id)
+            .unwrap_or(end);
         for entry in &new {
-            self.committers.push(if entry.identity.reign == end.reign { entry.identity } else { opening });
+            self.committers.push(if entry.identity.leader_id == end.leader_id {
+                entry.identity
+            } else {
+                opening
+            });
             self.committed.push(entry.clone());
             if let Content::Trim(to) = entry.content {
                 self.trim = std::cmp::max_by_key(self.trim, to, |trim| trim.index);
@@ -189,14 +196,15 @@ impl Ledger {
     pub fn read_entries(&mut self, start: Offset, bytes: &[u8]) {
         let known =
             self.ending_in(start.saturating_sub(1)..start + bytes.len() as u64).map(|entry| entry.identity);
-        let mut parents: Vec<_> = known.chain((start == 0).then_some(Identity::GENESIS)).collect();
+        let mut parents: Vec<_> = known.chain((start == 0).then_some(EntryId::GENESIS)).collect();
         while let Some(parent) = parents.pop() {
             let rest = &bytes[(parent.end - start) as usize..];
             if let Some((identity, length)) =
                 rest.get(..HEADER_BYTES).and_then(|header| format::header(parent, header))
                 && self.get(identity).is_none()
                 && let Some(bytes) = rest.get(..length as usize)
-                && let Some(entry) = format::entry(self.cluster, Run { after: parent, last: identity }, bytes)
+                && let Some(entry) =
+                    format::entry(self.cluster, EntryRange { after: parent, last: identity }, bytes)
             {
                 if let Content::Trim(to) = entry.content
                     && to.index > self.written_trim.index

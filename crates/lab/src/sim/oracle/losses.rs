@@ -6,7 +6,7 @@ use crate::disk::damage::Harm;
 use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::sim::mishap::Injury;
 use crate::sim::outcome::{Excuse, Stop};
-use caulk_consensus::{Head, Identity, Index, Member, Offset, Rank};
+use caulk_consensus::{AckBound, EntryId, Index, Member, Offset, TermIndex};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -82,7 +82,7 @@ impl Oracle {
         let is_injury = matches!(cause, Cause::Injury(_));
         let matters = |entry: &Written| match self.ledger.is_committed(entry.identity) {
             true => entry.identity.index > self.owed_after(),
-            false => is_injury && entry.identity.rank() > self.ledger.top().rank(),
+            false => is_injury && entry.identity.term_index() > self.ledger.top().term_index(),
         };
         let wiped = self.setup.everyone().filter(|other| self.nodes[other].wiped).with(member);
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
@@ -114,15 +114,16 @@ impl Oracle {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
         let known = &mut self.nodes[member];
-        let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.identity.rank());
-        known.taken_back = taken_back.fold(known.taken_back, Rank::max);
+        let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.identity.term_index());
+        known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
         for entry in lost {
             let fate = entry.fate.get();
             // A tear can leave less than a word of the fill, and then looks just like damage.
             let is_ambiguous =
                 matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_fill(member, &entry);
             if is_ambiguous {
-                self.nodes[member].torn_unseen = self.nodes[member].torn_unseen.max(entry.identity.rank());
+                self.nodes[member].torn_unseen =
+                    self.nodes[member].torn_unseen.max(entry.identity.term_index());
             }
             let is_silent = is_silent || is_damage && self.is_hidden_by_a_drop(member, &entry);
             let (dropped, destroyed) =
@@ -152,7 +153,7 @@ impl Oracle {
             known.end_blurred = Some(Excuse::OldMetadata);
         }
         if is_silent {
-            (known.reached, known.has_lied) = (Rank::default(), true);
+            (known.reached, known.has_lied) = (TermIndex::default(), true);
         }
         if is_silent || is_damage {
             known.confessed.clear();
@@ -192,7 +193,7 @@ impl Oracle {
         }
         let Some(last) = self.survey(member).pop().map(|entry| entry.identity) else { return };
         let has_gap = self.ledger.branch(last).any(|entry| !self.holds(member, entry));
-        if last.rank() > self.ledger.top().rank() && has_gap {
+        if last.term_index() > self.ledger.top().term_index() && has_gap {
             self.nodes[member].end_blurred = Some(Excuse::TornWithoutMark);
         }
     }
@@ -221,10 +222,12 @@ impl Oracle {
         }
         let witnessed = readers.iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
         let committed = self.ledger.committed_after(Index(0));
-        let unwitnessed = &committed[committed.partition_point(|entry| entry.identity.rank() <= witnessed)..];
+        let unwitnessed =
+            &committed[committed.partition_point(|entry| entry.identity.term_index() <= witnessed)..];
         // A majority that lost it to damage alone must refuse, whatever the others dropped.
         let is_traceless = |entry: &&Rc<Written>| {
-            let scarred = self.setup.everyone().filter(|m| self.nodes[m].reached >= entry.identity.rank());
+            let scarred =
+                self.setup.everyone().filter(|m| self.nodes[m].reached >= entry.identity.term_index());
             is_dropped(entry) && scarred.len() < self.setup.majority()
         };
         let Some(dropped) = unwitnessed.iter().find(is_traceless) else { return };
@@ -288,8 +291,10 @@ impl Oracle {
             });
         }
         let top = self.ledger.top();
-        let mut beyond =
-            self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.identity.rank() > top.rank());
+        let mut beyond = self
+            .ledger
+            .ending_in(0..Offset::MAX)
+            .filter(|entry| entry.identity.term_index() > top.term_index());
         let was_finished_and_is_gone =
             |entry: &Rc<Written>| (entry.fate.get().dropped || entry.fate.get().destroyed) && is_gone(entry);
         if beyond.any(|entry| {
@@ -298,7 +303,7 @@ impl Oracle {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
         let names_the_gone =
-            |mark: Identity| mark.rank() > top.rank() && self.ledger.branch(mark).any(is_gone);
+            |mark: EntryId| mark.term_index() > top.term_index() && self.ledger.branch(mark).any(is_gone);
         let liars = self.setup.everyone().filter(|member| self.nodes[member].has_lied);
         if liars.iter().filter_map(|member| platter::mark(self.host(member))).any(names_the_gone) {
             return Some(Stop::Excused(Excuse::MarkCameBack));
@@ -309,15 +314,15 @@ impl Oracle {
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished
     /// writing that far, or a majority that cannot rule it out.
     fn is_pointed_to(&self, entry: &Written) -> bool {
-        let (everyone, rank) = (self.setup.everyone(), entry.identity.rank());
-        let knows = |member| self.nodes[member].end.rank().max(self.witnesses_up_to(member)) >= rank;
+        let (everyone, rank) = (self.setup.everyone(), entry.identity.term_index());
+        let knows = |member| self.nodes[member].end.term_index().max(self.witnesses_up_to(member)) >= rank;
         let doubts = |member| {
             let known: &Known = &self.nodes[member];
-            let holds_more = || self.survey(member).iter().any(|held| held.identity.rank() >= rank);
+            let holds_more = || self.survey(member).iter().any(|held| held.identity.term_index() >= rank);
             // Its memo, or an earlier start, saw the entry before the disk took it back, and it has saved that.
             // A saved head is no excuse alone: the node must really have written so far.
             let saved_head = || platter::metadata(self.host(member)).saved_head;
-            let remembers = || known.taken_back >= rank && saved_head() >= Some(Head::of(entry.identity));
+            let remembers = || known.taken_back >= rank && saved_head() >= Some(AckBound::of(entry.identity));
             known.end_hidden
                 || known.end_blurred.is_some()
                 || known.reached.max(known.torn_unseen) >= rank

@@ -26,7 +26,7 @@ mod rulings;
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
 use super::setup::Setup;
-use caulk_consensus::{Identity, Index, Member, Members, PerMember, Rank, Reign, Term};
+use caulk_consensus::{EntryId, Index, LeaderId, Member, Members, PerMember, Term, TermIndex};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
@@ -53,7 +53,7 @@ pub struct Oracle {
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
-    trim_without_metadata: Identity,
+    trim_without_metadata: EntryId,
     pub tally: Tally,
 }
 
@@ -61,16 +61,16 @@ pub struct Oracle {
 #[derive(Clone, Default)]
 struct Known {
     /// Where its log ended when it was last seen.
-    end: Identity,
+    end: EntryId,
     /// The same, when it was last seen proven. Beyond that, `end` is a target that it may never have written.
-    proven_end: Rank,
+    proven_end: TermIndex,
     trim: Index,
     /// Where its log ended when it last served, unless its disk has lied since. Damage cannot hide that it got so far.
-    reached: Rank,
+    reached: TermIndex,
     /// The highest entry that its disk held whole and then silently lost, since it last served.
-    taken_back: Rank,
+    taken_back: TermIndex,
     /// The highest entry that a tear has left looking like damage, since it last served.
-    torn_unseen: Rank,
+    torn_unseen: TermIndex,
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
@@ -113,10 +113,10 @@ struct Known {
 /// What the world saw of one step.
 pub struct Sighting {
     pub before: Status,
-    pub era: Reign,
-    pub commit: Identity,
-    pub end: Identity,
-    pub trim: Identity,
+    pub era: LeaderId,
+    pub commit: EntryId,
+    pub end: EntryId,
+    pub trim: EntryId,
     pub sync_failed: bool,
     /// When the step ended.
     pub time: Duration,
@@ -134,7 +134,7 @@ impl Oracle {
             checkpoints_injured: false,
             all_have_met: true,
             highest_trim_heard: Index(0),
-            trim_without_metadata: Identity::GENESIS,
+            trim_without_metadata: EntryId::GENESIS,
             tally: Tally::default(),
         }
     }
@@ -151,7 +151,7 @@ impl Oracle {
         self.ledger.trim.index
     }
 
-    pub fn newest_commit(&self) -> Identity {
+    pub fn newest_commit(&self) -> EntryId {
         self.ledger.top()
     }
 
@@ -264,7 +264,7 @@ impl Oracle {
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
         known.recovering = !status.proven && (known.recovering || !has_failed);
         if status.proven {
-            known.proven_end = seen.end.rank();
+            known.proven_end = seen.end.term_index();
         }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
@@ -283,7 +283,7 @@ impl Oracle {
         self.check_repairs(member, seen, status)?;
         self.check_neighbours(member, status)?;
         if status.state == State::Serving {
-            self.nodes[member].reached = seen.end.rank();
+            self.nodes[member].reached = seen.end.term_index();
             self.forget_mended_blocks(member);
         }
         self.check_vote(member, &seen.before, status)?;
@@ -315,7 +315,7 @@ impl Oracle {
 
     /// R9. Even a trim that was written after a member's wipe counts, if the log breaks off before it: nobody can tell
     /// that the member did not commit it, and delete the last copy.
-    fn may_take_for_committed(&self, trim: Identity) -> bool {
+    fn may_take_for_committed(&self, trim: EntryId) -> bool {
         let owed = self.ledger.committed_after(self.ledger.trim.index).iter();
         let mut below = owed.take_while(|entry| entry.identity.index <= trim.index);
         trim.index <= self.trim_without_metadata.index

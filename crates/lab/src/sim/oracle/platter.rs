@@ -4,7 +4,7 @@ use super::format;
 use crate::disk::MemoryDisk;
 use crate::sim::host::Host;
 use crate::sim::setup::BLOCK_BYTES;
-use caulk_consensus::{Identity, Offset};
+use caulk_consensus::{EntryId, Offset};
 use caulk_storage::{Disk, Inspection};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -60,7 +60,7 @@ pub fn inspect(host: &Host) -> Inspection {
 }
 
 /// `None` if no copy of the metadata can be read.
-pub fn mark(host: &Host) -> Option<Identity> {
+pub fn mark(host: &Host) -> Option<EntryId> {
     metadata(host).mark
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Oracle, format, platter};
 use crate::sim::outcome::{Check, Stop, require};
-use caulk_consensus::{Identity, Index, Members};
+use caulk_consensus::{EntryId, Index, Members};
 use caulk_node::kv::{Effects, Response, Store};
 use caulk_node::{Plan, Request};
 use caulk_storage::Content;
@@ -10,11 +10,12 @@ use caulk_storage::Content;
 impl Oracle {
     /// For the first ruling, while the disks still hold the old history.
     pub fn judge_plan(&mut self, Plan { salvage, absent, .. }: &Plan) -> Check {
-        let (kept, top) = (salvage.ruling.chain.end(), self.ledger.top());
+        let (kept, top) = (salvage.forced_recovery.chain.end(), self.ledger.top());
         let fork = self.ledger.fork(kept)?;
         let present = self.setup.everyone().except(*absent);
         let marks = present.iter().filter_map(|member| platter::mark(self.host(member)));
-        let newest_mark = marks.max_by_key(Identity::rank).filter(|&mark| self.ledger.is_committed(mark));
+        let newest_mark =
+            marks.max_by_key(EntryId::term_index).filter(|&mark| self.ledger.is_committed(mark));
         if let Some(fork) = fork.filter(|_| !self.shows_a_commit_above(present, kept))
             && !self.has_a_checkpoint_from(present, fork)
             && salvage.supplanted.is_none()
@@ -49,10 +50,14 @@ impl Oracle {
     }
 
     /// Whether these disks have a mark, or so much as a header, of a committed entry that outranks `kept`.
-    fn shows_a_commit_above(&self, present: Members, kept: Identity) -> bool {
-        let above = self.ledger.committed_after(Index(0)).iter().filter(|e| e.identity.rank() > kept.rank());
+    fn shows_a_commit_above(&self, present: Members, kept: EntryId) -> bool {
+        let above = self
+            .ledger
+            .committed_after(Index(0))
+            .iter()
+            .filter(|e| e.identity.term_index() > kept.term_index());
         present.iter().any(|member| {
-            platter::mark(self.host(member)).is_some_and(|mark| mark.rank() > kept.rank())
+            platter::mark(self.host(member)).is_some_and(|mark| mark.term_index() > kept.term_index())
                 || above.clone().any(|entry| self.has_header(member, entry))
         })
     }
@@ -69,15 +74,15 @@ impl Oracle {
         found
     }
 
-    pub fn leads_to(&self, ancestor: Identity, mut entry: Identity) -> bool {
+    pub fn leads_to(&self, ancestor: EntryId, mut entry: EntryId) -> bool {
         while let Some(written) = self.ledger.get(entry).filter(|_| entry.index > ancestor.index) {
             entry = written.parent;
         }
-        entry == ancestor || ancestor == Identity::GENESIS
+        entry == ancestor || ancestor == EntryId::GENESIS
     }
 
     /// `answer` must be what a store gives that applies the entries up to `top`, as far as its revision.
-    pub fn judge_state(&self, top: Identity, request: &Request, answer: &Response) -> Check {
+    pub fn judge_state(&self, top: EntryId, request: &Request, answer: &Response) -> Check {
         let Request::Kv { command, .. } = request else { unreachable!("only keys are read") };
         let chain: Vec<_> =
             std::iter::successors(self.ledger.get(top), |e| self.ledger.get(e.parent)).collect();

@@ -3,7 +3,7 @@
 use super::args::{Args, Result};
 use super::story::{Story, notices};
 use crate::sim::outcome::Stop;
-use caulk_consensus::{Identity, Member, Members};
+use caulk_consensus::{EntryId, Member, Members};
 use caulk_node::{Role, Status};
 
 impl Story {
@@ -89,8 +89,8 @@ impl Story {
         let top = self.world.oracle.newest_commit();
         self.world.recover_at_once(present, present)?;
         let rulings = self.world.overrule(present, 0)?;
-        let describe = |kept: Identity| match kept {
-            Identity::GENESIS => "a ruling keeps nothing\n",
+        let describe = |kept: EntryId| match kept {
+            EntryId::GENESIS => "a ruling keeps nothing\n",
             _ if self.world.oracle.leads_to(top, kept) => "a ruling keeps every commit\n",
             _ => "a ruling gives up some commits\n",
         };

@@ -36,7 +36,7 @@ impl Story {
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
         config.commands_aside =
             args.number("aside")?.map_or(config.commands_aside, |count: u64| count as usize);
-        config.slice_bytes = args.number("slice")?.unwrap_or(config.slice_bytes);
+        config.io_unit_bytes = args.number("slice")?.unwrap_or(config.io_unit_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         let mut story =

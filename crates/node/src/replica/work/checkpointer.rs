@@ -4,7 +4,7 @@ use super::{Outcome, pay};
 use crate::api::Chunks;
 use crate::api::Level;
 use crate::replica::{Context, Open};
-use caulk_consensus::{Identity, Pieces, Time};
+use caulk_consensus::{ChunkSet, EntryId, Time};
 use caulk_storage::Failure;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 #[derive(Default)]
 pub struct Checkpointer {
     /// With about how many bytes it will have.
-    next: Option<(Identity, Chunks, u64)>,
+    next: Option<(EntryId, Chunks, u64)>,
     writing: bool,
     /// After a failure, none is asked for until then.
     rests_until: Time,
@@ -22,7 +22,7 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn request(&mut self, at: Identity, chunks: Chunks, bytes: u64) {
+    pub fn request(&mut self, at: EntryId, chunks: Chunks, bytes: u64) {
         self.next = Some((at, chunks, bytes));
     }
 
@@ -50,7 +50,7 @@ impl Open {
         // What was applied is committed, so a ruling may keep it though this node can no longer name the way there.
         let is_wanted =
             log.is_anchored() && log.chain().contains(at) || self.consensus.fenced_for().is_some();
-        if had || at == Identity::GENESIS || !is_wanted {
+        if had || at == EntryId::GENESIS || !is_wanted {
             self.checkpointer.rests_until = context.now() + context.config.election_timeout;
             return;
         }
@@ -69,8 +69,8 @@ impl Open {
     pub(super) fn on_checkpointed(
         &mut self,
         context: &mut Context,
-        at: Identity,
-        bad: Result<Pieces, Failure>,
+        at: EntryId,
+        bad: Result<ChunkSet, Failure>,
     ) -> Result<(), Failure> {
         self.checkpointer.writing = false;
         // A damaged checkpoint of the same name may have been given up meanwhile, and this file with it.

@@ -12,7 +12,7 @@ use super::{Context, Open, Replica};
 use crate::api::Output;
 use crate::job::{Done, Job, Pace, Priority};
 use bytes::Bytes;
-use caulk_consensus::{Batch, Goods, Identity, Member, Pieces};
+use caulk_consensus::{Batch, ChunkSet, EntryId, FetchResponse, Member};
 use caulk_storage::{Failure, ReadError, Spare, Suspect};
 use std::ops::Range;
 
@@ -23,12 +23,12 @@ struct Finished {
 
 enum Outcome {
     CaughtUp(Member, Result<Batch, ReadError>),
-    Served(Member, Result<Goods, ReadError>, Vec<Batch>),
+    Served(Member, Result<FetchResponse, ReadError>, Vec<Batch>),
     Allowed(Member),
-    Stored { peer: Member, at: Identity, stored: Option<Vec<Range<u32>>> },
-    Verified { at: Identity, bad: Pieces },
-    Searched { at: Identity, bad: Pieces, manifest: Option<Bytes> },
-    Checkpointed { at: Identity, bad: Result<Pieces, Failure> },
+    Stored { peer: Member, at: EntryId, stored: Option<Vec<Range<u32>>> },
+    Verified { at: EntryId, bad: ChunkSet },
+    Searched { at: EntryId, bad: ChunkSet, manifest: Option<Bytes> },
+    Checkpointed { at: EntryId, bad: Result<ChunkSet, Failure> },
     Prepared(Result<Spare, Failure>),
     Scrubbed(Scrubbed),
     Removed,
@@ -96,7 +96,7 @@ impl Open {
         match outcome {
             Outcome::CaughtUp(peer, batch) => {
                 let batch = self.unless_suspect(context, batch)?;
-                context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.run.bytes());
+                context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.range.bytes());
                 self.consensus.handle_catch_up(context.now(), peer, batch);
             }
             Outcome::Served(peer, goods, sequels) => {
@@ -152,12 +152,12 @@ fn pay(pace: &mut dyn Pace, bytes: u64, is_urgent: bool) {
 }
 
 fn size_of_batches(batches: &[Batch]) -> u64 {
-    batches.iter().map(|batch| batch.run.bytes()).sum()
+    batches.iter().map(|batch| batch.range.bytes()).sum()
 }
 
-fn size_of_goods(goods: &Goods) -> u64 {
+fn size_of_goods(goods: &FetchResponse) -> u64 {
     match goods {
-        Goods::Entries(batch) | Goods::Sequel(batch) => batch.run.bytes(),
-        Goods::Pieces { pieces, .. } => pieces.iter().map(|piece| piece.len() as u64).sum(),
+        FetchResponse::Entries(batch) | FetchResponse::Sequel(batch) => batch.range.bytes(),
+        FetchResponse::Chunks { chunks: pieces, .. } => pieces.iter().map(|piece| piece.len() as u64).sum(),
     }
 }

@@ -4,7 +4,7 @@ use super::{Outcome, size_of_batches, size_of_goods};
 use crate::job::{Pace, Priority};
 use crate::replica::{Context, Open};
 use bytes::Bytes;
-use caulk_consensus::{Batch, Goods, Identity, Member, Offset, Task, Want};
+use caulk_consensus::{Batch, EntryId, FetchRequest, FetchResponse, Member, Offset, Task};
 use caulk_storage::{ReadError, Reader};
 
 /// The most reigns that follow the one which a peer has asked for.
@@ -14,37 +14,50 @@ impl Open {
     pub(in crate::replica) fn start_task(&self, context: &mut Context, task: Task) {
         match task {
             Task::CatchUp { peer, after, bytes, urgent } => {
-                let (reader, slice) = (self.reader(), context.config.slice_bytes);
+                let (reader, slice) = (self.reader(), context.config.io_unit_bytes);
                 self.start(context, "catch-up", priority_for_peer(urgent), move |pace| {
                     let batch = reader.batch(after, Offset::MAX, bytes);
-                    spend_by_slices(pace, batch.as_ref().map_or(0, |batch| batch.run.bytes()), slice);
+                    spend_by_slices(pace, batch.as_ref().map_or(0, |batch| batch.range.bytes()), slice);
                     Outcome::CaughtUp(peer, batch)
                 });
             }
-            Task::Serve { peer, want, until, urgent } => self.start_serve(context, peer, want, until, urgent),
+            Task::Serve { peer, request: want, until, urgent } => {
+                self.start_serve(context, peer, want, until, urgent)
+            }
             Task::Allowance { peer, bytes } => {
-                let slice = context.config.slice_bytes;
+                let slice = context.config.io_unit_bytes;
                 self.start(context, "fetch", self.repair_priority(), move |pace| {
                     spend_by_slices(pace, bytes, slice);
                     Outcome::Allowed(peer)
                 })
             }
-            Task::Store { peer, at, first, pieces } => self.start_store(context, peer, at, first, pieces),
+            Task::Store { peer, at, first, chunks: pieces } => {
+                self.start_store(context, peer, at, first, pieces)
+            }
             Task::Verify(at) => self.start_verify(context, at),
             Task::Search { at, manifest } => self.start_search(context, at, manifest),
         }
     }
 
-    fn start_serve(&self, context: &mut Context, peer: Member, want: Want, until: Offset, urgent: bool) {
-        let (log, slice) = (self.reader(), context.config.slice_bytes);
+    fn start_serve(
+        &self,
+        context: &mut Context,
+        peer: Member,
+        want: FetchRequest,
+        until: Offset,
+        urgent: bool,
+    ) {
+        let (log, slice) = (self.reader(), context.config.io_unit_bytes);
         let reader = match want {
-            Want::Entries { reign, .. } => self.storage.reader(&self.consensus.log().intact_of(reign)),
+            FetchRequest::Entries { leader_id, .. } => {
+                self.storage.reader(&self.consensus.log().intact_of(leader_id))
+            }
             _ => self.reader(),
         };
         self.start(context, "serve", priority_for_peer(urgent), move |pace| {
             let goods = read_goods(&reader, want);
             let sequels = match &goods {
-                Ok(Goods::Entries(batch)) => read_sequels(&log, batch.run.last, until),
+                Ok(FetchResponse::Entries(batch)) => read_sequels(&log, batch.range.last, until),
                 _ => Vec::new(),
             };
             spend_by_slices(pace, goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels), slice);
@@ -52,7 +65,7 @@ impl Open {
         });
     }
 
-    fn start_store(&self, context: &mut Context, peer: Member, at: Identity, first: u32, pieces: Vec<Bytes>) {
+    fn start_store(&self, context: &mut Context, peer: Member, at: EntryId, first: u32, pieces: Vec<Bytes>) {
         context.counters.bytes_fetched += pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
         let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
         if first == 0 {
@@ -64,7 +77,7 @@ impl Open {
         });
     }
 
-    fn start_verify(&self, context: &mut Context, at: Identity) {
+    fn start_verify(&self, context: &mut Context, at: EntryId) {
         let checkpoints = self.storage.checkpoints().clone();
         self.start(context, "verify", self.checkpoint_priority(), move |pace| {
             let (bad, _) = checkpoints.verify(at, 0, u64::MAX, &mut |bytes| pace.spend(bytes));
@@ -72,7 +85,7 @@ impl Open {
         });
     }
 
-    fn start_search(&self, context: &mut Context, at: Identity, manifest: Option<Bytes>) {
+    fn start_search(&self, context: &mut Context, at: EntryId, manifest: Option<Bytes>) {
         let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
         if manifest.is_some() {
             self.reserve_checkpoint(at);
@@ -89,14 +102,14 @@ impl Open {
     }
 
     /// It may have been given up in the very step that asked for the task.
-    fn reserve_checkpoint(&self, at: Identity) {
+    fn reserve_checkpoint(&self, at: EntryId) {
         if self.donors().contains(&at) {
             self.storage.checkpoints().reserve(at);
         }
     }
 
     /// The checkpoints that may have chunks in common with another.
-    fn donors(&self) -> Vec<Identity> {
+    fn donors(&self) -> Vec<EntryId> {
         self.consensus.log().checkpoints().iter().map(|held| held.at).collect()
     }
 }
@@ -112,24 +125,24 @@ fn spend_by_slices(pace: &mut dyn Pace, bytes: u64, slice: u64) {
 }
 
 /// Damage after the first piece only ends the goods early.
-fn read_goods(reader: &Reader, want: Want) -> Result<Goods, ReadError> {
+fn read_goods(reader: &Reader, want: FetchRequest) -> Result<FetchResponse, ReadError> {
     match want {
-        Want::Entries { span, .. } => reader.span(span).map(Goods::Entries),
-        Want::Pieces { at, pieces } => {
+        FetchRequest::Entries { span, .. } => reader.span(span).map(FetchResponse::Entries),
+        FetchRequest::Chunks { at, chunks: pieces } => {
             let (first, mut read) = (pieces.start, reader.pieces(at, pieces));
             let head = read.next().ok_or(ReadError::Absent)??;
-            Ok(Goods::Pieces {
+            Ok(FetchResponse::Chunks {
                 at,
                 first,
-                pieces: [head].into_iter().chain(read.map_while(Result::ok)).collect(),
+                chunks: [head].into_iter().chain(read.map_while(Result::ok)).collect(),
             })
         }
-        Want::AnyCheckpoint => Err(ReadError::Absent),
+        FetchRequest::AnyCheckpoint => Err(ReadError::Absent),
     }
 }
 
 /// Damage only ends them early: it is met again when it is asked for by name.
-fn read_sequels(reader: &Reader, after: Identity, until: Offset) -> Vec<Batch> {
-    let read = |after: Identity| (after.end < until).then(|| reader.batch(after, until, u64::MAX).ok())?;
-    std::iter::successors(read(after), |batch| read(batch.run.last)).take(MAX_SEQUELS).collect()
+fn read_sequels(reader: &Reader, after: EntryId, until: Offset) -> Vec<Batch> {
+    let read = |after: EntryId| (after.end < until).then(|| reader.batch(after, until, u64::MAX).ok())?;
+    std::iter::successors(read(after), |batch| read(batch.range.last)).take(MAX_SEQUELS).collect()
 }

@@ -12,7 +12,7 @@ use super::order::Order;
 use super::post::{Answer, Question, Served, Ticket};
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
-use caulk_consensus::{Index, Member, PerMember, Reign, Time};
+use caulk_consensus::{Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{Command, Past, Revision};
 use reads::Reads;
 use std::collections::BTreeMap;
@@ -34,7 +34,7 @@ pub(super) struct Calls {
     fresh: Vec<u64>,
     reads: Reads,
     /// The leader as last seen, and since when.
-    leader: Option<(Member, Reign)>,
+    leader: Option<(Member, LeaderId)>,
     leader_since: Option<Time>,
     /// A peer whose link broke is sent nothing until this, or until it is heard from: a write that is lost on the
     /// way could never be tried again.
@@ -73,7 +73,7 @@ struct Call {
 enum Stage {
     /// To be routed: at once if it is in `fresh`, otherwise at the next sweep.
     Held,
-    Sent(Member, Reign),
+    Sent(Member, LeaderId),
     /// A read that waits to hear how far the log is committed,
     AskingCommit,
     /// then for the state to get there,
@@ -217,7 +217,7 @@ impl Calls {
             {
                 self.finish(ticket.number, Err(error), cx);
             }
-            _ if self.leader.is_some_and(|(to, reign)| call.stage != Stage::Sent(to, reign)) => {
+            _ if self.leader.is_some_and(|(to, leader_id)| call.stage != Stage::Sent(to, leader_id)) => {
                 self.try_again(ticket.number, cx);
             }
             _ => self.enter(ticket.number, Stage::Held, cx),
@@ -262,14 +262,14 @@ impl Calls {
         }
         match call.stage {
             Stage::Held => self.fresh.push(number),
-            Stage::Sent(to, reign) if call.is_in_doubt() => {
+            Stage::Sent(to, leader_id) if call.is_in_doubt() => {
                 // A deposed leader that is alive settles its answers as soon as its successor has committed.
                 let grace = config.election_timeout * if self.leader.is_some() { 1 } else { PATIENCE };
-                if self.leader != Some((to, reign)) && self.leader_age(cx) >= grace {
+                if self.leader != Some((to, leader_id)) && self.leader_age(cx) >= grace {
                     self.finish(number, Err(Error::LeaderChanged), cx);
                 }
             }
-            Stage::Sent(to, reign) if self.leader != Some((to, reign)) => self.try_again(number, cx),
+            Stage::Sent(to, leader_id) if self.leader != Some((to, leader_id)) => self.try_again(number, cx),
             Stage::Sent(..) if waited >= config.election_timeout * call.attempt => self.try_again(number, cx),
             Stage::AskingCommit if self.leader.is_none() => self.try_again(number, cx),
             Stage::Applying(index) if waited >= 2 * config.heartbeat_interval => {
@@ -306,11 +306,11 @@ impl Calls {
     }
 
     fn forward(&mut self, number: u64, question: fn(Arc<Request>) -> Question, cx: &mut Context) {
-        let Some((to, reign)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
+        let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
-        (call.stage, call.stage_since) = (Stage::Sent(to, reign), cx.now);
-        cx.post.ask((to, reign), number, call.attempt, question(call.request.clone()));
+        (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
+        cx.post.ask((to, leader_id), number, call.attempt, question(call.request.clone()));
     }
 
     /// Leaves a call to wait for a leader, unless there has been none for too long to expect one.
@@ -320,7 +320,7 @@ impl Calls {
         }
     }
 
-    fn reachable_leader(&self, cx: &Context) -> Option<(Member, Reign)> {
+    fn reachable_leader(&self, cx: &Context) -> Option<(Member, LeaderId)> {
         self.leader.filter(|&(leader, _)| cx.now >= self.unreachable_until[leader])
     }
 

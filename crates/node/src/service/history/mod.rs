@@ -9,7 +9,7 @@ pub(super) use changes::Versions;
 use super::Context;
 use super::post::Served;
 use crate::api::{Error, Receipt, Verdict};
-use caulk_consensus::{Identity, Index};
+use caulk_consensus::{EntryId, Index};
 use caulk_kv::{Effects, Revision};
 use caulk_storage::{Content, Entry, ReadError, Reader, entries};
 
@@ -20,8 +20,8 @@ const SLICES_KEPT: u64 = 2;
 /// The retained log, up to the last entry applied.
 pub(super) struct History {
     reader: Reader,
-    trim: Identity,
-    end: Identity,
+    trim: EntryId,
+    end: EntryId,
     /// The revision at `end`.
     revision: Revision,
     slice: u64,
@@ -36,7 +36,7 @@ impl History {
             trim,
             end: state.at,
             revision: state.store.revision(),
-            slice: cx.config.slice_bytes,
+            slice: cx.config.io_unit_bytes,
         })
     }
 
@@ -86,10 +86,7 @@ impl History {
     }
 
     /// A point shortly before the first entry that is not `before`. That gives `None` where it cannot tell.
-    fn seek(
-        &self,
-        before: impl Fn(&Entry) -> Result<Option<bool>, ReadError>,
-    ) -> Result<Identity, ReadError> {
+    fn seek(&self, before: impl Fn(&Entry) -> Result<Option<bool>, ReadError>) -> Result<EntryId, ReadError> {
         let (mut low, mut high) = (self.trim, self.end.end);
         while high > low.end + self.short_read() {
             let mut entry = self.reader.entry_at(low.end.midpoint(high))?;
@@ -107,11 +104,11 @@ impl History {
     }
 
     /// Reads grow as it goes on, since many callers want only the first few entries.
-    fn entries_after(&self, mut after: Identity) -> impl Iterator<Item = Result<Entry, ReadError>> {
+    fn entries_after(&self, mut after: EntryId) -> impl Iterator<Item = Result<Entry, ReadError>> {
         let mut bytes = self.short_read();
         let batches = std::iter::from_fn(move || {
             let batch = (after.end < self.end.end).then(|| self.reader.batch(after, self.end.end, bytes))?;
-            after = batch.as_ref().map_or(self.end, |batch| batch.run.last);
+            after = batch.as_ref().map_or(self.end, |batch| batch.range.last);
             bytes = self.slice.min(2 * bytes);
             Some(batch)
         });

@@ -74,9 +74,9 @@ impl Office {
             confirmation = results.first().and_then(|_| cx.replica.request_confirmation());
         } else if let Some(proposed) = cx.replica.propose(draft) {
             self.cadence.proposed(began);
-            (self.proposed, witness) = (proposed.run.last.index, proposed.run.last.index);
+            (self.proposed, witness) = (proposed.range.last.index, proposed.range.last.index);
             // A large batch is slow at any distance.
-            if proposed.run.bytes() < SMALL_BYTES as u64 {
+            if proposed.range.bytes() < SMALL_BYTES as u64 {
                 self.distance.proposed(cx.replica.now(), self.proposed);
             }
             self.effects.extend(effects);

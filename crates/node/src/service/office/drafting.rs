@@ -7,7 +7,7 @@ use super::super::lease_clock::LeaseClock;
 use super::super::post::{Answer, Served, Ticket};
 use super::{SLICES_PER_BATCH, Work};
 use crate::api::{Error, Receipt, Request};
-use caulk_consensus::{Hash, Identity, Index, Reign, Time};
+use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time};
 use caulk_kv::{Command, Effects, Keys, Moment, NotRun, Past, Revision, Store};
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -22,7 +22,7 @@ const MAX_EXPIRED_KEYS: usize = 64;
 /// A draft, and the tip that is kept in step with it.
 pub(in crate::service) struct Drafting {
     /// The end of the log, and the time, when it was begun.
-    pub(super) after: Identity,
+    pub(super) after: EntryId,
     pub(super) began: Time,
     pub(super) draft: Draft,
     pub(super) tip: Store,
@@ -59,15 +59,15 @@ impl Drafting {
             ready,
             weight: 0,
             clock,
-            full_bytes: (SLICES_PER_BATCH * cx.config.slice_bytes) as usize,
+            full_bytes: (SLICES_PER_BATCH * cx.config.io_unit_bytes) as usize,
             payload: Vec::with_capacity(1024),
         };
         drafting.keep_house(cx);
         drafting
     }
 
-    pub fn reign(&self) -> Reign {
-        self.after.reign
+    pub fn leader_id(&self) -> LeaderId {
+        self.after.leader_id
     }
 
     /// Executes what is ready until the batch is full, or `ends_before` the next, given the bytes drafted.
@@ -113,7 +113,7 @@ impl Drafting {
     }
 
     fn moment(&self) -> Moment {
-        Moment { place: self.draft.end(), lease_clock: self.clock.reading, salt: self.reign().nonce }
+        Moment { place: self.draft.end(), lease_clock: self.clock.reading, salt: self.leader_id().nonce }
     }
 
     fn push(&mut self, effects: Effects) -> Index {
@@ -128,7 +128,7 @@ impl Drafting {
     fn keep_house(&mut self, cx: &Context) {
         let era = cx.replica.era();
         if era.is_news_to(&self.tip) {
-            let effects = self.tip.begin_era(era.reign.term.0, era.first_revision, self.moment());
+            let effects = self.tip.begin_era(era.leader_id.term.0, era.first_revision, self.moment());
             self.push(effects);
             return;
         }
@@ -173,7 +173,7 @@ impl Drafting {
 }
 
 /// The newest start of an epoch that leaves `retain_bytes` of log, and that a quorum's checkpoints allow.
-pub(super) fn trim_point(tip: &Store, cx: &Context) -> Option<Identity> {
+pub(super) fn trim_point(tip: &Store, cx: &Context) -> Option<EntryId> {
     let wanted = cx.replica.end().end.checked_sub(cx.config.retain_bytes)?;
     // The first is where the log already begins, or too near to that to be worth an entry.
     let epochs = tip

@@ -17,7 +17,7 @@ use super::order::Order;
 use super::post::{Answer, Served, Ticket};
 use crate::api::Error;
 use cadence::{Cadence, SMALL_BYTES, log_bytes};
-use caulk_consensus::{Identity, Index, Reign, Time};
+use caulk_consensus::{EntryId, Index, LeaderId, Time};
 use caulk_kv::{Effects, Past, Store};
 use caulk_storage::MAX_PAYLOAD_BYTES;
 use distance::Distance;
@@ -26,7 +26,7 @@ use std::collections::VecDeque;
 const SLICES_PER_BATCH: u64 = 2;
 
 pub(super) struct Office {
-    pub reign: Reign,
+    pub leader_id: LeaderId,
     /// Missing until the committed state has reached `proposed`, from which it is cloned, and while it is aside.
     tip: Option<Store>,
     clock: Option<LeaseClock>,
@@ -90,9 +90,9 @@ pub(super) struct Owed {
 
 impl Office {
     /// As the reign is first noticed.
-    pub fn new(reign: Reign, cx: &Context) -> Office {
+    pub fn new(leader_id: LeaderId, cx: &Context) -> Office {
         Office {
-            reign,
+            leader_id,
             tip: None,
             clock: None,
             proposed: cx.replica.end().index,
@@ -130,8 +130,8 @@ impl Office {
         }
     }
 
-    pub fn take_effects(&mut self, entry: Identity) -> Option<Effects> {
-        if entry.reign != self.reign {
+    pub fn take_effects(&mut self, entry: EntryId) -> Option<Effects> {
+        if entry.leader_id != self.leader_id {
             return None;
         }
         self.effects.pop_front_if(|(index, _)| *index == entry.index).map(|(_, effects)| effects)
@@ -198,7 +198,7 @@ impl Office {
     /// Returns whether any write was answered.
     fn release(&mut self, cx: &mut Context) -> bool {
         let (commit, confirmed) = (cx.replica.commit(), cx.replica.confirmed());
-        if commit.reign != self.reign {
+        if commit.leader_id != self.leader_id {
             return false;
         }
         let owed_before = self.owed.len();
@@ -216,7 +216,7 @@ impl Office {
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
-        let Some(state) = cx.applier.state().filter(|state| state.at.reign == self.reign) else {
+        let Some(state) = cx.applier.state().filter(|state| state.at.leader_id == self.leader_id) else {
             self.tip = None;
             return;
         };
@@ -231,7 +231,7 @@ impl Office {
     fn batch_due(&self, cx: &Context) -> Time {
         let (Some(tip), Some(clock)) = (&self.tip, &self.clock) else { return Time::MAX };
         let has_writes = !self.queue.ready.is_empty();
-        if has_writes && self.queue.bytes as u64 >= SLICES_PER_BATCH * cx.config.slice_bytes {
+        if has_writes && self.queue.bytes as u64 >= SLICES_PER_BATCH * cx.config.io_unit_bytes {
             return Time::ZERO;
         }
         let (congestion, longest) = (cx.replica.congestion(), cx.config.election_timeout / 2);
