@@ -24,7 +24,7 @@ A fault that takes the last copy of something is undone in 85% of seeds, or few 
 
 ## What it found
 
-| Bug | Script, under `crates/lab/scripts` |
+| Bug | Script, under `crates/sim/scripts` |
 |---|---|
 | A node that crashed between an entry's write and its memo cut that entry, though it was the last copy (promise 1) | `entry_written_just_before_a_crash` |
 | Boot's quick search gave up in a long gap, and missed the last copy beyond it: a needless `lost`, or a rewritten history | `last_copy_past_a_long_gap` |

@@ -26,7 +26,7 @@ acknowledged one that rotted, which must. etcd takes any zeroed sector for a tea
 and no fill would then have three heads above an entry that nobody finished. With the leader's copy safe, that cannot happen.
 
 **Heads that were too high.** Ten million simulated crashes gave 21 reports of loss that the oracle called needless. Printing each
-survey's answers showed three ways in which a node spoiled its own evidence. Each is now a script in `crates/lab/scripts/regressions`.
+survey's answers showed three ways in which a node spoiled its own evidence. Each is now a script in `crates/sim/scripts/regressions`.
 - A follower that jumps saved its new mark before the segment after that mark existed. A power loss in between left it open-ended
   on a perfect, honest disk (5 seeds). The segment now comes first.
 - A node that lost power while refilling read its own gaps as garbled entries, and gave them its current term, which can be above the

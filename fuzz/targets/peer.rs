@@ -1,2 +1,2 @@
 #![no_main]
-libfuzzer_sys::fuzz_target!(|input: &[u8]| caulk_lab::sim::fuzz::peer(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| caulk_sim::fuzz::peer(input));

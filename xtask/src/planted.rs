@@ -109,20 +109,20 @@ fn build(workshop: &Path, bug: Option<&Bug>) -> Result<PathBuf> {
         }
         copy(&original, &tree, part, bug)?;
     }
-    let mut build = cargo(["build", "--quiet", "--release", "--locked", "--package", "caulk-lab"]);
+    let mut build = cargo(["build", "--quiet", "--release", "--locked", "--package", "caulk-sim"]);
     build.current_dir(tree).env("CARGO_TARGET_DIR", &target).env("RUSTFLAGS", "--cap-lints allow");
     build.env("CARGO_PROFILE_RELEASE_INCREMENTAL", "true").env("CARGO_PROFILE_RELEASE_LTO", "off");
     build.env("CARGO_PROFILE_RELEASE_DEBUG", "false").env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "256");
     let name = bug.map_or("no-bug", |bug| &bug.name);
     ensure!(build.status()?.success(), "{name} does not build");
-    let program = workshop.join(format!("caulk-lab-{name}"));
-    fs::copy(target.join("release/caulk-lab"), &program)?;
+    let program = workshop.join(format!("caulk-sim-{name}"));
+    fs::copy(target.join("release/caulk-sim"), &program)?;
     Ok(program)
 }
 
 fn simulate(program: &Path, first_seed: u64, seeds: u64, crashes: u64) -> Result<Report> {
     let mut sim = Command::new(program);
-    sim.args(["sim", "--json", "--fail-fast"]).stderr(Stdio::null());
+    sim.args(["--json", "--fail-fast"]).stderr(Stdio::null());
     for (flag, number) in [("--first-seed", first_seed), ("--seeds", seeds), ("--crashes", crashes)] {
         sim.arg(flag).arg(number.to_string());
     }

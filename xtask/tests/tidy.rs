@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 const MAX_LINES: usize = 700;
 
 /// Each crate, and the crates that it may use (docs/internals/code-map.md). Arrows point down only.
-const ARROWS: [(&str, &[&str]); 8] = [
+const ARROWS: [(&str, &[&str]); 9] = [
     ("consensus", &[]),
     ("kv", &[]),
     ("model", &[]),
@@ -16,7 +16,8 @@ const ARROWS: [(&str, &[&str]); 8] = [
     ("node", &["consensus", "kv", "storage"]),
     ("server", &["node"]),
     ("cli", &["node", "server"]),
-    ("lab", &["consensus", "kv", "node", "server", "storage"]),
+    ("sim", &["consensus", "node", "storage"]),
+    ("lab", &["consensus", "kv", "node", "server", "sim", "storage"]),
 ];
 
 fn root() -> &'static Path {
@@ -76,7 +77,7 @@ fn modules_form_no_cycles() {
 
 #[test]
 fn the_deterministic_crates_have_no_runtime_wire_or_randomness() {
-    for name in ["consensus", "kv", "storage", "node"] {
+    for name in ["consensus", "kv", "storage", "node", "sim"] {
         for used in dependencies(name) {
             assert!(
                 !["getrandom", "hyper", "prost", "tokio", "tonic"].contains(&&*used),

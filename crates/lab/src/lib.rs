@@ -1,4 +1,4 @@
-//! Faulty disk, simulator, chaos runs, drills and benchmarks for caulk.
+//! Chaos runs, drills and benchmarks for caulk, on real processes.
 
 pub mod bench;
 pub mod cap;
@@ -7,7 +7,6 @@ pub mod clients;
 pub mod cluster;
 pub mod compare;
 pub mod demo;
-pub mod disk;
 pub mod full_log;
 pub mod harm;
 pub mod history;
@@ -16,11 +15,18 @@ pub mod node;
 pub mod page;
 pub mod rack;
 pub mod record;
-pub mod sim;
 pub mod usage;
+
+pub use caulk_sim::disk;
 
 /// What a command found: in words for a person, and as JSON for a script.
 pub trait Findings: std::fmt::Display + serde::Serialize {
     /// Whether every check held.
     fn held(&self) -> bool;
+}
+
+impl Findings for caulk_sim::Report {
+    fn held(&self) -> bool {
+        caulk_sim::Report::held(self)
+    }
 }

@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, harm, node, rack, record, sim};
+use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, harm, node, rack, record};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -33,7 +33,7 @@ enum Command {
     RackShare(rack::ShareArgs),
     RackMerge(rack::MergeArgs),
     Record(record::Args),
-    Sim(sim::Args),
+    Sim(caulk_sim::Args),
 }
 
 fn main() -> Result<ExitCode> {
@@ -51,7 +51,7 @@ fn main() -> Result<ExitCode> {
         Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),
         Command::RackMerge(args) => conclude(&rack::run_merge(args)?, json),
         Command::Record(args) => conclude(&record::run(&args)?, json),
-        Command::Sim(args) => conclude(&sim::run(&args), json),
+        Command::Sim(args) => conclude(&caulk_sim::run(&args), json),
     }
 }
 

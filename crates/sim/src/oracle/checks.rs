@@ -1,8 +1,8 @@
 //! What must hold after each step of a node, and of its disk at the end of a run.
 
 use super::{Oracle, Sighting, platter};
-use crate::sim::outcome::{Check, Stop, require};
-use crate::sim::trace::standing;
+use crate::outcome::{Check, Stop, require};
+use crate::trace::standing;
 use caulk_consensus::{EntryId, Index, Member, Term};
 use caulk_node::{Damage, Role, State, Status};
 

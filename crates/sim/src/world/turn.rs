@@ -1,14 +1,14 @@
 //! Running the product's code: a node's start, one of its steps or one of its jobs, and what comes out of it.
 
 use super::{Event, Unpaced, World};
-use crate::sim::dice::Dice;
-use crate::sim::host::Activity;
-use crate::sim::network::Packet;
-use crate::sim::oracle::Sighting;
-use crate::sim::outcome::{Check, Stop, require};
-use crate::sim::process::{Deed, Input, Process, deeds};
-use crate::sim::setup::address;
-use crate::sim::trace::{Detail, note, standing};
+use crate::dice::Dice;
+use crate::host::Activity;
+use crate::network::Packet;
+use crate::oracle::Sighting;
+use crate::outcome::{Check, Stop, require};
+use crate::process::{Deed, Input, Process, deeds};
+use crate::setup::address;
+use crate::trace::{Detail, note, standing};
 use caulk_consensus::{Member, Members};
 use caulk_node::{Config, Job, Level, Node, Output, Priority};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -95,8 +95,7 @@ impl World {
         for call in activity.calls.iter().flatten() {
             note!(self, All, "{member:?}   disk {call}");
         }
-        let result =
-            result.map_err(|_| Stop::Violation(format!("{member:?} {}", crate::sim::panics::take())))?;
+        let result = result.map_err(|_| Stop::Violation(format!("{member:?} {}", crate::panics::take())))?;
         self.oracle.handle_activity(member, &activity);
         if blown {
             return self.handle_blown(member).map(|()| None);

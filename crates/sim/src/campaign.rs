@@ -1,7 +1,6 @@
 //! `caulk-lab sim`: many seeds on all cores, and what they came to.
 
 use super::{Climate, Detail, Run, Stop, run_seed};
-use crate::Findings;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -109,6 +108,11 @@ pub fn run(args: &Args) -> Report {
 }
 
 impl Report {
+    /// Whether every check held.
+    pub fn held(&self) -> bool {
+        self.violations == 0 && self.needless_refusals == 0
+    }
+
     fn add(&mut self, run: Run) {
         print!("{}", run.trace);
         let seed = self.first_seed.wrapping_add(self.seeds);
@@ -166,11 +170,5 @@ impl fmt::Display for Report {
             )?;
         }
         write!(f, "From seed {} on, in {:.1} s: {}.", self.first_seed, self.seconds, self.headline())
-    }
-}
-
-impl Findings for Report {
-    fn held(&self) -> bool {
-        self.violations == 0 && self.needless_refusals == 0
     }
 }

@@ -89,7 +89,7 @@ macro_rules! require {
     ($condition:expr, $($text:tt)+) => {
         match $condition {
             true => {}
-            false => return Err($crate::sim::outcome::Stop::Violation(format!($($text)+))),
+            false => return Err($crate::outcome::Stop::Violation(format!($($text)+))),
         }
     };
 }

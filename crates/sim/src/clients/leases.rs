@@ -1,6 +1,6 @@
 //! A lease never ends before the time that an acknowledged grant or renewal promised.
 
-use crate::sim::outcome::{Check, require};
+use crate::outcome::{Check, require};
 use caulk_node::kv::LeaseId;
 use std::collections::BTreeMap;
 use std::time::Duration;

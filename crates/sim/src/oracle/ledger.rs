@@ -1,8 +1,8 @@
 //! Every entry and checkpoint that any node ever wrote, as it was written, and which entries were committed.
 
 use super::format;
-use crate::sim::host::Host;
-use crate::sim::outcome::{Check, Stop};
+use crate::host::Host;
+use crate::outcome::{Check, Stop};
 use bytes::Bytes;
 use caulk_consensus::{EntryId, EntryRange, Hash, Index, Offset};
 use caulk_node::ClusterId;

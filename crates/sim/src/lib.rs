@@ -15,6 +15,7 @@ mod aftermath;
 mod campaign;
 mod clients;
 mod dice;
+pub mod disk;
 mod faults;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;

@@ -2,7 +2,7 @@
 
 use super::model::without_inner_revisions;
 use super::{Call, Clients, Effect};
-use crate::sim::outcome::{Check, Stop, require};
+use crate::outcome::{Check, Stop, require};
 use bytes::Bytes;
 use caulk_node::kv::{self, Command, LeaseId, Op, Outcome, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId, Verdict};

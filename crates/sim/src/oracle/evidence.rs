@@ -1,7 +1,7 @@
 //! What the disks show now, byte for byte, whatever brought that about.
 
 use super::{Oracle, Written, format, platter};
-use crate::sim::setup::BLOCK_BYTES;
+use crate::setup::BLOCK_BYTES;
 use caulk_consensus::{AckBound, Index, Member, Members, Offset, TermIndex};
 use caulk_storage::{HEADER_BYTES, Header};
 use std::ops::Range;

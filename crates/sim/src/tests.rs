@@ -1,7 +1,6 @@
 //! The share of the simulator that every test run makes. `docs/internals/testing.md` has the long runs.
 
 use super::{Args, Climate, Detail, run, run_seed};
-use crate::Findings;
 use std::io::Write;
 
 fn simulate(first_seed: u64, seeds: u64) -> super::Report {

@@ -1,7 +1,7 @@
 //! Whether a ruling keeps what it could, says what it gives up, and leads to the state that it should.
 
 use super::{Oracle, format, platter};
-use crate::sim::outcome::{Check, Stop, require};
+use crate::outcome::{Check, Stop, require};
 use caulk_consensus::{EntryId, Index, Members};
 use caulk_node::kv::{Effects, Response, Store};
 use caulk_node::{Plan, Request};

@@ -2,8 +2,8 @@
 
 use super::format;
 use crate::disk::MemoryDisk;
-use crate::sim::host::Host;
-use crate::sim::setup::BLOCK_BYTES;
+use crate::host::Host;
+use crate::setup::BLOCK_BYTES;
 use caulk_consensus::{EntryId, Offset};
 use caulk_storage::{Disk, Inspection};
 use std::borrow::Cow;

@@ -1,7 +1,7 @@
 //! What the simulated clients ask for. Each write carries its request's number, so that it can be found in the log.
 
 use super::Clients;
-use crate::sim::dice::Dice;
+use crate::dice::Dice;
 use bytes::Bytes;
 use caulk_node::kv::{
     Command, Compare, Delete, Keys, LeaseId, Op, Operand, Put, Range, Relation, Revision, Txn,

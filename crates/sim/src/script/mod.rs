@@ -1,6 +1,6 @@
 //! Golden scripts: short stories of faults, told by hand, in the same world and under the same oracle.
 //!
-//! They are in `crates/lab/scripts`. `UPDATE_GOLDENFILES=1 cargo test script` rewrites what follows each `---`.
+//! They are in `crates/sim/scripts`. `UPDATE_GOLDENFILES=1 cargo test script` rewrites what follows each `---`.
 //! A command takes nodes (`n1 n2`, or `all`), and `at=KEY` aims at the entry of the last put of that key.
 //! To strike at a certain moment, wait for it with `until`: a story that counts milliseconds soon guards nothing.
 //! A script that fails prints its trace.
@@ -20,7 +20,7 @@ use story::Story;
 
 impl std::error::Error for Stop {}
 
-test_each_file::test_each_path! { in "crates/lab/scripts" as scripts => run }
+test_each_file::test_each_path! { in "crates/sim/scripts" as scripts => run }
 
 fn run(path: &std::path::Path) {
     goldenscript::run(&mut Runner(None), path).expect("the script runs");

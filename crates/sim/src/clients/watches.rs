@@ -1,9 +1,9 @@
 //! Watchers see every change to their keys, once and in order, and resume on another node when theirs fails.
 
 use super::Clients;
-use crate::sim::dice::Dice;
-use crate::sim::outcome::{Check, require};
-use crate::sim::process::Input;
+use crate::dice::Dice;
+use crate::outcome::{Check, require};
+use crate::process::Input;
 use caulk_consensus::{Member, Members};
 use caulk_node::StreamId;
 use caulk_node::kv::{Event, Keys, Revision, Watch, WatchNews, WatchRequest, WatchResponse};

@@ -2,7 +2,7 @@
 
 use super::args::{Args, Result};
 use super::story::{Story, notices};
-use crate::sim::outcome::Stop;
+use crate::outcome::Stop;
 use caulk_consensus::{EntryId, Member, Members};
 use caulk_node::{Role, Status};
 

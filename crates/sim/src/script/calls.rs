@@ -2,9 +2,9 @@
 
 use super::args::{Args, Result};
 use super::story::Story;
-use crate::sim::clients::{linearizable, signed};
-use crate::sim::dice::millis;
-use crate::sim::process::Input;
+use crate::clients::{linearizable, signed};
+use crate::dice::millis;
+use crate::process::Input;
 use bytes::Bytes;
 use caulk_consensus::{Member, Members};
 use caulk_node::kv::{Keys, Op, Outcome, Put, Range};

@@ -3,8 +3,8 @@
 //! Both err towards silence: they follow a node only while its process lives, and on one machine.
 
 use super::Sighting;
-use crate::sim::outcome::{Check, require};
-use crate::sim::setup::Setup;
+use crate::outcome::{Check, require};
+use crate::setup::Setup;
 use caulk_consensus::{EntryId, Member, Members, PerMember, TermIndex};
 use caulk_node::{Damage, Status};
 

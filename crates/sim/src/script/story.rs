@@ -1,12 +1,12 @@
 //! The cluster that a script is about, and the keys by which the script names its entries.
 
 use super::args::{Args, Result};
+use crate::dice::millis;
 use crate::disk::Rng;
-use crate::sim::dice::millis;
-use crate::sim::oracle::Written;
-use crate::sim::setup::Setup;
-use crate::sim::trace::Detail;
-use crate::sim::world::World;
+use crate::oracle::Written;
+use crate::setup::Setup;
+use crate::trace::Detail;
+use crate::world::World;
 use bytes::Bytes;
 use caulk_consensus::Member;
 use caulk_node::VerifyOnStart;

@@ -31,7 +31,7 @@ impl Trace {
 /// Evaluates its arguments only if they are wanted.
 macro_rules! note {
     ($world:expr, $detail:ident, $($text:tt)+) => {
-        if $world.trace.detail >= $crate::sim::trace::Detail::$detail {
+        if $world.trace.detail >= $crate::trace::Detail::$detail {
             let line = format!($($text)+);
             $world.trace.write($world.now, format_args!("{line}"));
         }
