@@ -2,9 +2,9 @@
 //! panics. `fuzz/` runs these under libFuzzer.
 
 use crate::backup::{Backup, MAGIC};
-use crate::peer::Greeter;
+use crate::peer::Handshaker;
 use crate::settings::Roster;
-use crate::{Handle, ServeArgs, client};
+use crate::{Handle, ServeArgs, api};
 use bytes::Bytes;
 use clap::{Args, FromArgMatches};
 use http_body_util::{BodyExt, Full};
@@ -21,7 +21,7 @@ static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 /// A request to the client port. The first byte chooses the call, and the second gRPC or JSON.
 pub fn port(input: &[u8]) {
     let Some((&[call, transport], body)) = input.split_first_chunk() else { return };
-    let calls = client::calls::all();
+    let calls = api::calls::all();
     let call = &calls[usize::from(call) % calls.len()];
     let grpc = || http::Request::post(format!("/{}", call.name)).header("content-type", "application/grpc");
     let request = match (transport % 3, call.paths.first()) {
@@ -29,7 +29,7 @@ pub fn port(input: &[u8]) {
         (1, _) => grpc().body([&[0], &(body.len() as u32).to_be_bytes()[..], body].concat()),
         _ => grpc().body(body.to_vec()),
     };
-    let service = client::service(Handle::new(&ROSTER), client::Settings::default());
+    let service = api::service(Handle::new(&ROSTER), api::Settings::default());
     until_it_waits(async {
         let response =
             service.call(request.expect("a valid request").map(|body| Full::new(Bytes::from(body)))).await;
@@ -40,7 +40,7 @@ pub fn port(input: &[u8]) {
 /// What a caller on the peer port sends first: as it comes, and as if its frame had checked.
 pub fn link(input: &[u8]) {
     until_it_waits(async { _ = crate::peer::frame::read(&mut &input[..], 1 << 20).await });
-    Greeter::new(ROSTER.clone(), Handle::new(&ROSTER), None, Vec::new()).hear(input);
+    Handshaker::new(ROSTER.clone(), Handle::new(&ROSTER), None, Vec::new()).hear(input);
 }
 
 /// A backup whose digest is right.

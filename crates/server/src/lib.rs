@@ -1,34 +1,35 @@
 //! Sockets, threads and etcd's wire around a node.
 //!
-//! [`serve`] puts the parts together. `driver` runs the node, with its `peer` links and an `understudy`,
-//! on the real `machine`. `front` takes clients' connections and hands their requests to `client` or `admin`,
-//! which reach the node through a [`Handle`]. `dial` is the other end, for programs.
+//! [`serve`] puts four parts together:
+//!
+//! - `runtime` has the threads. It steps the node, which the other parts reach through a [`Handle`].
+//! - `host` is the real computer: its clock, its run directory, and the I/O budget that its nodes share.
+//! - `api` is the client port: connections, gRPC and JSON, probes and metrics. It passes `/admin/` on to [`admin`].
+//! - `peer` is the links between members.
+//!
+//! [`dial`] is the other end of the client port, for programs.
 
 pub mod admin;
+mod api;
 pub mod backup;
-pub mod client;
 pub mod dial;
-mod driver;
-mod front;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod handle;
+mod host;
 mod logging;
-mod machine;
-mod mailbox;
-pub mod meters;
+pub mod metrics;
 mod net;
 mod peer;
-pub mod process;
 pub mod proto;
 mod restore;
+mod runtime;
 mod serve;
 mod settings;
 mod tls;
-mod turns;
-mod understudy;
 
-pub use handle::{Glance, Handle, MemberInfo, WatchReceiver, WatchSender};
+pub use handle::{Handle, HeaderInfo, MemberInfo, WatchReceiver, WatchSender};
+pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, restore};
 pub use serve::{open_data_dir, serve};

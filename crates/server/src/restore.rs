@@ -1,7 +1,7 @@
 //! `caulk restore`: one member's data directory, for a new cluster that begins with a backup.
 
 use crate::backup::Backup;
-use crate::machine::{Monotonic, RunDir};
+use crate::host::{Monotonic, RunDir};
 use crate::serve::open_data_dir;
 use crate::settings::{Url, parse_member};
 use anyhow::{Context, Result, ensure};

@@ -2,16 +2,16 @@
 //!
 //! One thread drives the node, its links and its clients. The calling thread is its understudy, and jobs come and go.
 
-use crate::driver::Launch;
-use crate::front::{Front, Offer};
+use crate::api::listener::{Listener, Routes};
 use crate::handle::{Handle, Input};
-use crate::machine::{Budget, Jobs, MeteredDisk, Monotonic, RunDir};
+use crate::host::process::{self, StopSignals};
+use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, RunDir};
 use crate::net::Port;
-use crate::peer::Greeter;
-use crate::process::{self, StopSignals};
+use crate::peer::Handshaker;
+use crate::runtime::driver::NodeThread;
+use crate::runtime::standby::StandbyThread;
 use crate::settings::{Roster, ServeArgs, Url};
 use crate::tls::Tls;
-use crate::understudy::Understudy;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::storage::{Directory, Disk};
 use caulk_node::{Machine, Role, Status};
@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 /// How long each step of a clean stop may take. Giving up is safe: it is no worse than a crash.
 const STOP_STEP: Duration = Duration::from_secs(1);
 /// The most that clients' tasks are run before the sockets are looked at, and the node may step.
-const TASKS_PER_TURN: u32 = 256;
+const TASKS_PER_POLL: u32 = 256;
 
 /// Runs a node until SIGTERM or Ctrl-C. It reaches its data directory through what `wrap_disk` returns.
 ///
@@ -51,10 +51,10 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     let directory = existing.map_or_else(|| open_data_dir(&data_dir), Ok)?;
 
     let handle = Handle::new(&roster);
-    let meters = handle.0.meters.clone();
-    let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, meters.clone());
+    let metrics = handle.0.metrics.clone();
+    let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {
-        disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), meters, budget: budget.clone() }),
+        disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), metrics, budget: budget.clone() }),
         memory: Box::new(run_dir.memory(&data_dir)?.at_address(&roster.token, &roster.address)),
         clock: Arc::new(Monotonic),
         seed: rand::random(),
@@ -66,16 +66,17 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         args.name,
         data_dir.display()
     );
-    let greeter = Greeter::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
-    let launch = Launch { config, machine, budget, greeter, ports, handle: handle.clone() };
+    let handshaker =
+        Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
+    let node_thread = NodeThread { config, machine, budget, handshaker, ports, handle: handle.clone() };
 
-    let front = Arc::new(Front::new(&args, client_tls, handle));
-    let offers = [(client_ports, Offer::Everything), (monitoring_ports, Offer::Monitoring)];
+    let listener = Arc::new(Listener::new(&args, client_tls, handle));
+    let ports_and_routes = [(client_ports, Routes::Everything), (monitoring_ports, Routes::Monitoring)];
     let runtime = Arc::new(runtime(args.tuning.client_threads.into())?);
-    for (ports, offer) in offers {
-        ports.into_iter().for_each(|port| drop(runtime.spawn(front.clone().listen(port, offer))));
+    for (ports, routes) in ports_and_routes {
+        ports.into_iter().for_each(|port| drop(runtime.spawn(listener.clone().listen(port, routes))));
     }
-    let result = run(launch, front, &runtime);
+    let result = run(node_thread, listener, &runtime);
     // To drop it would wait for jobs, and one may hang in the disk.
     std::mem::forget(runtime);
     result.with_context(|| format!("cannot run on {}", data_dir.display()))
@@ -118,24 +119,24 @@ fn runtime(threads: usize) -> std::io::Result<Runtime> {
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     // A few more than the jobs need: for looking up names, encoding large answers, and sending much to a peer.
     builder.worker_threads(threads).max_blocking_threads(Jobs::MAX_THREADS + 32).thread_name("job");
-    builder.event_interval(TASKS_PER_TURN).enable_all().build()
+    builder.event_interval(TASKS_PER_POLL).enable_all().build()
 }
 
-fn run(launch: Launch, front: Arc<Front>, runtime: &Arc<Runtime>) -> Result<()> {
-    let (handle, understudy) = (launch.handle.clone(), Arc::new(Understudy::new()));
+fn run(node_thread: NodeThread, listener: Arc<Listener>, runtime: &Arc<Runtime>) -> Result<()> {
+    let (handle, standby) = (node_thread.handle.clone(), Arc::new(StandbyThread::new()));
     let signals = runtime.block_on(async { StopSignals::catch() })?;
     runtime.spawn(handle.clone().deliver());
     let (finish, finished) = oneshot::channel();
-    let cast = (runtime.clone(), understudy.clone());
+    let shared = (runtime.clone(), standby.clone());
     std::thread::Builder::new()
         .name("node".into())
-        .spawn(move || finish.send(launch.run(&cast.0, &cast.1)))?;
-    understudy.attend(runtime, async move { supervise(handle, &front, signals, finished).await })
+        .spawn(move || finish.send(node_thread.run(&shared.0, &shared.1)))?;
+    standby.run_until(runtime, async move { supervise(handle, &listener, signals, finished).await })
 }
 
 async fn supervise(
     handle: Handle,
-    front: &Front,
+    listener: &Listener,
     mut signals: StopSignals,
     mut finished: oneshot::Receiver<Result<()>>,
 ) -> Result<()> {
@@ -147,7 +148,7 @@ async fn supervise(
     }
     process::notify_systemd("STOPPING=1");
     let stop = async {
-        step_aside(&handle, front).await;
+        drain(&handle, listener).await;
         handle.0.inbox.post(Input::Stop);
         tokio::time::timeout(STOP_STEP, finished).await
     };
@@ -159,12 +160,12 @@ async fn supervise(
 }
 
 /// Leaves the cluster with a leader, and clients with their answers.
-async fn step_aside(handle: &Handle, front: &Front) {
-    front.close();
+async fn drain(handle: &Handle, listener: &Listener) {
+    listener.close();
     let status = handle.status().await;
     if status.role == Role::Leader && status.members.len() > 1 {
         tracing::info!("stopping: handing over leadership first");
-        handle.0.inbox.post(Input::HandOver);
+        handle.0.inbox.post(Input::TransferLeadership);
         wait_until(handle, |status| status.role != Role::Leader && status.leader.is_some()).await;
         match handle.status().await.leader.filter(|leader| *leader != status.name) {
             Some(successor) => tracing::info!("{successor} leads now; stopping"),

@@ -35,14 +35,14 @@ type Refusal = (StatusCode, String);
 struct Forbidden(String);
 
 /// Whoever holds a connection may make these requests, or is told this.
-pub(crate) type Standing = Result<(), &'static str>;
+pub(crate) type AdminAccess = Result<(), &'static str>;
 
 pub(crate) async fn answer(
     handle: &Handle,
-    standing: Standing,
+    access: AdminAccess,
     request: Request<Incoming>,
 ) -> Response<Bytes> {
-    let (status, body) = match route(handle, standing, request).await {
+    let (status, body) = match route(handle, access, request).await {
         Ok(json) => (StatusCode::OK, json),
         Err(refusal) => refusal,
     };
@@ -51,8 +51,8 @@ pub(crate) async fn answer(
     response
 }
 
-async fn route(handle: &Handle, standing: Standing, request: Request<Incoming>) -> Result<String, Refusal> {
-    standing.map_err(|reason| (StatusCode::FORBIDDEN, reason.into()))?;
+async fn route(handle: &Handle, access: AdminAccess, request: Request<Incoming>) -> Result<String, Refusal> {
+    access.map_err(|reason| (StatusCode::FORBIDDEN, reason.into()))?;
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
         (&Method::POST, RECOVER) => Ok(encode(&handle.recover(decode(request).await?).await)),

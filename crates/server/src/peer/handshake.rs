@@ -60,7 +60,7 @@ pub(super) struct Caller {
 /// Why a caller is turned away: a kind, for the [`Throttle`], and the words for both operators.
 type Refusal = (&'static str, String);
 
-pub(crate) struct Greeter {
+pub(crate) struct Handshaker {
     pub(super) roster: Roster,
     pub(super) handle: Handle,
     tls: Option<Tls>,
@@ -70,9 +70,9 @@ pub(crate) struct Greeter {
     pub(super) complaints: Throttle,
 }
 
-impl Greeter {
-    pub fn new(roster: Roster, handle: Handle, tls: Option<Tls>, allowed_names: Vec<String>) -> Greeter {
-        Greeter {
+impl Handshaker {
+    pub fn new(roster: Roster, handle: Handle, tls: Option<Tls>, allowed_names: Vec<String>) -> Handshaker {
+        Handshaker {
             roster,
             handle,
             tls,
@@ -146,7 +146,7 @@ impl Greeter {
         let roster = &self.roster;
         Hello {
             version: VERSION,
-            cluster: self.handle.glance().cluster_id,
+            cluster: self.handle.header_info().cluster_id,
             names: roster.names(),
             token: xxh3_128(roster.token.as_bytes()),
             fsync_window: roster.fsync_window,

@@ -23,14 +23,14 @@ pub(super) async fn listen(links: Rc<Links>, port: Port) {
     port.accept(|stream, from| {
         let links = links.clone();
         let Ok(permit) = room.clone().try_acquire_owned() else {
-            return links.handle.meters().connections_refused.add(1);
+            return links.handle.metrics().connections_refused.add(1);
         };
         tokio::task::spawn_local(async move {
             if let Err(error) = serve(&links, stream, from).await
                 && error.kind() == io::ErrorKind::InvalidData
             {
-                links.handle.meters().connections_refused.add(1);
-                let complaints = &links.greeter.complaints;
+                links.handle.metrics().connections_refused.add(1);
+                let complaints = &links.handshaker.complaints;
                 complaints.warn(
                     "garbage",
                     format_args!("closed a connection from {from} to the peer port: {error}"),
@@ -46,9 +46,9 @@ async fn serve(links: &Links, stream: TcpStream, from: SocketAddr) -> io::Result
     net::tune(&stream, PATIENCE)?;
     let address_of = |member| links.peer(member).address.borrow().to_string();
     let Some((stream, caller)) =
-        net::within(PATIENCE, links.greeter.answer(stream, from, address_of)).await?
+        net::within(PATIENCE, links.handshaker.answer(stream, from, address_of)).await?
     else {
-        links.handle.meters().connections_refused.add(1);
+        links.handle.metrics().connections_refused.add(1);
         return Ok(());
     };
     let Caller { member, lane, process } = caller;
@@ -79,7 +79,7 @@ async fn relay(links: &Links, from: Member, stream: Box<dyn Stream>) -> io::Resu
         while bytes < TURN_BYTES {
             let message = frame::read(&mut stream, frame::MAX_MESSAGE_BYTES).await?;
             bytes += message.len();
-            links.meters(from).received_bytes.add(message.len() as u64);
+            links.metrics(from).received_bytes.add(message.len() as u64);
             links.events.post(Event::Message(from, message));
         }
         tokio::task::yield_now().await;

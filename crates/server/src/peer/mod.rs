@@ -12,11 +12,11 @@ mod queue;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use handshake::Greeter;
+pub(crate) use handshake::Handshaker;
 
 use crate::handle::Handle;
-use crate::mailbox::Mailbox;
-use crate::meters::PeerMeters;
+use crate::handle::mailbox::Mailbox;
+use crate::metrics::PeerMetrics;
 use crate::net::Port;
 use crate::settings::Url;
 use bytes::Bytes;
@@ -40,7 +40,7 @@ pub(crate) enum Event {
 pub(crate) struct Links {
     /// Bounded by the readers, which give way to the node after each megabyte.
     pub events: Mailbox<Event>,
-    greeter: Greeter,
+    handshaker: Handshaker,
     handle: Handle,
     /// By position. This node's own is never used.
     peers: Vec<Peer>,
@@ -70,9 +70,9 @@ impl Peer {
 
 impl Links {
     /// Spawns tasks on the current thread.
-    pub fn start(greeter: Greeter, ports: Vec<Port>) -> Rc<Links> {
-        let handle = greeter.handle.clone();
-        let peers = greeter.roster.members.iter().map(|(_, url)| Peer {
+    pub fn start(handshaker: Handshaker, ports: Vec<Port>) -> Rc<Links> {
+        let handle = handshaker.handle.clone();
+        let peers = handshaker.roster.members.iter().map(|(_, url)| Peer {
             address: RefCell::new(url.clone()),
             prompt: Outbound::default(),
             bulk: Outbound::default(),
@@ -81,11 +81,11 @@ impl Links {
             calls_at: RefCell::default(),
             unanswered_since: Cell::new(None),
         });
-        let links = Rc::new(Links { events: Mailbox::default(), peers: peers.collect(), greeter, handle });
+        let links = Rc::new(Links { events: Mailbox::default(), peers: peers.collect(), handshaker, handle });
         for port in ports {
             spawn_local(inbound::listen(links.clone(), port));
         }
-        for member in links.greeter.roster.peers() {
+        for member in links.handshaker.roster.peers() {
             for lane in [Lane::Prompt, Lane::Bulk] {
                 spawn_local(outbound::maintain(links.clone(), member, lane));
             }
@@ -96,12 +96,12 @@ impl Links {
     /// What is sent before this thread's tasks next run leaves in one write, but for a backlog of parcels.
     pub fn send(&self, to: Member, message: Outgoing, bulk: bool) {
         if !self.peer(to).lane(if bulk { Lane::Bulk } else { Lane::Prompt }).push(message) {
-            self.meters(to).sent_failures.add(1);
+            self.metrics(to).sent_failures.add(1);
         }
     }
 
     pub fn relocate(&self, member: Member, address: &str) {
-        let (name, peer) = (self.greeter.roster.name(member), self.peer(member));
+        let (name, peer) = (self.handshaker.roster.name(member), self.peer(member));
         let url = match address.parse::<Url>() {
             Ok(url) => url,
             Err(error) => return tracing::warn!("cannot follow {name} to its new address: {error}"),
@@ -141,7 +141,7 @@ impl Links {
         if peer.up.replace(up) != up {
             tracing::info!(
                 "the link to {} is {}",
-                self.greeter.roster.name(member),
+                self.handshaker.roster.name(member),
                 if up { "up" } else { "down" }
             );
             self.events.post(Event::Link { peer: member, up });
@@ -152,7 +152,7 @@ impl Links {
         &self.peers[member.position()]
     }
 
-    fn meters(&self, member: Member) -> &PeerMeters {
-        &self.handle.meters().peers[member.position()]
+    fn metrics(&self, member: Member) -> &PeerMetrics {
+        &self.handle.metrics().peers[member.position()]
     }
 }

@@ -80,7 +80,7 @@ pub(super) async fn maintain(links: Rc<Links>, to: Member, lane: Lane) {
             error = converse(&links, to, lane) => complain(&links, to, error),
         }
         if outbound.process.take().is_none() {
-            links.meters(to).sent_failures.add(outbound.queue.take().len() as u64);
+            links.metrics(to).sent_failures.add(outbound.queue.take().len() as u64);
         } else if began.elapsed() > LONGEST_PAUSE {
             pause = FIRST_PAUSE;
         }
@@ -112,11 +112,11 @@ async fn converse(links: &Links, to: Member, lane: Lane) -> io::Error {
             (writer, bytes) = match sent {
                 Ok(sent) => sent,
                 Err(error) => {
-                    links.meters(to).sent_failures.add(count);
+                    links.metrics(to).sent_failures.add(count);
                     return error;
                 }
             };
-            links.meters(to).sent_bytes.add(bytes);
+            links.metrics(to).sent_bytes.add(bytes);
         }
     };
     tokio::select! {
@@ -159,7 +159,7 @@ async fn dial(links: &Links, to: Member, lane: Lane) -> io::Result<Box<dyn Strea
         }
     };
     net::tune(&stream, PATIENCE)?;
-    let (stream, welcome) = net::within(PATIENCE, links.greeter.call(stream, &url, to, lane)).await?;
+    let (stream, welcome) = net::within(PATIENCE, links.handshaker.call(stream, &url, to, lane)).await?;
     links.handle.0.members.lock()[to.position()].client_urls = welcome.client_urls;
     links.peer(to).calls_at.replace(welcome.calls_at);
     outbound.process.set(Some(welcome.process));
@@ -170,7 +170,7 @@ async fn dial(links: &Links, to: Member, lane: Lane) -> io::Result<Box<dyn Strea
 /// That a peer is down is ordinary, and said once. That it is not who it should be needs a person.
 fn complain(links: &Links, to: Member, error: io::Error) {
     if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidData) {
-        let (name, url) = (links.greeter.roster.name(to), links.peer(to).address.borrow());
-        links.greeter.complaints.warn("dial", format_args!("cannot link to {name} at {url}: {error}"));
+        let (name, url) = (links.handshaker.roster.name(to), links.peer(to).address.borrow());
+        links.handshaker.complaints.warn("dial", format_args!("cannot link to {name} at {url}: {error}"));
     }
 }

@@ -30,8 +30,8 @@ impl Network {
         let line = format!("--name {name} --initial-cluster a={a},b={b},c=127.0.0.1:1 {flags}");
         let roster = parse(&line).roster().unwrap();
         let runtime = Builder::new_current_thread().enable_all().build_local(Default::default()).unwrap();
-        let greeter = Greeter::new(roster.clone(), Handle::new(&roster), None, Vec::new());
-        let links = runtime.block_on(async { Links::start(greeter, vec![self.0[member].share()]) });
+        let handshaker = Handshaker::new(roster.clone(), Handle::new(&roster), None, Vec::new());
+        let links = runtime.block_on(async { Links::start(handshaker, vec![self.0[member].share()]) });
         Process { runtime, links, events: VecDeque::new() }
     }
 }
@@ -51,7 +51,7 @@ impl Process {
     }
 
     fn refused(&self) -> u64 {
-        self.links.handle.meters().connections_refused.get()
+        self.links.handle.metrics().connections_refused.get()
     }
 }
 
@@ -101,7 +101,7 @@ fn a_heartbeat_overtakes_bulk_and_a_full_queue_drops() {
     (0..40).for_each(|_| a.links.send(Member::new(B), slice.clone().into(), true));
     a.links.send(Member::new(B), Bytes::from("heartbeat").into(), false);
     assert!(b.next(&mut a) == message(A, "heartbeat"));
-    assert_eq!(a.links.meters(Member::new(B)).sent_failures.get(), 8);
+    assert_eq!(a.links.metrics(Member::new(B)).sent_failures.get(), 8);
 }
 
 #[test]

@@ -1,0 +1,58 @@
+//! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
+
+use super::services::{cluster, election, health, kv, lease, log, maintenance, unbuilt, watch};
+use super::transport::Call;
+
+#[rustfmt::skip]
+pub fn all() -> Vec<Call> {
+    vec![
+        Call::unary("etcdserverpb.KV/Range", &["kv/range"], kv::range),
+        Call::unary("etcdserverpb.KV/Put", &["kv/put"], kv::put),
+        Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete),
+        Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn),
+        Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact),
+
+        Call::duplex("etcdserverpb.Watch/Watch", &["watch"], watch::watch),
+
+        Call::unary("etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant),
+        Call::unary("etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke),
+        Call::duplex("etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], lease::keep_alive),
+        Call::unary("etcdserverpb.Lease/LeaseTimeToLive", &["lease/timetolive", "kv/lease/timetolive"], lease::time_to_live),
+        Call::unary("etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list),
+
+        Call::unary("v3lockpb.Lock/Lock", &["lock/lock"], election::lock),
+        Call::unary("v3lockpb.Lock/Unlock", &["lock/unlock"], election::unlock),
+        Call::unary("v3electionpb.Election/Campaign", &["election/campaign"], election::campaign),
+        Call::unary("v3electionpb.Election/Proclaim", &["election/proclaim"], election::proclaim),
+        Call::unary("v3electionpb.Election/Leader", &["election/leader"], election::leader),
+        Call::stream("v3electionpb.Election/Observe", &["election/observe"], election::observe),
+        Call::unary("v3electionpb.Election/Resign", &["election/resign"], election::resign),
+
+        Call::unary("etcdserverpb.Cluster/MemberList", &["cluster/member/list"], cluster::member_list),
+        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], unbuilt::membership),
+        Call::unary("etcdserverpb.Cluster/MemberRemove", &["cluster/member/remove"], unbuilt::membership),
+        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], unbuilt::membership),
+        Call::unary("etcdserverpb.Cluster/MemberPromote", &["cluster/member/promote"], unbuilt::membership),
+
+        Call::unary("etcdserverpb.Maintenance/Status", &["maintenance/status"], cluster::status),
+        Call::unary("etcdserverpb.Maintenance/Alarm", &["maintenance/alarm"], cluster::alarm),
+        Call::unary("etcdserverpb.Maintenance/MoveLeader", &["maintenance/transfer-leadership"], cluster::move_leader),
+        Call::unary("etcdserverpb.Maintenance/Defragment", &["maintenance/defragment"], maintenance::defragment),
+        Call::unary("etcdserverpb.Maintenance/Hash", &["maintenance/hash"], maintenance::hash),
+        Call::unary("etcdserverpb.Maintenance/HashKV", &["maintenance/hashkv"], maintenance::hash_kv),
+        Call::stream("etcdserverpb.Maintenance/Snapshot", &["maintenance/snapshot"], maintenance::snapshot),
+        Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], unbuilt::downgrade),
+
+        Call::unary("etcdserverpb.Auth/AuthStatus", &["auth/status"], unbuilt::auth_status),
+        Call::unary("etcdserverpb.Auth/Authenticate", &["auth/authenticate"], unbuilt::authenticate),
+        Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], unbuilt::auth_enable),
+
+        Call::unary("grpc.health.v1.Health/Check", &[], health::check),
+        Call::stream("grpc.health.v1.Health/Watch", &[], health::watch),
+
+        Call::unary("caulk.v1.Log/Append", &["log/append"], log::append),
+        Call::unary("caulk.v1.Log/Read", &["log/read"], log::read),
+        Call::stream("caulk.v1.Log/Tail", &["log/tail"], log::tail),
+        Call::unary("caulk.v1.Log/Check", &["log/check"], log::check),
+    ]
+}

@@ -1,0 +1,215 @@
+//! `/metrics`, in Prometheus's text format: etcd's names where the meaning is etcd's, and ours for the rest.
+//!
+//! The page is worked out from the node's status and a few counters when it is asked for, so nothing is
+//! registered, and a node that no one scrapes pays nothing.
+
+use super::services::ETCD_VERSION;
+use super::transport::{Call, Transports};
+use crate::MemberInfo;
+use crate::metrics::{Counter, Histogram, Metrics, PRIORITY_NAMES, PeerMetrics};
+use caulk_node::{Role, State, Status};
+use std::fmt::{Display, Write};
+use tonic::Code;
+
+pub async fn render(transports: &Transports) -> String {
+    let handle = &transports.backend.handle;
+    let status = handle.status().await;
+    let mut page = Page::default();
+    etcd(&mut page, &status);
+    condition(&mut page, &status);
+    progress(&mut page, &status);
+    machine(&mut page, handle.metrics());
+    peers(&mut page, handle.metrics(), &handle.members(), &status.name);
+    calls(&mut page, &transports.calls);
+    process(&mut page);
+    page.text
+}
+
+#[rustfmt::skip]
+fn etcd(page: &mut Page, status: &Status) {
+    let counters = &status.counters;
+    page.family("etcd_server_version", "The release of etcd whose API is served.");
+    page.sample(&format!(r#"server_version="{ETCD_VERSION}""#), 1);
+    page.flag("etcd_server_has_leader", "Whether this node knows a leader.", status.leader.is_some());
+    page.flag("etcd_server_is_leader", "Whether this node leads.", status.role == Role::Leader);
+    page.one("etcd_server_leader_changes_seen_total", "Leaders seen.", counters.leader_changes);
+    page.one("etcd_server_proposals_committed_total", "The commit index.", status.commit_index);
+    page.one("etcd_server_proposals_applied_total", "The applied index.", status.applied_index);
+    page.one("etcd_server_proposals_pending", "Requests that wait for an answer.", status.pending_requests);
+    page.one("etcd_server_proposals_failed_total", "Requests that the cluster failed to serve.", counters.requests_failed);
+    page.one("etcd_mvcc_db_total_size_in_bytes", "The size of the key-value state.", status.state_bytes);
+    page.one("etcd_mvcc_db_total_size_in_use_in_bytes", "The same: it has no free space.", status.state_bytes);
+    page.one("etcd_debugging_mvcc_current_revision", "The store's revision.", status.revision);
+    page.one("etcd_debugging_mvcc_keys_total", "Keys.", status.keys);
+    page.one("etcd_debugging_mvcc_watcher_total", "Watches on this node.", status.watches);
+    page.one("caulk_leases", "Leases.", status.leases);
+}
+
+#[rustfmt::skip]
+fn condition(page: &mut Page, status: &Status) {
+    use State::*;
+    page.family("caulk_build_info", "caulk's own version.");
+    page.sample(concat!(r#"version=""#, env!("CARGO_PKG_VERSION"), '"'), 1);
+    page.family("caulk_state", "1 for the state that the node is in.");
+    for state in [Blank, Recovering, Repairing, Waiting, Serving, Lost] {
+        page.sample(&format!(r#"state="{state:?}""#).to_lowercase(), u8::from(status.state == state));
+    }
+    page.flag("caulk_takes_writes", "Whether this node leads and could commit a write now.", status.takes_writes);
+    page.flag("caulk_proven", "Whether the node is shown to hold all that it promised.", status.proven);
+    page.flag("caulk_verified", "Whether every byte has been checked since the start.", status.verified);
+    page.flag("caulk_loaded", "Whether the key-value state is in memory.", status.loaded);
+    page.flag("caulk_disk_full", "Whether the disk has no room for writes.", status.disk_full);
+    page.flag("caulk_loss", "Whether a loss is proven or cannot be ruled out.", status.loss.is_some());
+    page.flag("caulk_loss_certain", "Whether it is proven.", status.loss.as_ref().is_some_and(|loss| loss.certain));
+    page.one("caulk_damage", "Stretches of known, unrepaired damage.", status.damage.len());
+    page.one("caulk_lacking_bytes", "What repair or recovery has still to fetch.", status.lacking_bytes);
+    page.one("caulk_waiting_for_members", "Members without whom there is no going on.", status.waiting_for.len());
+    page.one("caulk_permits", "Trios that this node holds a permit for.", status.permits.len());
+    page.one("caulk_term", "The current term.", status.term);
+}
+
+#[rustfmt::skip]
+fn progress(page: &mut Page, status: &Status) {
+    let counters = &status.counters;
+    page.one("caulk_log_bytes", "The size of the retained log.", status.log_bytes);
+    page.one("caulk_first_index", "The oldest retained entry.", status.first_index);
+    page.one("caulk_last_index", "The newest entry.", status.last_index);
+    page.one("caulk_checkpoint_index", "Where the newest checkpoint was cut.", status.checkpoint_index);
+    page.one("caulk_checkpoints_written_total", "Checkpoints written.", counters.checkpoints_written);
+    page.one("caulk_votes_cast_total", "Votes cast.", counters.votes_cast);
+    page.one("caulk_campaigns_total", "Elections stood in.", counters.campaigns);
+    page.one("caulk_recoveries_total", "Recoveries.", counters.recoveries);
+    page.one("caulk_damage_found_total", "Times that damage was found.", counters.damage_found);
+    page.one("caulk_start_read_bytes", "Read before the node could vote.", counters.bytes_read_at_start);
+    page.one("caulk_fetched_bytes_total", "Fetched from peers for repair.", counters.bytes_fetched);
+    page.one("caulk_served_bytes_total", "Sent to peers that repair or catch up.", counters.bytes_served);
+    page.one("caulk_scrubbed_bytes_total", "Read and checked by the scrubber.", counters.bytes_scrubbed);
+    page.one("caulk_scrub_passes_total", "Whole passes of the scrubber.", counters.scrub_passes);
+    page.one("caulk_set_aside_bytes_total", "Cut from the log and set aside.", counters.bytes_set_aside);
+}
+
+#[rustfmt::skip]
+fn machine(page: &mut Page, metrics: &Metrics) {
+    page.typed_family("etcd_disk_wal_fsync_duration_seconds", "histogram", "How long syncs take.");
+    page.histogram("", &metrics.fsync);
+    page.one("caulk_disk_read_bytes_total", "Read from the disk.", metrics.disk_read_bytes.get());
+    page.one("caulk_disk_written_bytes_total", "Written to the disk.", metrics.disk_written_bytes.get());
+    page.one("caulk_connections_refused_total", "Connections turned away.", metrics.connections_refused.get());
+    page.family("caulk_budget_bytes_total", "What jobs drew from the machine's budget.");
+    for (priority, bytes) in PRIORITY_NAMES.iter().zip(&metrics.job_bytes) {
+        page.sample(&format!(r#"priority="{priority}""#), bytes.get());
+    }
+    page.family("caulk_budget_waited_seconds_total", "How long they waited for it.");
+    for (priority, micros) in PRIORITY_NAMES.iter().zip(&metrics.job_waited_micros) {
+        page.sample(&format!(r#"priority="{priority}""#), micros.get() as f64 / 1e6);
+    }
+}
+
+fn peers(page: &mut Page, metrics: &Metrics, members: &[MemberInfo], me: &str) {
+    let mut family = |name, label, help, counter: fn(&PeerMetrics) -> &Counter| {
+        page.family(name, help);
+        for (member, metrics) in members.iter().zip(&metrics.peers).filter(|(member, _)| member.name != me) {
+            page.sample(&format!(r#"{label}="{:x}""#, member.id), counter(metrics).get());
+        }
+    };
+    family("etcd_network_peer_sent_bytes_total", "To", "Sent to a peer.", |peer| &peer.sent_bytes);
+    family("etcd_network_peer_received_bytes_total", "From", "Received.", |peer| &peer.received_bytes);
+    family("etcd_network_peer_sent_failures_total", "To", "Messages dropped.", |peer| &peer.sent_failures);
+}
+
+fn calls(page: &mut Page, calls: &[Call]) {
+    let total = |bytes: fn(&Call) -> u64| calls.iter().map(bytes).sum::<u64>();
+    let received = total(|call| call.metrics.received_bytes.get());
+    page.one("etcd_network_client_grpc_received_bytes_total", "Received from clients.", received);
+    let sent = total(|call| call.metrics.sent_bytes.get());
+    page.one("etcd_network_client_grpc_sent_bytes_total", "Sent to clients.", sent);
+
+    // A series for every call and code would be some 700, nearly all zero, on each of thousands of nodes.
+    let used = calls.iter().filter(|call| call.metrics.started.get() > 0).map(|call| {
+        let ((service, method), kind) = (call.service_and_method(), call.kind());
+        (call, format!(r#"grpc_method="{method}",grpc_service="{service}",grpc_type="{kind}""#))
+    });
+    let used: Vec<_> = used.collect();
+    page.family("grpc_server_started_total", "Calls started.");
+    for (call, labels) in &used {
+        page.sample(labels, call.metrics.started.get());
+    }
+    page.family("grpc_server_handled_total", "Calls finished.");
+    for (call, labels) in &used {
+        for (code, count) in (0..).zip(&call.metrics.handled).filter(|(_, count)| count.get() > 0) {
+            page.sample(&format!(r#"grpc_code="{}",{labels}"#, code_name(code.into())), count.get());
+        }
+    }
+    page.typed_family("grpc_server_handling_seconds", "histogram", "How long unary calls take.");
+    for (call, labels) in used.iter().filter(|(call, _)| call.kind() == "unary") {
+        page.histogram(labels, &call.metrics.took);
+    }
+}
+
+/// As Go spells them, which is what the standard alerts match.
+fn code_name(code: Code) -> String {
+    match code {
+        Code::Ok => "OK".to_owned(),
+        Code::Cancelled => "Canceled".to_owned(),
+        other => format!("{other:?}"),
+    }
+}
+
+fn process(page: &mut Page) {
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    page.one("process_cpu_seconds_total", "CPU time used.", cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
+    if let Some(kibibytes) = resident.and_then(|number| number.trim().parse::<u64>().ok()) {
+        page.one("process_resident_memory_bytes", "Memory in use.", kibibytes << 10);
+    }
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    /// The family that samples now belong to.
+    name: &'static str,
+}
+
+impl Page {
+    /// A counter if its name ends in `_total`, apart from the gauges that etcd has named so.
+    fn family(&mut self, name: &'static str, help: &str) {
+        let counts = name.ends_with("_total") && !name.starts_with("etcd_debugging");
+        self.typed_family(name, if counts { "counter" } else { "gauge" }, help);
+    }
+
+    fn typed_family(&mut self, name: &'static str, kind: &str, help: &str) {
+        self.name = name;
+        self.text += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
+    }
+
+    fn one(&mut self, name: &'static str, help: &str, value: impl Display) {
+        self.family(name, help);
+        self.sample("", value);
+    }
+
+    fn flag(&mut self, name: &'static str, help: &str, value: bool) {
+        self.one(name, help, u8::from(value));
+    }
+
+    fn sample(&mut self, labels: &str, value: impl Display) {
+        self.line("", labels, value);
+    }
+
+    fn histogram(&mut self, labels: &str, histogram: &Histogram) {
+        let comma = if labels.is_empty() { "" } else { "," };
+        for (bound, count) in histogram.cumulative() {
+            self.line("_bucket", &format!(r#"{labels}{comma}le="{bound}""#), count);
+        }
+        let count = histogram.count();
+        self.line("_bucket", &format!(r#"{labels}{comma}le="+Inf""#), count);
+        self.line("_sum", labels, histogram.sum_seconds());
+        self.line("_count", labels, count);
+    }
+
+    fn line(&mut self, suffix: &str, labels: &str, value: impl Display) {
+        let (open, close) = if labels.is_empty() { ("", "") } else { ("{", "}") };
+        writeln!(self.text, "{}{suffix}{open}{labels}{close} {value}", self.name).expect("a string has room");
+    }
+}

@@ -1,0 +1,137 @@
+//! The pages that people and supervisors ask for: `/status`, `/version`, `/health`, `/livez`, `/readyz`.
+
+use super::services::cluster::alarms;
+use super::services::{Backend, ETCD_MINOR_VERSION, ETCD_VERSION};
+use super::transport::{Body, json, text};
+use crate::proto::etcdserverpb::AlarmType;
+use bytes::Bytes;
+use caulk_node::kv::{Command, Keys, Op, Range};
+use http::{Response, StatusCode, Uri};
+use serde_json::json;
+
+pub async fn serve(backend: &Backend, uri: &Uri) -> Response<Body> {
+    let query = Query(uri.query().unwrap_or_default());
+    let path = uri.path().trim_start_matches('/');
+    match path.split_once('/').map_or((path, None), |(page, only)| (page, Some(only))) {
+        ("status", None) => json(StatusCode::OK, &backend.handle.status().await),
+        ("version", None) => {
+            let versions = json!({
+                "etcdserver": ETCD_VERSION,
+                "etcdcluster": ETCD_MINOR_VERSION,
+                "storage": ETCD_MINOR_VERSION,
+                "caulk": env!("CARGO_PKG_VERSION"),
+            });
+            json(StatusCode::OK, &versions)
+        }
+        ("health", None) => match health(backend, query).await {
+            Ok(()) => json(StatusCode::OK, &json!({"health": "true", "reason": ""})),
+            Err(reason) => {
+                json(StatusCode::SERVICE_UNAVAILABLE, &json!({"health": "false", "reason": reason}))
+            }
+        },
+        ("livez", only) => probe(backend, &LIVENESS, only, query).await,
+        ("readyz", only) => probe(backend, &READINESS, only, query).await,
+        _ => not_found(),
+    }
+}
+
+async fn health(backend: &Backend, query: Query<'_>) -> Result<(), String> {
+    let mut alarms = alarms(&backend.handle.status().await).map(|alarm| alarm.as_str_name());
+    if let Some(alarm) = alarms.find(|alarm| !query.has("exclude", alarm)) {
+        return Err(format!("ALARM {alarm}"));
+    }
+    let serializable = query.has("serializable", "true");
+    if !serializable && !backend.handle.header_info().has_leader {
+        return Err("RAFT NO LEADER".to_owned());
+    }
+    read(backend, serializable).await.map_err(|error| format!("RANGE ERROR:{error}"))
+}
+
+#[derive(Clone, Copy)]
+enum Check {
+    /// Answering is all that it takes.
+    Running,
+    NoLoss,
+    Read {
+        serializable: bool,
+    },
+}
+
+/// Restarting a node never helps it to recover or repair, so it is alive in every state.
+const LIVENESS: [(&str, Check); 1] = [("process", Check::Running)];
+const READINESS: [(&str, Check); 4] = [
+    ("data_corruption", Check::NoLoss),
+    ("serializable_read", Check::Read { serializable: true }),
+    ("linearizable_read", Check::Read { serializable: false }),
+    ("non_learner", Check::Running),
+];
+
+impl Check {
+    async fn run(self, backend: &Backend) -> Result<(), String> {
+        match self {
+            Check::Running => Ok(()),
+            Check::NoLoss => {
+                match alarms(&backend.handle.status().await).any(|is| is == AlarmType::Corrupt) {
+                    true => Err("alarm activated: CORRUPT".to_owned()),
+                    false => Ok(()),
+                }
+            }
+            Check::Read { serializable } => read(backend, serializable).await,
+        }
+    }
+}
+
+async fn probe(
+    backend: &Backend,
+    checks: &[(&str, Check)],
+    only: Option<&str>,
+    query: Query<'_>,
+) -> Response<Body> {
+    let chosen =
+        checks.iter().filter(|(name, _)| only.map_or(!query.has("exclude", name), |only| only == *name));
+    let chosen: Vec<_> = chosen.collect();
+    if chosen.is_empty() && only.is_some() {
+        return not_found();
+    }
+    let results = futures_util::future::join_all(chosen.iter().map(|(_, check)| check.run(backend))).await;
+    let lines = chosen.iter().zip(&results).map(|((name, _), result)| match result {
+        Ok(()) => format!("[+]{name} ok\n"),
+        Err(reason) => format!("[-]{name} failed: {reason}\n"),
+    });
+    let report: String = lines.collect();
+    if results.iter().any(Result::is_err) {
+        text(StatusCode::SERVICE_UNAVAILABLE, report)
+    } else if query.pairs().any(|(name, _)| name == "verbose") {
+        text(StatusCode::OK, report + "ok\n")
+    } else {
+        text(StatusCode::OK, "ok\n")
+    }
+}
+
+/// Where there is no leader this says so at once: a probe that hangs tells its reader nothing.
+async fn read(backend: &Backend, serializable: bool) -> Result<(), String> {
+    if !serializable && !backend.handle.header_info().has_leader {
+        return Err("etcdserver: no leader".to_owned());
+    }
+    let keys = Keys { key: Bytes::from_static(b"health"), end: Bytes::new() };
+    let range = Range { keys, count_only: true, ..Range::default() };
+    let response = backend.run_as(Command::Op(Op::Range(range)), serializable).await;
+    response.map(drop).map_err(|error| error.message().to_owned())
+}
+
+fn not_found() -> Response<Body> {
+    text(StatusCode::NOT_FOUND, "404 page not found\n")
+}
+
+#[derive(Clone, Copy)]
+struct Query<'a>(&'a str);
+
+impl<'a> Query<'a> {
+    fn pairs(self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.0.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, "")))
+    }
+
+    fn has(self, name: &str, value: &str) -> bool {
+        self.pairs().any(|pair| pair == (name, value))
+    }
+}

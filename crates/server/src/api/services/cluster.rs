@@ -1,0 +1,84 @@
+//! The calls about members and their condition. Apart from a move of the leader they need no quorum and
+//! commit nothing, so they answer when they are most wanted.
+
+use super::{Answer, Backend, ETCD_MINOR_VERSION, ETCD_VERSION, errors};
+use crate::proto::etcdserverpb::{self as pb, AlarmType, alarm_request::AlarmAction};
+use caulk_node::kv::Revision;
+use caulk_node::{Error, Member, Request, Role, Status};
+use std::sync::Arc;
+use tonic::Code;
+
+pub async fn member_list(backend: Arc<Backend>, _: pb::MemberListRequest) -> Answer<pb::MemberListResponse> {
+    let members = backend.handle.members().into_iter().map(|member| pb::Member {
+        id: member.id,
+        name: member.name,
+        peer_ur_ls: member.peer_urls,
+        client_ur_ls: member.client_urls,
+        is_learner: false,
+    });
+    Ok(pb::MemberListResponse { header: backend.header(Revision(0)), members: members.collect() })
+}
+
+pub async fn status(backend: Arc<Backend>, _: pb::StatusRequest) -> Answer<pb::StatusResponse> {
+    let status = backend.handle.status().await;
+    let header_info = backend.handle.header_info();
+    let leader =
+        backend.handle.members().into_iter().find(|member| Some(&member.name) == status.leader.as_ref());
+    let no_leader = leader.is_none().then(|| errors::status(Error::NoLeader).message().to_owned());
+    let alarms = alarms(&status)
+        .map(|alarm| format!("memberID:{} alarm:{} ", header_info.member_id, alarm.as_str_name()));
+    // The log is kept full on purpose. The size that tells an operator something is the state's.
+    let size = status.state_bytes as i64;
+    Ok(pb::StatusResponse {
+        header: backend.header(Revision(status.revision)),
+        version: ETCD_VERSION.to_owned(),
+        storage_version: ETCD_MINOR_VERSION.to_owned(),
+        db_size: size,
+        db_size_in_use: size,
+        leader: leader.map_or(0, |leader| leader.id),
+        raft_index: status.commit_index,
+        raft_term: header_info.term.into(),
+        raft_applied_index: status.applied_index,
+        errors: no_leader.into_iter().chain(alarms).collect(),
+        downgrade_info: Some(pb::DowngradeInfo::default()),
+        ..Default::default()
+    })
+}
+
+/// An alarm is a fact about this node, so it comes and goes with its cause. Damage that can be
+/// repaired raises none.
+pub fn alarms(status: &Status) -> impl Iterator<Item = AlarmType> + use<> {
+    let corrupt = status.loss.is_some().then_some(AlarmType::Corrupt);
+    corrupt.into_iter().chain(status.disk_full.then_some(AlarmType::Nospace))
+}
+
+pub async fn alarm(backend: Arc<Backend>, request: pb::AlarmRequest) -> Answer<pb::AlarmResponse> {
+    let status = backend.handle.status().await;
+    let member_id = backend.handle.header_info().member_id;
+    let alarms: Vec<_> = alarms(&status)
+        .filter(|&alarm| [AlarmType::None, alarm].contains(&request.alarm()))
+        .map(|alarm| pb::AlarmMember { member_id, alarm: alarm.into() })
+        .collect();
+    match request.action() {
+        AlarmAction::Activate => Err(tonic::Status::unimplemented("caulk: alarms cannot be raised by hand")),
+        AlarmAction::Deactivate if !alarms.is_empty() => Err(tonic::Status::failed_precondition(
+            "caulk: an alarm ends with its cause; `caulk status` says what to do",
+        )),
+        AlarmAction::Get | AlarmAction::Deactivate => {
+            Ok(pb::AlarmResponse { header: backend.header(Revision(status.revision)), alarms })
+        }
+    }
+}
+
+pub async fn move_leader(
+    backend: Arc<Backend>,
+    request: pb::MoveLeaderRequest,
+) -> Answer<pb::MoveLeaderResponse> {
+    if backend.handle.status().await.role != Role::Leader {
+        return Err(errors::status(Error::NotLeader));
+    }
+    let position = backend.handle.members().iter().position(|member| member.id == request.target_id);
+    let position = position.ok_or_else(|| errors::etcd(Code::FailedPrecondition, "bad leader transferee"))?;
+    backend.request(Request::MoveLeader(Member::new(position))).await?;
+    Ok(pb::MoveLeaderResponse { header: backend.local_header().await })
+}

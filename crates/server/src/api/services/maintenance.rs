@@ -1,0 +1,46 @@
+//! The Maintenance calls that concern the data: hashes, backups, and a defragmentation with nothing to do.
+
+use super::{Answer, Backend, ETCD_MINOR_VERSION, mismatch};
+use crate::backup;
+use crate::proto::etcdserverpb as pb;
+use caulk_node::kv::{Command, Outcome, Revision};
+use caulk_node::{Reply, Request};
+use futures_util::{Stream, StreamExt, TryFutureExt, stream};
+use std::sync::Arc;
+
+/// Segments are deleted whole, so there is never free space inside a file to give back.
+pub async fn defragment(backend: Arc<Backend>, _: pb::DefragmentRequest) -> Answer<pb::DefragmentResponse> {
+    Ok(pb::DefragmentResponse { header: backend.local_header().await })
+}
+
+pub async fn hash(backend: Arc<Backend>, _: pb::HashRequest) -> Answer<pb::HashResponse> {
+    let pb::HashKvResponse { header, hash, .. } = hash_kv(backend, pb::HashKvRequest { revision: 0 }).await?;
+    Ok(pb::HashResponse { header, hash })
+}
+
+/// Of this node's own state: the point is to compare members.
+pub async fn hash_kv(backend: Arc<Backend>, request: pb::HashKvRequest) -> Answer<pb::HashKvResponse> {
+    let response = backend.run_as(Command::Hash(Revision(request.revision)), true).await?;
+    let Outcome::Hash { hash, at, compacted } = response.outcome else { return Err(mismatch()) };
+    let header = backend.header(response.revision);
+    Ok(pb::HashKvResponse { header, hash, compact_revision: compacted.0, hash_revision: at.0 })
+}
+
+pub fn snapshot(
+    backend: Arc<Backend>,
+    _: pb::SnapshotRequest,
+) -> impl Stream<Item = Answer<pb::SnapshotResponse>> {
+    async move {
+        let Reply::Snapshot(snapshot) = backend.request(Request::Snapshot).await? else {
+            return Err(mismatch());
+        };
+        let header = backend.header(snapshot.revision);
+        Ok(stream::iter(backup::write(snapshot)).then(move |piece| async move {
+            // Encoding and hashing never wait, and other clients share this thread.
+            tokio::task::yield_now().await;
+            let version = ETCD_MINOR_VERSION.to_owned();
+            Ok(pb::SnapshotResponse { header, blob: piece.into(), version, remaining_bytes: 0 })
+        }))
+    }
+    .try_flatten_stream()
+}

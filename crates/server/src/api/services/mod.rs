@@ -1,0 +1,69 @@
+//! One function for each call, from message to message. None knows which transport carries it.
+
+pub mod cluster;
+pub mod election;
+pub mod errors;
+pub mod health;
+pub mod kv;
+pub mod lease;
+pub mod log;
+pub mod maintenance;
+mod queue;
+pub mod unbuilt;
+pub mod watch;
+
+use crate::Handle;
+use crate::proto::etcdserverpb::ResponseHeader;
+use caulk_node::kv::{Command, Response, Revision};
+use caulk_node::{Reply, Request};
+
+/// The release of etcd whose API this is. Kubernetes and others choose what to use by it.
+pub const ETCD_VERSION: &str = "3.6.9";
+/// What etcd calls the cluster's version, and its storage's.
+pub const ETCD_MINOR_VERSION: &str = "3.6.0";
+
+pub type Answer<T> = Result<T, tonic::Status>;
+
+/// What every call is given.
+pub struct Backend {
+    pub handle: Handle,
+    /// Watch responses larger than this are split, for those who ask.
+    pub max_message_bytes: usize,
+}
+
+impl Backend {
+    fn header(&self, revision: Revision) -> Option<ResponseHeader> {
+        let header_info = self.handle.header_info();
+        Some(ResponseHeader {
+            cluster_id: header_info.cluster_id,
+            member_id: header_info.member_id,
+            revision: revision.0,
+            raft_term: header_info.term.into(),
+        })
+    }
+
+    /// For answers that the store has no part in.
+    async fn local_header(&self) -> Option<ResponseHeader> {
+        self.header(Revision(self.handle.status().await.revision))
+    }
+
+    async fn request(&self, request: Request) -> Answer<Reply> {
+        self.handle.request(request).await.map_err(errors::status)
+    }
+
+    async fn run(&self, command: Command) -> Answer<Response> {
+        self.run_as(command, false).await
+    }
+
+    pub async fn run_as(&self, command: Command, serializable: bool) -> Answer<Response> {
+        match self.request(Request::Kv { command, serializable }).await? {
+            Reply::Kv(response) => Ok(response),
+            _ => Err(mismatch()),
+        }
+    }
+}
+
+/// An answer may have come from another node, so one of the wrong kind is no reason to stop this one.
+fn mismatch() -> tonic::Status {
+    tonic::Status::internal("caulk: the node gave an answer of the wrong kind")
+}

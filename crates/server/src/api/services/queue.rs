@@ -1,0 +1,209 @@
+//! What locks and elections are made of: a queue of leased keys under one prefix, oldest first.
+//!
+//! The keys are named as etcd's client library names them (`name/lease-in-hex`), so that those who use the
+//! services and those who run the recipe themselves, as etcdctl does, wait in the same queue.
+
+use super::watch::receive;
+use super::{Answer, Backend, mismatch};
+use crate::WatchReceiver;
+use bytes::Bytes;
+use caulk_node::kv::{
+    Command, Compare, Delete, Event, KeyValue, Keys, LeaseId, Op, Operand, Outcome, Put, Range, Relation,
+    Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews, WatchRequest,
+};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+use tonic::Status;
+
+/// For a client that brings no lease.
+const DEFAULT_TTL_SECONDS: i64 = 60;
+
+#[derive(Clone)]
+pub struct Queue {
+    backend: Arc<Backend>,
+    name: Bytes,
+}
+
+/// One client's key, in one life of that key.
+pub struct Place {
+    pub key: Bytes,
+    pub created: Revision,
+    pub lease: LeaseId,
+}
+
+impl Queue {
+    pub fn new(backend: &Arc<Backend>, name: Bytes) -> Queue {
+        Queue { backend: backend.clone(), name }
+    }
+
+    /// Joins the queue, and returns at its front with the revision at which that was seen.
+    ///
+    /// The waiting is a task of its own, so that a client that gives up is taken out of the queue.
+    pub async fn reach_front(self, lease: LeaseId, value: Option<Bytes>) -> Answer<(Place, Revision)> {
+        let (mut caller, answer) = oneshot::channel();
+        tokio::spawn(async move {
+            let result = self.join_and_wait(lease, value, caller.closed()).await;
+            drop(caller.send(result));
+        });
+        answer.await.unwrap_or_else(|_| Err(Status::unavailable("etcdserver: server stopped")))
+    }
+
+    async fn join_and_wait(
+        &self,
+        lease: LeaseId,
+        value: Option<Bytes>,
+        gone: impl Future<Output = ()>,
+    ) -> Answer<(Place, Revision)> {
+        let place = self.join(lease, value).await?;
+        let result = tokio::select! {
+            result = self.wait(&place) => result,
+            () = gone => Err(Status::cancelled("context canceled")),
+        };
+        // A place that is first already may be a lock that its client holds from an earlier call.
+        if result.is_err() && !matches!(self.ahead_of(&place).await, Ok((None, _))) {
+            // If this fails too, the key goes with its lease.
+            drop(place.leave(&self.backend).await);
+        }
+        Ok((place, result?))
+    }
+
+    /// A lease that has a place already keeps it, and only its value changes.
+    async fn join(&self, mut lease: LeaseId, value: Option<Bytes>) -> Answer<Place> {
+        if lease == LeaseId(0) {
+            let granted =
+                self.backend.run(Command::Grant { lease, ttl_seconds: DEFAULT_TTL_SECONDS }).await?;
+            let Outcome::Granted { lease: chosen, .. } = granted.outcome else { return Err(mismatch()) };
+            lease = chosen;
+        }
+        let sign = if lease.0 < 0 { "-" } else { "" };
+        let suffix = format!("/{sign}{:x}", lease.0.unsigned_abs());
+        let key = Bytes::from([&self.name, suffix.as_bytes()].concat());
+        let vacancy = Place { key, created: Revision(0), lease };
+        let own = Op::Range(Range { keys: one(&vacancy.key), ..Range::default() });
+        let put = vacancy.put(value.clone().unwrap_or_default());
+        let (joined, response) = vacancy.guarded(&self.backend, put, vec![own]).await?;
+        if joined {
+            return Ok(Place { created: response.revision, ..vacancy });
+        }
+        let existing = first_kv(response)?.ok_or_else(mismatch)?;
+        let place = Place { created: existing.create_revision, ..vacancy };
+        if let Some(value) = value.filter(|value| *value != existing.value) {
+            place.proclaim(&self.backend, value).await?;
+        }
+        Ok(place)
+    }
+
+    /// Each waiter watches only the one before it, so that a release wakes one client.
+    async fn wait(&self, place: &Place) -> Answer<Revision> {
+        loop {
+            let (ahead, revision) = self.ahead_of(place).await?;
+            let Some(ahead) = ahead else { return Ok(revision) };
+            let mut changes = Changes::after(&self.backend, one(&ahead.key), revision).await;
+            while changes.next().await?.is_some_and(|event| !event.deleted) {}
+        }
+    }
+
+    async fn ahead_of(&self, place: &Place) -> Answer<(Option<KeyValue>, Revision)> {
+        let ahead = Range {
+            sort_order: SortOrder::Descend,
+            max_create_revision: Revision(place.created.0 - 1),
+            ..self.oldest()
+        };
+        let (present, response) = place.guarded(&self.backend, Op::Range(ahead), Vec::new()).await?;
+        if !present {
+            return Err(Status::unknown("mutex: session is expired"));
+        }
+        let revision = response.revision;
+        Ok((first_kv(response)?, revision))
+    }
+
+    pub async fn front(&self) -> Answer<(Option<KeyValue>, Revision)> {
+        let response = self.backend.run(Command::Op(Op::Range(self.oldest()))).await?;
+        let revision = response.revision;
+        Ok((first_kv(response)?, revision))
+    }
+
+    pub async fn changes_after(&self, revision: Revision) -> Changes {
+        Changes::after(&self.backend, self.oldest().keys, revision).await
+    }
+
+    fn oldest(&self) -> Range {
+        let [key, end] = [b"/", b"0"].map(|last| [&self.name, &last[..]].concat().into());
+        Range {
+            keys: Keys { key, end },
+            limit: 1,
+            sort_order: SortOrder::Ascend,
+            sort_target: SortTarget::Create,
+            ..Range::default()
+        }
+    }
+}
+
+impl Place {
+    pub async fn proclaim(&self, backend: &Backend, value: Bytes) -> Answer<Revision> {
+        match self.guarded(backend, self.put(value), Vec::new()).await? {
+            (true, response) => Ok(response.revision),
+            (false, _) => Err(Status::unknown("election: not leader")),
+        }
+    }
+
+    pub async fn leave(&self, backend: &Backend) -> Answer<Revision> {
+        let delete = Op::Delete(Delete { keys: one(&self.key), prev_kv: false });
+        Ok(self.guarded(backend, delete, Vec::new()).await?.1.revision)
+    }
+
+    fn put(&self, value: Bytes) -> Op {
+        Op::Put(Put { key: self.key.clone(), value, lease: self.lease, ..Put::default() })
+    }
+
+    /// Runs `op` if the key is still in this life, and says whether it was.
+    async fn guarded(&self, backend: &Backend, op: Op, failure: Vec<Op>) -> Answer<(bool, Response)> {
+        let (relation, operand) = (Relation::Equal, Operand::Create(self.created));
+        let compares = vec![Compare { keys: one(&self.key), relation, operand }];
+        let response =
+            backend.run(Command::Op(Op::Txn(Txn { compares, success: vec![op], failure }))).await?;
+        Ok((matches!(response.outcome, Outcome::Txn { succeeded: true, .. }), response))
+    }
+}
+
+/// The events of one watch, one at a time.
+pub struct Changes {
+    receiver: WatchReceiver,
+    events: VecDeque<Arc<Event>>,
+}
+
+impl Changes {
+    async fn after(backend: &Backend, keys: Keys, revision: Revision) -> Changes {
+        let (sender, receiver) = backend.handle.watch();
+        let watch = Watch { keys, start: Revision(revision.0 + 1), ..Watch::default() };
+        sender.send(WatchRequest::Create(watch)).await;
+        Changes { receiver, events: VecDeque::new() }
+    }
+
+    /// `None` if a compaction has overtaken the watch, so that the caller must look again.
+    pub async fn next(&mut self) -> Answer<Option<Arc<Event>>> {
+        while self.events.is_empty() {
+            match receive(&mut self.receiver).await?.news {
+                WatchNews::Events { events, .. } => self.events = events.into(),
+                WatchNews::Created(_) | WatchNews::Progress(_) => {}
+                WatchNews::Compacted { .. } | WatchNews::Canceled(_) => return Ok(None),
+                WatchNews::Refused { reason } => return Err(Status::resource_exhausted(reason)),
+            }
+        }
+        Ok(self.events.pop_front())
+    }
+}
+
+pub fn one(key: &Bytes) -> Keys {
+    Keys { key: key.clone(), end: Bytes::new() }
+}
+
+/// From a range, or from a transaction of one range.
+fn first_kv(response: Response) -> Answer<Option<KeyValue>> {
+    match response.outcome {
+        Outcome::Range { kvs, .. } => Ok(kvs.into_iter().next()),
+        Outcome::Txn { mut responses, .. } => first_kv(responses.pop().ok_or_else(mismatch)?),
+        _ => Err(mismatch()),
+    }
+}

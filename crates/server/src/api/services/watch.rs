@@ -1,0 +1,192 @@
+//! The Watch service: one of the node's streams, in etcd's messages, split into fragments on request.
+//!
+//! Both directions move only while the transport asks for responses, so a client that stops reading
+//! holds up its own stream and nothing else.
+
+use super::kv::key_value;
+use super::{Answer, Backend, errors};
+use crate::proto::etcdserverpb::watch_create_request::FilterType;
+use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
+use crate::proto::mvccpb::{self, event::EventType};
+use crate::{WatchReceiver, WatchSender};
+use caulk_node::kv::{self, Keys, Revision, WatchId, WatchNews, WatchRequest};
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
+use prost::Message;
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use tonic::Code;
+
+/// No more requests are read while this many creates wait for their answers.
+const MAX_CREATING: usize = 1024;
+/// The id in a response that is about no watch in particular.
+const NO_WATCH: WatchId = WatchId(-1);
+
+pub fn watch(
+    backend: Arc<Backend>,
+    requests: BoxStream<'static, Answer<pb::WatchRequest>>,
+) -> impl Stream<Item = Answer<pb::WatchResponse>> {
+    let (sender, receiver) = backend.handle.watch();
+    let session = Session {
+        backend,
+        requests: requests.fuse(),
+        sender,
+        receiver,
+        creating: VecDeque::new(),
+        fragmenting: HashSet::new(),
+        fragments: VecDeque::new(),
+    };
+    stream::unfold(session, |mut session| async { Some((session.next().await, session)) })
+}
+
+struct Session {
+    backend: Arc<Backend>,
+    /// When these end the watches go on: a client of the gateway sends one request and then listens.
+    requests: stream::Fuse<BoxStream<'static, Answer<pb::WatchRequest>>>,
+    sender: WatchSender,
+    receiver: WatchReceiver,
+    /// For each create that is not yet answered, whether it asked for fragments.
+    creating: VecDeque<bool>,
+    fragmenting: HashSet<WatchId>,
+    /// What is left of one response.
+    fragments: VecDeque<pb::WatchResponse>,
+}
+
+impl Session {
+    async fn next(&mut self) -> Answer<pb::WatchResponse> {
+        loop {
+            if let Some(fragment) = self.fragments.pop_front() {
+                return Ok(fragment);
+            }
+            tokio::select! {
+                Some(request) = self.requests.next(), if self.creating.len() < MAX_CREATING => {
+                    self.forward(request?).await;
+                }
+                news = receive(&mut self.receiver) => {
+                    let response = self.convert(news?);
+                    if !self.fragmenting.contains(&WatchId(response.watch_id)) {
+                        return Ok(response);
+                    }
+                    self.fragments = fragment(response, self.backend.max_message_bytes);
+                }
+            }
+        }
+    }
+
+    async fn forward(&mut self, request: pb::WatchRequest) {
+        let request = match request.request_union {
+            Some(RequestUnion::CreateRequest(create)) => {
+                self.creating.push_back(create.fragment);
+                WatchRequest::Create(watch_of(create))
+            }
+            Some(RequestUnion::CancelRequest(cancel)) => WatchRequest::Cancel(WatchId(cancel.watch_id)),
+            Some(RequestUnion::ProgressRequest(_)) => WatchRequest::Progress,
+            None => return,
+        };
+        self.sender.send(request).await;
+    }
+
+    fn convert(&mut self, kv::WatchResponse { revision, news }: kv::WatchResponse) -> pb::WatchResponse {
+        let mut response = pb::WatchResponse { header: self.backend.header(revision), ..Default::default() };
+        let watch = match news {
+            WatchNews::Created(watch) => {
+                if self.creating.pop_front() == Some(true) {
+                    self.fragmenting.insert(watch);
+                }
+                response.created = true;
+                watch
+            }
+            WatchNews::Refused { reason } => {
+                self.creating.pop_front();
+                (response.created, response.canceled) = (true, true);
+                response.cancel_reason = reason.to_owned();
+                NO_WATCH
+            }
+            WatchNews::Events { watch, prev_kv, events } => {
+                response.events = events.iter().map(|each| event(each, prev_kv)).collect();
+                watch
+            }
+            WatchNews::Progress(watch) => watch.unwrap_or(NO_WATCH),
+            WatchNews::Canceled(watch) => {
+                response.canceled = true;
+                watch
+            }
+            WatchNews::Compacted { watch, oldest } => {
+                (response.canceled, response.compact_revision) = (true, oldest.0);
+                watch
+            }
+        };
+        if response.canceled {
+            self.fragmenting.remove(&watch);
+        }
+        pb::WatchResponse { watch_id: watch.0, ..response }
+    }
+}
+
+/// A stream ends only with an error, so that its client resumes on another node.
+pub(super) async fn receive(receiver: &mut WatchReceiver) -> Answer<kv::WatchResponse> {
+    match receiver.recv().await {
+        Some(news) => news.map_err(errors::status),
+        None => Err(errors::etcd(Code::Unavailable, "server stopped")),
+    }
+}
+
+fn watch_of(create: pb::WatchCreateRequest) -> kv::Watch {
+    let filters = |filter: FilterType| create.filters.contains(&filter.into());
+    kv::Watch {
+        id: WatchId(create.watch_id),
+        start: Revision(create.start_revision),
+        prev_kv: create.prev_kv,
+        no_puts: filters(FilterType::Noput),
+        no_deletes: filters(FilterType::Nodelete),
+        progress_notify: create.progress_notify,
+        keys: Keys { key: create.key, end: create.range_end },
+    }
+}
+
+fn event(event: &kv::Event, prev_kv: bool) -> mvccpb::Event {
+    mvccpb::Event {
+        r#type: if event.deleted { EventType::Delete } else { EventType::Put }.into(),
+        kv: Some(key_value(event.kv.clone())),
+        prev_kv: event.previous.as_ref().filter(|_| prev_kv).cloned().map(key_value),
+    }
+}
+
+/// Each piece is within `limit`, or has a single event. All but the last are marked as fragments.
+fn fragment(mut response: pb::WatchResponse, limit: usize) -> VecDeque<pb::WatchResponse> {
+    /// An event's tag and length, and the flag that marks a fragment.
+    const OVERHEAD: usize = 8;
+    let events = std::mem::take(&mut response.events);
+    let room = limit.saturating_sub(response.encoded_len());
+    let mut pieces = VecDeque::new();
+    let mut used = 0;
+    for event in events {
+        let bytes = event.encoded_len() + OVERHEAD;
+        if used > 0 && used + bytes > room {
+            let events = std::mem::take(&mut response.events);
+            pieces.push_back(pb::WatchResponse { events, fragment: true, ..response.clone() });
+            used = 0;
+        }
+        used += bytes;
+        response.events.push(event);
+    }
+    pieces.push_back(response);
+    pieces
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fragments_keep_every_event_in_order_and_only_the_last_is_unmarked() {
+        let sized = |bytes| {
+            let kv = Some(mvccpb::KeyValue { value: vec![0; bytes].into(), ..Default::default() });
+            mvccpb::Event { kv, ..Default::default() }
+        };
+        let events = [400, 401, 402, 5000, 1, 2].map(sized).to_vec();
+        let pieces = fragment(pb::WatchResponse { events: events.clone(), ..Default::default() }, 1000);
+        let shapes: Vec<_> = pieces.iter().map(|piece| (piece.events.len(), piece.fragment)).collect();
+        assert_eq!(shapes, [(2, true), (1, true), (1, true), (2, false)]);
+        assert_eq!(pieces.into_iter().flat_map(|piece| piece.events).collect::<Vec<_>>(), events);
+    }
+}

@@ -1,0 +1,164 @@
+//! What the port does by itself, in front of a node that never answers and knows no leader.
+
+use super::*;
+use crate::proto::etcdserverpb as pb;
+use http_body_util::{BodyExt, Full};
+use prost::Message;
+use tonic::{Code, Status};
+
+fn port(settings: Settings) -> Service {
+    service(Handle::new(&crate::settings::tests::parse("").roster().unwrap()), settings)
+}
+
+fn framed(message: impl Message) -> Vec<u8> {
+    [&[0], &(message.encoded_len() as u32).to_be_bytes()[..], &message.encode_to_vec()].concat()
+}
+
+fn put(bytes: usize) -> Vec<u8> {
+    framed(pb::PutRequest { key: "k".into(), value: vec![0; bytes].into(), ..Default::default() })
+}
+
+fn grpc(call: &str, body: Vec<u8>) -> Request<Full<Bytes>> {
+    let request = Request::post(format!("/etcdserverpb.{call}")).header("content-type", "application/grpc");
+    request.body(body.into()).unwrap()
+}
+
+async fn refusal(service: &Service, request: Request<Full<Bytes>>) -> (Code, String) {
+    let (head, body) = service.call(request).await.into_parts();
+    let trailers = body.collect().await.unwrap().trailers().cloned();
+    let status = Status::from_header_map(&trailers.unwrap_or(head.headers)).unwrap();
+    (status.code(), status.message().to_owned())
+}
+
+async fn http(method: Method, path: &str, body: &str) -> (u16, String) {
+    let request = Request::builder().method(method).uri(path).body(Full::from(body.to_owned())).unwrap();
+    let (head, body) = port(Settings::default()).call(request).await.into_parts();
+    (head.status.as_u16(), String::from_utf8(body.collect().await.unwrap().to_bytes().into()).unwrap())
+}
+
+#[tokio::test]
+async fn malformed_messages_are_refused_before_the_node_sees_them() {
+    let service = port(Settings::default());
+    let mut nested = pb::TxnRequest::default();
+    for _ in 0..200 {
+        let request = Some(pb::request_op::Request::RequestTxn(nested));
+        nested = pb::TxnRequest { success: vec![pb::RequestOp { request }], ..Default::default() };
+    }
+    for (call, body, code) in [
+        ("KV/Put", vec![], Code::Internal),
+        ("KV/Put", put(9)[..8].to_vec(), Code::Internal),
+        ("KV/Put", [put(1), put(1)].concat(), Code::Internal),
+        ("KV/Put", vec![0, 0, 0, 0, 2, 0xff, 0xff], Code::Internal),
+        ("KV/Put", vec![1, 0, 0, 0, 0], Code::Unimplemented),
+        ("KV/Put", vec![0, 0xff, 0xff, 0xff, 0xff], Code::ResourceExhausted),
+        ("KV/Put", put(1600 << 10), Code::InvalidArgument),
+        ("KV/Txn", framed(nested), Code::Internal),
+        ("KV/RangeStream", put(1), Code::Unimplemented),
+        ("Watch/Watch", vec![0, 0, 0, 0, 9, 1], Code::Internal),
+    ] {
+        assert_eq!(refusal(&service, grpc(call, body)).await.0, code, "{call}");
+    }
+}
+
+#[tokio::test]
+async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_again() {
+    let service = port(Settings { max_held_bytes: 1500, max_streams: 1, ..Settings::default() });
+    let shed = (Code::ResourceExhausted, "etcdserver: too many requests".to_owned());
+
+    let waiting = service.clone();
+    let waiting = tokio::spawn(async move { waiting.call(grpc("KV/Put", put(1000))).await });
+    tokio::task::yield_now().await;
+    assert_eq!(refusal(&service, grpc("KV/Put", put(1000))).await, shed);
+    waiting.abort();
+    assert!(waiting.await.is_err());
+    assert_eq!(refusal(&service, grpc("Cluster/MemberAdd", put(1000))).await.0, Code::Unimplemented);
+
+    let open = service.call(grpc("Watch/Watch", vec![])).await;
+    assert_eq!(refusal(&service, grpc("Watch/Watch", vec![])).await, shed);
+    drop(open);
+    assert_eq!(refusal(&service, grpc("Lease/LeaseKeepAlive", vec![])).await.0, Code::Ok);
+}
+
+#[tokio::test]
+async fn a_call_that_requires_a_leader_fails_at_once_without_one() {
+    for call in ["KV/Put", "Watch/Watch"] {
+        let mut request = grpc(call, put(1));
+        request.headers_mut().insert("hasleader", "true".parse().unwrap());
+        let expected = (Code::Unavailable, "etcdserver: no leader".to_owned());
+        assert_eq!(refusal(&port(Settings::default()), request).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_requires_a_leader_may_begin_during_an_election() {
+    let service = port(Settings { election_timeout: Duration::from_secs(3600), ..Settings::default() });
+    for leader in [Some("n1".to_owned()), None] {
+        let status = caulk_node::Status { leader, ..Default::default() };
+        service.0.backend.handle.publish(status, std::time::Instant::now());
+    }
+    let mut request = grpc("Lease/LeaseKeepAlive", vec![]);
+    request.headers_mut().insert("hasleader", "true".parse().unwrap());
+    assert_eq!(refusal(&service, request).await.0, Code::Ok);
+}
+
+#[tokio::test]
+async fn a_stream_that_requires_a_leader_is_cut_when_it_stays_away() {
+    let led = caulk_node::Status { leader: Some("n1".to_owned()), ..Default::default() };
+    let service = port(Settings { election_timeout: Duration::from_millis(1), ..Settings::default() });
+    let publish = |status| service.0.backend.handle.publish(status, std::time::Instant::now());
+    publish(led);
+    let mut request = grpc("Watch/Watch", vec![]);
+    request.headers_mut().insert("hasleader", "true".parse().unwrap());
+    let stream = service.call(request).await.into_body();
+    publish(caulk_node::Status::default());
+    let status = Status::from_header_map(stream.collect().await.unwrap().trailers().unwrap()).unwrap();
+    assert_eq!(status.message(), "etcdserver: no leader");
+}
+
+#[tokio::test]
+async fn the_gateway_answers_bad_requests_with_etcds_statuses() {
+    for (method, path, body, status) in [
+        (Method::POST, "/v3/kv/put", "{", 400),
+        (Method::POST, "/v3/kv/put", r#"{"key": "not base64!"}"#, 400),
+        (Method::POST, "/v3/watch", r#"{"create_request": "#, 400),
+        (Method::POST, "/v3/auth/authenticate", r#"{"name": "root", "unknown": 1}"#, 400),
+        (Method::POST, "/v3/auth/user/add", "{}", 501),
+        (Method::GET, "/v3/kv/range", "", 501),
+        (Method::POST, "/v3/kv/nothing", "{}", 404),
+        (Method::POST, "/v3beta/cluster/member/list", "", 200),
+    ] {
+        assert_eq!(http(method, path, body).await.0, status, "{path} {body}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_without_a_leader_is_alive_but_neither_healthy_nor_ready() {
+    let get = |path| http(Method::GET, path, "");
+    assert_eq!(get("/livez").await, (200, "ok\n".to_owned()));
+    assert_eq!(get("/health").await, (503, r#"{"health":"false","reason":"RAFT NO LEADER"}"#.to_owned()));
+    assert_eq!(get("/readyz?exclude=serializable_read").await.0, 503);
+    assert_eq!(get("/readyz/data_corruption").await.0, 200);
+    assert!(get("/status").await.1.contains(r#""state":"recovering""#));
+    assert!(get("/metrics").await.1.contains("\netcd_server_has_leader 0\n"));
+}
+
+#[tokio::test]
+async fn a_loss_raises_an_alarm_that_cannot_be_disarmed_and_mere_damage_raises_none() {
+    let service = port(Settings::default());
+    let alarm = async |status, request: &str| {
+        service.0.backend.handle.publish(status, std::time::Instant::now());
+        let request = Request::post("/v3/maintenance/alarm").body(Full::from(request.to_owned())).unwrap();
+        let answer = service.call(request).await.into_body().collect().await.unwrap().to_bytes();
+        serde_json::from_slice::<serde_json::Value>(&answer).unwrap()
+    };
+    let damage = vec![caulk_node::Damage::Tail { after: 3 }];
+    assert!(alarm(caulk_node::Status { damage, ..Default::default() }, "{}").await["alarms"].is_null());
+    let full = caulk_node::Status { disk_full: true, ..Default::default() };
+    assert_eq!(alarm(full, "{}").await["alarms"][0]["alarm"], "NOSPACE");
+
+    let loss = Some(caulk_node::Loss { certain: true, first: 3, last: None, reason: String::new() });
+    let lost = caulk_node::Status { loss, ..Default::default() };
+    assert_eq!(alarm(lost.clone(), "{}").await["alarms"][0]["alarm"], "CORRUPT");
+    let disarm = r#"{"action": "DEACTIVATE", "alarm": "CORRUPT"}"#;
+    assert_eq!(alarm(lost, disarm).await["code"], Code::FailedPrecondition as i32);
+}

@@ -1,0 +1,218 @@
+//! etcd's JSON gateway: `POST /v3/...`, translated to and from protobuf by the calls' descriptors.
+//!
+//! Its dialect is protobuf's own JSON with the fields' original names. A stream is one object a line,
+//! each wrapped in `result`.
+
+use super::body::{self, respond};
+use super::call::{Call, Function, Messages, PREFIX_BYTES, offload};
+use super::limits::{Claim, Reader};
+use super::unread::Unread;
+use super::{Body, Transports};
+use crate::api::services::{Answer, errors};
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
+use http::{Method, Request, Response, StatusCode};
+use http_body::Frame;
+use prost::Message;
+use prost_reflect::{
+    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor, SerializeOptions,
+};
+use serde::de::IgnoredAny;
+use serde_json::json;
+use std::sync::LazyLock;
+use tonic::{Code, Status};
+
+const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
+/// An unfinished object is parsed again whenever more of it arrives, so it must stay short.
+const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
+/// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`offload`].
+const JSON_COST: usize = 16;
+
+/// Loaded on first use: most nodes never see JSON.
+static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+    DescriptorPool::decode(&include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"))[..])
+        .expect("the build wrote these")
+});
+
+pub fn is_gateway<B>(request: &Request<B>) -> bool {
+    PREFIXES.iter().any(|prefix| request.uri().path().starts_with(prefix))
+}
+
+pub async fn serve<B>(transports: &Transports, request: Request<B>) -> Response<Body>
+where
+    B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    answer(transports, request).await.unwrap_or_else(|error| {
+        // etcd 3.5 gave the text as `error` too, and clients still look there.
+        let text = error.message();
+        body::json(http_status(&error), &json!({"error": text, "code": error.code() as i32, "message": text}))
+    })
+}
+
+async fn answer<B>(transports: &Transports, request: Request<B>) -> Answer<Response<Body>>
+where
+    B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    let call = route(&transports.calls, &request)?;
+    let (method, unread) = (descriptor(call), transports.limits.unread.clone());
+    let needs_leader = request.headers().get("grpc-metadata-hasleader").is_some_and(|value| value == "true");
+    // Base64 makes a message a third longer.
+    let (reader, limit) =
+        (transports.limits.reader(request.into_body()), 2 * transports.limits.message_bytes);
+    let (function, requests) = match &call.function {
+        Function::Unary(function) => {
+            let request = only_object(reader, method.input(), limit).await;
+            let response = transports.unary(function, call.start(), needs_leader, request).await?;
+            let json =
+                offload(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
+                    .await?;
+            return Ok(respond(StatusCode::OK, "application/json", unread.carry(json).into()));
+        }
+        Function::Stream(function) => {
+            let (request, _) = only_object(reader, method.input(), MAX_STREAMED_OBJECT_BYTES).await?;
+            (function, stream::iter([Ok(request)]).boxed())
+        }
+        Function::Duplex(function) => (function, objects(reader, method.input())),
+    };
+    streamed(transports.stream(function, call.start(), needs_leader, requests), method.output(), unread).await
+}
+
+fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
+    let path =
+        PREFIXES.iter().find_map(|prefix| request.uri().path().strip_prefix(prefix)).unwrap_or_default();
+    match calls.iter().find(|call| call.paths.contains(&path)) {
+        Some(call) if request.method() == Method::POST => Ok(call),
+        Some(_) => Err(Status::unimplemented("Method Not Allowed")),
+        None if path.starts_with("auth/") => Err(Status::unimplemented("caulk: there are no users or roles")),
+        None => Err(Status::not_found("Not Found")),
+    }
+}
+
+fn descriptor(call: &Call) -> MethodDescriptor {
+    let (service, method) = call.service_and_method();
+    let service = DESCRIPTORS.get_service_by_name(service).expect("every call's service is in a proto");
+    service.methods().find(|each| each.name() == method).expect("every call is in its service")
+}
+
+async fn only_object<B>(
+    mut reader: Reader<B>,
+    kind: MessageDescriptor,
+    limit: usize,
+) -> Answer<(Bytes, Claim)>
+where
+    B: http_body::Body<Data = Bytes> + Unpin,
+{
+    while reader.fill().await? {
+        check_length(&reader.buffer, limit)?;
+    }
+    let (json, claim) = reader.finish();
+    if json.trim_ascii().is_empty() {
+        return Ok((Bytes::new(), claim));
+    }
+    offload(JSON_COST * json.len(), move || Ok((from_json(kind, &json)?, claim))).await
+}
+
+fn objects<B>(reader: Reader<B>, kind: MessageDescriptor) -> Messages
+where
+    B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    stream::try_unfold((reader, kind), |(mut reader, kind)| async move {
+        loop {
+            let mut values = serde_json::Deserializer::from_slice(&reader.buffer).into_iter::<IgnoredAny>();
+            let unfinished = match values.next() {
+                Some(Ok(_)) => {
+                    let json = reader.take(values.byte_offset());
+                    return Ok(Some((from_json(kind.clone(), &json)?, (reader, kind))));
+                }
+                Some(Err(error)) if !error.is_eof() => return Err(malformed(error)),
+                unfinished => unfinished.and_then(Result::err),
+            };
+            check_length(&reader.buffer, MAX_STREAMED_OBJECT_BYTES)?;
+            if !reader.fill().await? {
+                return unfinished.map_or(Ok(None), |error| Err(malformed(error)));
+            }
+        }
+    })
+    .boxed()
+}
+
+/// Waits for the first response, so that a call that fails at once gets an HTTP status that says so.
+async fn streamed(
+    mut responses: Messages,
+    kind: MessageDescriptor,
+    unread: Unread,
+) -> Answer<Response<Body>> {
+    let first = responses.next().await.transpose()?;
+    let lines = stream::iter(first.map(Ok)).chain(responses.fuse()).map(move |response| {
+        let line = response.and_then(|response| to_json(kind.clone(), response, [r#"{"result":"#, "}\n"]));
+        Frame::data(line.map(|line| unread.carry(line)).unwrap_or_else(|error| {
+            let (code, http) = (error.code() as i32, http_status(&error).as_u16());
+            let error =
+                json!({"code": code, "grpc_code": code, "http_code": http, "message": error.message()});
+            format!("{}\n", json!({"error": error})).into()
+        }))
+    });
+    Ok(respond(StatusCode::OK, "application/json", Body { stream: Some(lines.boxed()), ..Body::default() }))
+}
+
+fn from_json(kind: MessageDescriptor, json: &[u8]) -> Answer<Bytes> {
+    let options = DeserializeOptions::new().deny_unknown_fields(false);
+    let mut parser = serde_json::Deserializer::from_slice(json);
+    let message = DynamicMessage::deserialize_with_options(kind, &mut parser, &options).map_err(malformed)?;
+    Ok(message.encode_to_vec().into())
+}
+
+fn to_json(kind: MessageDescriptor, framed: Bytes, [before, after]: [&str; 2]) -> Answer<Bytes> {
+    let message = DynamicMessage::decode(kind, framed.slice(PREFIX_BYTES..))
+        .map_err(|error| Status::internal(error.to_string()))?;
+    let mut json = before.as_bytes().to_vec();
+    let options = SerializeOptions::new().use_proto_field_name(true);
+    message
+        .serialize_with_options(&mut serde_json::Serializer::new(&mut json), &options)
+        .map_err(|error| Status::internal(error.to_string()))?;
+    json.extend(after.as_bytes());
+    json.shrink_to_fit();
+    Ok(json.into())
+}
+
+fn check_length(buffer: &[u8], limit: usize) -> Answer<()> {
+    if buffer.len() > limit {
+        Err(errors::etcd(Code::InvalidArgument, "request is too large"))
+    } else {
+        Ok(())
+    }
+}
+
+fn malformed(error: serde_json::Error) -> Status {
+    Status::invalid_argument(error.to_string())
+}
+
+fn http_status(error: &Status) -> StatusCode {
+    match error.code() {
+        Code::InvalidArgument | Code::OutOfRange | Code::FailedPrecondition => StatusCode::BAD_REQUEST,
+        Code::NotFound => StatusCode::NOT_FOUND,
+        Code::Cancelled => StatusCode::REQUEST_TIMEOUT,
+        Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
+        Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
+        Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_call_has_the_shape_that_its_proto_gives_it() {
+        for call in crate::api::calls::all() {
+            let method = descriptor(&call);
+            let kind = match (method.is_client_streaming(), method.is_server_streaming()) {
+                (false, false) => "unary",
+                (false, true) => "server_stream",
+                (true, _) => "bidi_stream",
+            };
+            assert_eq!(call.kind(), kind, "{}", call.name);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! gRPC over HTTP/2: messages behind a five-byte prefix, and the status in the trailers.
+
+use super::body::respond;
+use super::call::{Function, Messages, PREFIX_BYTES};
+use super::limits::{Claim, Reader};
+use super::{Body, Transports};
+use crate::api::services::Answer;
+use bytes::{Buf, Bytes};
+use futures_util::{StreamExt, stream};
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
+use http_body::Frame;
+use tonic::Status;
+
+const GRPC: &str = "application/grpc";
+static HAS_LEADER: HeaderName = HeaderName::from_static("hasleader");
+
+pub fn is_grpc<B>(request: &Request<B>) -> bool {
+    request.headers().get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(GRPC.as_bytes()))
+}
+
+pub async fn serve<B>(transports: &Transports, request: Request<B>) -> Response<Body>
+where
+    B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    let name = request.uri().path().trim_start_matches('/');
+    let Some(call) = transports.calls.iter().find(|call| call.name == name) else {
+        // Kubernetes falls back from RangeStream on this code, and on no other.
+        return Status::unimplemented(format!("caulk: {name} is not implemented")).into_http();
+    };
+    let needs_leader = request.headers().get(&HAS_LEADER).is_some_and(|value| value == "true");
+    let (reader, limit) = (transports.limits.reader(request.into_body()), transports.limits.message_bytes);
+    let record = call.start();
+    let body = match &call.function {
+        Function::Unary(function) => {
+            match transports.unary(function, record, needs_leader, only_message(reader, limit).await).await {
+                Ok(response) => Body { trailers: Some(trailers(None)), ..response.into() },
+                Err(error) => return error.into_http(),
+            }
+        }
+        Function::Stream(function) | Function::Duplex(function) => {
+            streamed(transports.stream(function, record, needs_leader, messages(reader, limit)))
+        }
+    };
+    respond(StatusCode::OK, GRPC, body)
+}
+
+async fn only_message<B>(mut reader: Reader<B>, limit: usize) -> Answer<(Bytes, Claim)>
+where
+    B: http_body::Body<Data = Bytes> + Unpin,
+{
+    let not_one = || Status::internal("grpc: a unary call takes exactly one message");
+    while reader.fill().await? {
+        if framed_length(&reader.buffer, limit)?.is_some_and(|length| reader.buffer.len() > length) {
+            return Err(not_one());
+        }
+    }
+    let (mut message, claim) = reader.finish();
+    if framed_length(&message, limit)? != Some(message.len()) {
+        return Err(not_one());
+    }
+    message.advance(PREFIX_BYTES);
+    Ok((message, claim))
+}
+
+fn messages<B>(reader: Reader<B>, limit: usize) -> Messages
+where
+    B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+{
+    stream::try_unfold(reader, move |mut reader| async move {
+        loop {
+            let length = framed_length(&reader.buffer, limit)?;
+            if let Some(length) = length.filter(|&length| length <= reader.buffer.len()) {
+                return Ok(Some((reader.take(length).slice(PREFIX_BYTES..), reader)));
+            }
+            match reader.fill().await? {
+                true => {}
+                false if reader.buffer.is_empty() => return Ok(None),
+                false => return Err(Status::internal("grpc: the stream ended inside a message")),
+            }
+        }
+    })
+    .boxed()
+}
+
+/// Of the first message, with its prefix, once that prefix has arrived.
+fn framed_length(buffer: &[u8], limit: usize) -> Answer<Option<usize>> {
+    let Some(&[compressed, ref length @ ..]) = buffer.first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
+    let length = u32::from_be_bytes(*length) as usize;
+    if compressed != 0 {
+        Err(Status::unimplemented("grpc: compressed messages are not supported"))
+    } else if length > limit {
+        Err(Status::resource_exhausted(format!(
+            "grpc: received message larger than max ({length} vs. {limit})"
+        )))
+    } else {
+        Ok(Some(PREFIX_BYTES + length))
+    }
+}
+
+fn streamed(responses: Messages) -> Body {
+    let frames = stream::unfold(Some(responses), |responses| async {
+        let mut responses = responses?;
+        Some(match responses.next().await {
+            Some(Ok(response)) => (Frame::data(response), Some(responses)),
+            end => (Frame::trailers(trailers(end.and_then(Result::err))), None),
+        })
+    });
+    Body { stream: Some(frames.fuse().boxed()), ..Body::default() }
+}
+
+fn trailers(error: Option<Status>) -> HeaderMap {
+    let mut trailers = HeaderMap::with_capacity(1);
+    match error {
+        None => drop(trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"))),
+        Some(error) => error.add_header(&mut trailers).expect("the text is percent-encoded"),
+    }
+    trailers
+}

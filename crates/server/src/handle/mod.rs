@@ -1,0 +1,315 @@
+//! The node, as the tasks that serve clients see it.
+//!
+//! They may run on another thread than the node, which blocks in every sync. What is asked of it goes through a
+//! mailbox; what it says about itself is published after each step, and so can be read while it is stuck.
+
+use crate::metrics::Metrics;
+pub(crate) mod mailbox;
+
+use crate::settings::{Roster, Url};
+use caulk_node::kv::{WatchRequest, WatchResponse};
+use caulk_node::{
+    Done, Error, Founding, FoundingError, RecoverError, RecoverStep, Reply, Request, State, Statement,
+    Status, StreamId,
+};
+use mailbox::Mailbox;
+use parking_lot::Mutex;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
+const MAX_WAITING: usize = 32_768;
+/// An idle node steps every second or so. One that has been silent this long is stuck in its disk.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// Less than this of a stream's window is given back without waking the node.
+const QUIET_WEIGHT: u64 = 32 << 10;
+
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub inbox: Mailbox<Input>,
+    pub outbox: Mailbox<Delivery>,
+    pub metrics: Arc<Metrics>,
+    pub members: Mutex<Vec<MemberInfo>>,
+    published: Mutex<Published>,
+    member_id: u64,
+    room: Arc<Semaphore>,
+    streams: AtomicU64,
+}
+
+struct Published {
+    status: Status,
+    header_info: HeaderInfo,
+    at: Instant,
+    /// When the node last went from having a leader to having none.
+    lost_leader_at: Option<Instant>,
+    /// Until then the status is the server's, and a long silence is no sign of trouble.
+    opened: bool,
+}
+
+/// What every response's header needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeaderInfo {
+    pub cluster_id: u64,
+    /// This node's [`MemberInfo::id`].
+    pub member_id: u64,
+    /// Never goes back in one process.
+    pub term: u32,
+    pub has_leader: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberInfo {
+    /// Never zero, and the same on every node and in every run.
+    pub id: u64,
+    pub name: String,
+    pub peer_urls: Vec<String>,
+    /// Empty until this process has met the member.
+    pub client_urls: Vec<String>,
+}
+
+impl MemberInfo {
+    fn new(roster: &Roster, name: &str, url: &Url) -> MemberInfo {
+        // Below 2^63, because some clients keep it in a signed number.
+        let id = xxh3_64(format!("{}\0{name}", roster.token).as_bytes()) >> 1 | 1;
+        MemberInfo { id, name: name.into(), peer_urls: vec![url.to_string()], client_urls: Vec::new() }
+    }
+}
+
+pub(crate) type ReplySender = oneshot::Sender<Result<Reply, Error>>;
+pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u64)>;
+
+/// For the node's thread.
+pub(crate) enum Input {
+    Request(Request, ReplySender, OwnedSemaphorePermit),
+    WatchOpened(StreamId, Watcher),
+    Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
+    WatchSent(StreamId, u64),
+    WatchClosed(StreamId),
+    Founding(Founding, oneshot::Sender<Result<(), FoundingError>>),
+    Recover(RecoverStep, oneshot::Sender<Result<Statement, RecoverError>>),
+    Done(Done),
+    TransferLeadership,
+    Stop,
+}
+
+/// For a client's task.
+pub(crate) enum Delivery {
+    Reply(ReplySender, Result<Reply, Error>),
+    Watch(Watcher, Result<WatchResponse, Error>, u64),
+}
+
+impl Handle {
+    pub(crate) fn new(roster: &Roster) -> Handle {
+        let mut members: Vec<_> =
+            roster.members.iter().map(|(name, url)| MemberInfo::new(roster, name, url)).collect();
+        let me = &mut members[roster.me.position()];
+        me.peer_urls = vec![roster.address.to_string()];
+        me.client_urls = roster.client_urls.clone();
+        let member_id = me.id;
+        let status = Status {
+            name: me.name.clone(),
+            members: roster.names(),
+            address: roster.address.to_string(),
+            detail: "Starting: it is reading and verifying its disk.".into(),
+            ..Status::default()
+        };
+        let header_info = HeaderInfo { member_id, ..HeaderInfo::default() };
+        Handle(Arc::new(Shared {
+            inbox: Mailbox::default(),
+            outbox: Mailbox::default(),
+            metrics: Arc::default(),
+            members: Mutex::new(members),
+            published: Mutex::new(Published {
+                status,
+                header_info,
+                at: Instant::now(),
+                lost_leader_at: None,
+                opened: false,
+            }),
+            member_id,
+            room: Arc::new(Semaphore::new(MAX_WAITING)),
+            streams: AtomicU64::new(1),
+        }))
+    }
+
+    /// Dropping the future does not withdraw the request.
+    pub async fn request(&self, request: Request) -> Result<Reply, Error> {
+        if self.is_stuck() {
+            return Err(Error::NoLeader);
+        }
+        let permit = self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let (reply_to, answer) = oneshot::channel();
+        self.0.inbox.post(Input::Request(request, reply_to, permit));
+        answer.await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// A stream of watches. It lasts until the receiver is dropped, or has yielded an error.
+    pub fn watch(&self) -> (WatchSender, WatchReceiver) {
+        let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
+        // The node bounds this queue: it sends no more than a window beyond what was reported as sent.
+        let (watcher, responses) = mpsc::unbounded_channel();
+        self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher));
+        let receiver = WatchReceiver { handle: self.clone(), stream, responses, yielded: 0, quiet: 0 };
+        (WatchSender { handle: self.clone(), stream }, receiver)
+    }
+
+    /// Answers in every state, also while the node is opening or its disk hangs.
+    pub async fn status(&self) -> Status {
+        let published = self.0.published.lock();
+        let mut status = published.status.clone();
+        let silence = published.at.elapsed();
+        if published.opened && silence > STUCK_AFTER {
+            status.takes_writes = false;
+            status.detail = format!(
+                "The node has waited {} s for its disk. Before that: {}",
+                silence.as_secs(),
+                status.detail
+            );
+            if status.state == State::Serving {
+                status.state = State::Waiting;
+            }
+        }
+        status
+    }
+
+    pub fn header_info(&self) -> HeaderInfo {
+        self.0.published.lock().header_info
+    }
+
+    /// Sorted by name, so that a member's position here is its `Member`.
+    pub fn members(&self) -> Vec<MemberInfo> {
+        self.0.members.lock().clone()
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    pub(crate) async fn found(&self, founding: Founding) -> Result<(), FoundingError> {
+        let (reply_to, answer) = oneshot::channel();
+        self.0.inbox.post(Input::Founding(founding, reply_to));
+        answer.await.unwrap_or(Err(FoundingError::NotReserved))
+    }
+
+    pub(crate) async fn recover(&self, step: RecoverStep) -> Result<Statement, RecoverError> {
+        let (reply_to, answer) = oneshot::channel();
+        self.0.inbox.post(Input::Recover(step, reply_to));
+        answer.await.unwrap_or(Err(RecoverError::NotFenced))
+    }
+
+    /// Whether the node has a leader, or had one within the last `while_ago`.
+    pub(crate) fn was_led_within(&self, while_ago: Duration) -> bool {
+        let published = self.0.published.lock();
+        published.header_info.has_leader
+            || published.lost_leader_at.is_some_and(|at| at.elapsed() < while_ago)
+    }
+
+    pub(crate) fn publish(&self, status: Status, now: Instant) {
+        let mut published = self.0.published.lock();
+        if published.header_info.has_leader && status.leader.is_none() {
+            published.lost_leader_at = Some(now);
+        }
+        published.header_info = HeaderInfo {
+            cluster_id: status.cluster_id,
+            member_id: self.0.member_id,
+            term: status.term.max(published.header_info.term),
+            has_leader: status.leader.is_some(),
+        };
+        published.status = status;
+        published.at = now;
+        published.opened = true;
+    }
+
+    /// Runs among the clients' tasks, so that a batch of answers costs at most one wake-up across threads.
+    pub(crate) async fn deliver(self) {
+        let mut batch = Vec::new();
+        loop {
+            self.0.outbox.arrival().await;
+            self.0.outbox.collect(&mut batch);
+            // A client that has gone needs no answer.
+            for delivery in batch.drain(..) {
+                match delivery {
+                    Delivery::Reply(reply_to, result) => drop(reply_to.send(result)),
+                    Delivery::Watch(watcher, response, weight) => drop(watcher.send((response, weight))),
+                }
+            }
+        }
+    }
+
+    /// A client does better to try another node than to queue behind a long start, or a disk that hangs.
+    fn is_stuck(&self) -> bool {
+        self.0.published.lock().at.elapsed() > STUCK_AFTER
+    }
+}
+
+#[derive(Clone)]
+pub struct WatchSender {
+    handle: Handle,
+    stream: StreamId,
+}
+
+impl WatchSender {
+    /// Waits only while the node's inbox is full. After the stream has ended, this does nothing.
+    pub async fn send(&self, request: WatchRequest) {
+        let permit = self.handle.0.room.clone().acquire_owned().await.expect("the semaphore is never closed");
+        self.handle.0.inbox.post(Input::Watch(self.stream, request, permit));
+    }
+}
+
+/// A response counts as sent once the next is asked for, so a slow client slows only its own stream.
+pub struct WatchReceiver {
+    handle: Handle,
+    stream: StreamId,
+    responses: mpsc::UnboundedReceiver<(Result<WatchResponse, Error>, u64)>,
+    /// The weight of the last response, not yet reported.
+    yielded: u64,
+    /// Reported since the node was last woken for it.
+    quiet: u64,
+}
+
+impl WatchReceiver {
+    /// Safe to cancel.
+    pub async fn recv(&mut self) -> Option<Result<WatchResponse, Error>> {
+        std::future::poll_fn(|context| self.poll_recv(context)).await
+    }
+
+    pub fn poll_recv(&mut self, context: &mut Context) -> Poll<Option<Result<WatchResponse, Error>>> {
+        self.report();
+        Poll::Ready(ready!(self.responses.poll_recv(context)).map(|(response, weight)| {
+            self.yielded = weight;
+            response
+        }))
+    }
+
+    fn report(&mut self) {
+        let weight = std::mem::take(&mut self.yielded);
+        self.quiet += weight;
+        if self.quiet >= QUIET_WEIGHT {
+            self.quiet = 0;
+            self.handle.0.inbox.post(Input::WatchSent(self.stream, weight));
+        } else if weight > 0 {
+            self.handle.0.inbox.post_quietly(Input::WatchSent(self.stream, weight));
+        }
+    }
+}
+
+impl futures_core::Stream for WatchReceiver {
+    type Item = Result<WatchResponse, Error>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        self.poll_recv(context)
+    }
+}
+
+impl Drop for WatchReceiver {
+    fn drop(&mut self) {
+        self.handle.0.inbox.post(Input::WatchClosed(self.stream));
+    }
+}

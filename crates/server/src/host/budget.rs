@@ -1,0 +1,285 @@
+//! The budget for disk and network that the nodes of one machine share (journal/machine-budget.md).
+//!
+//! There is no daemon. A [`Schedule`] lies in a file in the run directory, and each job that wants to move
+//! bytes locks it for a moment, takes a ticket, and sleeps until its turn. Whatever else a node moves on its
+//! disk is put down to its clients.
+
+use super::schedule::{STARTING, Schedule, class_of};
+use super::{Monotonic, RunDir};
+use crate::metrics::{Metrics, priority_class};
+use caulk_node::{Clock, Pace, Priority};
+use parking_lot::Mutex;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Named for the ledger's layout, since a run directory outlasts an upgrade.
+const FILE_NAME: &str = "budget-3";
+/// More than any ledger needs, and less than a page, so that a killed process cannot tear one.
+const FILE_BYTES: usize = 512;
+/// A sleeper looks again this often, in case the run directory was emptied.
+const LONGEST_SLEEP: Duration = Duration::from_secs(2);
+/// A job that makes way pauses this many times as long as it has worked, within these bounds.
+const PAUSE_PER_WORK: u32 = 15;
+const LONGEST_PAUSE: Duration = Duration::from_millis(10);
+const PAUSES_PER_JOB: Duration = Duration::from_secs(4);
+/// Clients' bytes are entered in portions of this size, so that a write seldom pays for opening the ledger.
+const PORTION_BYTES: i64 = 256 << 10;
+/// A job may pay for bytes that never reach this disk. Its credit must not hide the clients' for long.
+const MOST_CREDIT_BYTES: i64 = 8 << 20;
+
+#[derive(Clone)]
+pub(crate) struct Budget {
+    run_dir: RunDir,
+    /// Zero for no limit.
+    bytes_per_second: u64,
+    /// What the disk has moved and the ledger has not been told of. Negative while jobs have paid ahead.
+    unpaid: Arc<AtomicI64>,
+    /// Set while the node opens its files: until when its reads will wait for their turns.
+    starting_until: Arc<Mutex<Option<Instant>>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Budget {
+    pub fn new(run_dir: RunDir, bytes_per_second: u64, metrics: Arc<Metrics>) -> Budget {
+        Budget { run_dir, bytes_per_second, unpaid: Arc::default(), starting_until: Arc::default(), metrics }
+    }
+
+    /// Runs a node's start, whose reads take turns as the most urgent work. A whole rack starts at once, and would
+    /// otherwise put a read from every node in front of each write of a healthy neighbour. Nothing waits beyond
+    /// `patience` from now, and `open` is given a claim for optional work.
+    pub fn start<T>(&self, patience: Duration, open: impl FnOnce(&mut dyn Pace) -> T) -> T {
+        let mut optional = self.brief_claim(patience);
+        *self.starting_until.lock() = optional.give_up;
+        let opened = open(&mut optional);
+        *self.starting_until.lock() = None;
+        opened
+    }
+
+    /// The disk is about to read these bytes.
+    pub fn note_read(&self, bytes: usize) {
+        let give_up = *self.starting_until.lock();
+        let patience = give_up.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()));
+        if patience.is_zero() || self.bytes_per_second == 0 {
+            self.note_moved(bytes);
+        } else if self.add_unpaid(bytes) {
+            // However low the budget, a start leaves no debt that outlasts its own patience.
+            self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up);
+        }
+    }
+
+    /// The disk has moved these bytes, for anyone. This never waits, not even for the ledger's lock.
+    pub fn note_moved(&self, bytes: usize) {
+        if self.add_unpaid(bytes) && self.bytes_per_second > 0 {
+            self.try_schedule(1, |schedule| schedule.charge_clients(self.take_unpaid()));
+        }
+    }
+
+    /// Returns whether a whole portion is now unpaid.
+    fn add_unpaid(&self, bytes: usize) -> bool {
+        self.unpaid.fetch_add(bytes as i64, Relaxed) + bytes as i64 >= PORTION_BYTES
+    }
+
+    fn take_unpaid(&self) -> Duration {
+        self.cost(self.unpaid.fetch_min(0, Relaxed).max(0) as u64)
+    }
+
+    /// One mistyped rate must not put a whole machine in debt for days.
+    fn cost(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64((bytes as f64 / self.bytes_per_second as f64).min(60.0))
+    }
+
+    pub fn claim(&self, priority: Priority) -> Claim<'_> {
+        Claim {
+            budget: self,
+            priority,
+            give_up: None,
+            working_since: Instant::now(),
+            pauses_left: PAUSES_PER_JOB,
+        }
+    }
+
+    /// For optional work: no `spend` waits beyond `patience` from now.
+    fn brief_claim(&self, patience: Duration) -> Claim<'_> {
+        Claim { give_up: Some(Instant::now() + patience), ..self.claim(Priority::Scrub) }
+    }
+
+    fn wait_for_turn(&self, class: usize, cost: Duration, give_up: Option<Instant>) {
+        let began = Instant::now();
+        let patience = || give_up.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
+        let entered = self.with_schedule(|schedule| {
+            let position = schedule.next_position(class);
+            let wait = schedule.wait(position);
+            // A turn that would come too late is left to others.
+            if wait < patience() {
+                schedule.enqueue(class, cost);
+            }
+            (position, wait)
+        });
+        // Without the ledger, this job at least keeps to the rate by itself.
+        let Some((position, mut wait)) = entered else { return sleep(cost.min(patience())) };
+        while !wait.is_zero() && !patience().is_zero() {
+            // A job that is overtaken again and again looks less and less often.
+            sleep(wait.max(began.elapsed() / 16).min(LONGEST_SLEEP).min(patience()));
+            wait = self.with_schedule(|schedule| schedule.wait(position)).unwrap_or_default();
+        }
+    }
+
+    /// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms.
+    fn with_schedule<T>(&self, act: impl FnOnce(&mut Schedule) -> T) -> Option<T> {
+        self.try_schedule(11, act)
+    }
+
+    /// The file is opened each time: a lock belongs to an open file, and the folder may have been emptied.
+    fn try_schedule<T>(&self, attempts: u32, act: impl FnOnce(&mut Schedule) -> T) -> Option<T> {
+        let file = self.run_dir.file(FILE_NAME).ok().filter(|file| lock(file, attempts))?;
+        let mut bytes = [0; FILE_BYTES];
+        let read = file.read_exact_at(&mut bytes, 0);
+        let (check, body) = bytes.split_at_mut(8);
+        let digest = |body: &[u8]| xxh3_64_with_seed(body, self.run_dir.boot).to_le_bytes();
+        let intact = read.is_ok() && *check == digest(body);
+        let found = intact.then(|| postcard::from_bytes(body).ok()).flatten();
+        let mut schedule = found.filter(Schedule::adds_up).unwrap_or_default();
+        schedule.advance(Monotonic.now());
+        let result = act(&mut schedule);
+        postcard::to_slice(&schedule, body).expect("a ledger fits its file");
+        check.copy_from_slice(&digest(body));
+        file.write_all_at(&bytes, 0).ok().map(|()| result)
+    }
+}
+
+fn lock(file: &File, attempts: u32) -> bool {
+    (0..attempts).any(|attempt| {
+        if attempt > 0 {
+            sleep(Duration::from_micros(12 << attempt));
+        }
+        file.try_lock().is_ok()
+    })
+}
+
+pub(crate) struct Claim<'a> {
+    budget: &'a Budget,
+    priority: Priority,
+    give_up: Option<Instant>,
+    working_since: Instant,
+    pauses_left: Duration,
+}
+
+impl Pace for Claim<'_> {
+    fn spend(&mut self, bytes: u64) {
+        let Budget { bytes_per_second, metrics, unpaid, .. } = self.budget;
+        let meter = priority_class(self.priority);
+        metrics.job_bytes[meter].add(bytes);
+        if let Some(class) = class_of(self.priority).filter(|_| *bytes_per_second > 0 && bytes > 0) {
+            let began = Instant::now();
+            self.budget.wait_for_turn(class, self.budget.cost(bytes), self.give_up);
+            unpaid.fetch_sub(bytes as i64, Relaxed);
+            unpaid.fetch_max(-MOST_CREDIT_BYTES, Relaxed);
+            metrics.job_waited_micros[meter].add(began.elapsed().as_micros() as u64);
+        }
+        self.working_since = Instant::now();
+    }
+
+    fn make_way(&mut self) {
+        let pause = (self.working_since.elapsed() * PAUSE_PER_WORK).min(LONGEST_PAUSE).min(self.pauses_left);
+        self.pauses_left -= pause;
+        sleep(pause);
+    }
+
+    fn allows(&mut self, bytes: u64) -> bool {
+        let (Some(give_up), Some(class)) = (self.give_up, class_of(self.priority)) else { return true };
+        let wait = |schedule: &mut Schedule| {
+            let mut then = schedule.clone();
+            then.enqueue(class, self.budget.cost(bytes));
+            then.wait(then.next_position(class))
+        };
+        self.budget.bytes_per_second == 0
+            || self.budget.with_schedule(wait).is_some_and(|wait| Instant::now() + wait < give_up)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn budget(folder: &tempfile::TempDir, rate: u64) -> Budget {
+        Budget::new(RunDir::open(Some(folder.path())).unwrap(), rate, Arc::default())
+    }
+
+    #[test]
+    fn nodes_that_share_a_folder_share_the_rate() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(FILE_NAME), [0xAB; 2000]).unwrap();
+        let began = Instant::now();
+        for _node in 0..5 {
+            budget(&folder, 1000).claim(Priority::Repair).spend(20);
+        }
+        assert!(began.elapsed() >= Duration::from_millis(80));
+    }
+
+    /// Each of these would wait a minute if it queued behind the debt.
+    #[test]
+    fn a_debt_holds_up_neither_clients_nor_more_urgent_work_nor_a_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        budget.claim(Priority::Scrub).spend(60_000);
+        budget.claim(Priority::Client).spend(60_000);
+        budget.claim(Priority::Client).spend(60_000);
+        budget.claim(Priority::Repair).spend(1);
+        budget.claim(Priority::Repair).spend(1);
+        budget.brief_claim(Duration::from_millis(10)).spend(1);
+        let scrub = class_of(Priority::Scrub).unwrap();
+        assert!(
+            !budget.with_schedule(|schedule| schedule.wait(schedule.next_position(scrub))).unwrap().is_zero()
+        );
+    }
+
+    #[test]
+    fn a_ledger_of_another_layout_is_begun_afresh() {
+        let folder = tempfile::tempdir().unwrap();
+        let (budget, mut body) = (budget(&folder, 1000), [0; FILE_BYTES - 8]);
+        // Read as ours, it has served more than was asked.
+        body[30] = 9;
+        let check = xxh3_64_with_seed(&body, budget.run_dir.boot).to_le_bytes();
+        std::fs::write(folder.path().join(FILE_NAME), [&check[..], &body].concat()).unwrap();
+        budget.claim(Priority::Repair).spend(1);
+    }
+
+    #[test]
+    fn a_start_is_told_what_it_has_no_time_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        let mut claim = budget.brief_claim(Duration::from_secs(60));
+        assert!(claim.allows(1000) && !claim.allows(60_000));
+    }
+
+    #[test]
+    fn a_starts_reads_take_turns_for_no_longer_than_its_patience() {
+        let folder = tempfile::tempdir().unwrap();
+        let read = |budget: &Budget| (0..6).for_each(|_| budget.note_read(PORTION_BYTES as usize));
+        let (brisk, began) = (budget(&folder, 100 * PORTION_BYTES as u64), Instant::now());
+        brisk.start(Duration::from_secs(60), |_| read(&brisk));
+        assert!(began.elapsed() >= Duration::from_millis(40));
+        // Each read would cost a minute.
+        let (slow, patience) = (budget(&folder, 1), Duration::from_millis(10));
+        slow.start(patience, |_| read(&slow));
+        read(&slow);
+        assert!(
+            slow.with_schedule(|schedule| schedule.wait(schedule.next_position(STARTING))).unwrap()
+                < 10 * patience
+        );
+    }
+
+    #[test]
+    fn a_process_paused_with_the_lock_blocks_no_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, 1000);
+        let paused = budget.run_dir.file(FILE_NAME).unwrap();
+        paused.lock().unwrap();
+        budget.claim(Priority::Repair).spend(1);
+    }
+}

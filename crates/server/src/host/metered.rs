@@ -1,0 +1,87 @@
+//! A disk that counts its bytes, tells the budget of them, and times its syncs.
+
+use super::Budget;
+use crate::metrics::Metrics;
+use caulk_node::storage::{Disk, File, Origin};
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+
+pub(crate) struct MeteredDisk {
+    pub disk: Arc<dyn Disk>,
+    pub metrics: Arc<Metrics>,
+    pub budget: Budget,
+}
+
+struct MeteredFile {
+    file: Box<dyn File>,
+    metrics: Arc<Metrics>,
+    budget: Budget,
+}
+
+impl MeteredDisk {
+    fn wrap(&self, file: Box<dyn File>) -> Box<dyn File> {
+        Box::new(MeteredFile { file, metrics: self.metrics.clone(), budget: self.budget.clone() })
+    }
+}
+
+fn timed(metrics: &Metrics, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let began = Instant::now();
+    let result = sync();
+    metrics.fsync.observe(began.elapsed());
+    result
+}
+
+impl Disk for MeteredDisk {
+    fn block_bytes(&self) -> u64 {
+        self.disk.block_bytes()
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.disk.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(self.wrap(self.disk.open(name)?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(self.wrap(self.disk.create(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        timed(&self.metrics, || self.disk.sync())
+    }
+}
+
+impl File for MeteredFile {
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        self.budget.note_read(into.len());
+        self.file.read(offset, into).inspect(|&bytes| self.metrics.disk_read_bytes.add(bytes as u64))
+    }
+
+    fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        self.budget.note_moved(blocks.len());
+        self.file.write(offset, blocks).inspect(|()| self.metrics.disk_written_bytes.add(blocks.len() as u64))
+    }
+
+    fn set_len(&self, bytes: u64) -> io::Result<()> {
+        self.file.set_len(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        timed(&self.metrics, || self.file.sync())
+    }
+
+    fn origin(&self) -> io::Result<Origin> {
+        self.file.origin()
+    }
+}

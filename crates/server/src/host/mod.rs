@@ -1,0 +1,15 @@
+//! The real machine under a node: its memory, its clock, and what its nodes share.
+
+mod budget;
+mod jobs;
+mod metered;
+pub mod process;
+mod run_dir;
+mod schedule;
+mod time;
+
+pub(crate) use budget::Budget;
+pub(crate) use jobs::Jobs;
+pub(crate) use metered::MeteredDisk;
+pub(crate) use run_dir::RunDir;
+pub(crate) use time::{Monotonic, Timer};

@@ -1,0 +1,240 @@
+//! The arithmetic of the machine's budget: one queue for each class of work, served like a fluid.
+//!
+//! Work is measured in the time that it takes at the budget's rate. A class has two running totals: what was
+//! asked for, and what was served. Whoever looks at the ledger first shares out the time that has passed,
+//! most urgent class first. A job's ticket is the total asked for before it, and it may start once that much
+//! is served. So the ledger names no process, nobody holds anything, and a job that dies while it waits costs
+//! the others one turn.
+//!
+//! What clients cause waits for nothing, but is entered afterwards, and served before all the rest.
+
+use caulk_node::{Priority, Time};
+use std::time::Duration;
+
+/// What a node must read before it says a word. It is little, and all its other work waits for it.
+pub(super) const STARTING: usize = 0;
+const QUORUM: usize = STARTING + 1;
+/// Work for a quorum is ranked by what its node lacks: under 1 MiB, under 2 MiB, and so on to 1 GiB and over.
+const QUORUM_CLASSES: usize = 12;
+/// The last of those is also for loading the state, which no election waits for.
+const LOADING: usize = REPAIR - 1;
+const REPAIR: usize = QUORUM + QUORUM_CLASSES;
+/// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
+/// over. The first of these classes is that of repair, so that a stumble is soon made up.
+const FOLLOWER_CLASSES: usize = 6;
+const CHECKPOINT: usize = REPAIR + FOLLOWER_CLASSES;
+const SCRUB: usize = CHECKPOINT + 1;
+pub(super) const CLASSES: usize = SCRUB + 1;
+
+/// The most that clients are served. They may use more, but a budget that is too small must not stop a repair.
+const CLIENTS_PERCENT: u64 = 75;
+/// What they use beyond that is soon forgiven.
+const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
+
+/// Between two slices, work for a quorum is busy with the last one. For so long, lesser work does not take its place.
+const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
+
+/// `None` for work that a client waits for, which takes no ticket.
+pub(super) fn class_of(priority: Priority) -> Option<usize> {
+    match priority {
+        Priority::Batch | Priority::Client => None,
+        Priority::Quorum { lacking_bytes } => Some(QUORUM + rank(lacking_bytes >> 20, QUORUM_CLASSES)),
+        Priority::Repair => Some(REPAIR),
+        Priority::Loading { behind_bytes } => Some(REPAIR + rank(behind_bytes >> 24, FOLLOWER_CLASSES)),
+        Priority::Checkpoint => Some(CHECKPOINT),
+        Priority::Scrub => Some(SCRUB),
+    }
+}
+
+/// By powers of two, so that the ledger has a fixed size.
+fn rank(size: u64, ranks: usize) -> usize {
+    size.checked_ilog2().map_or(0, |log| log as usize + 1).min(ranks - 1)
+}
+
+/// The percentage that a class gets whatever waits above it. Without checkpoints, logs would grow for ever.
+fn floor_percent(class: usize) -> u64 {
+    match class {
+        REPAIR | SCRUB => 5,
+        CHECKPOINT => 12,
+        _ => 1,
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct QueuePosition {
+    class: usize,
+    ahead: u64,
+}
+
+/// All in nanoseconds.
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(super) struct Schedule {
+    at: u64,
+    owed_by_clients: u64,
+    kept_until: u64,
+    asked: [u64; CLASSES],
+    served: [u64; CLASSES],
+}
+
+impl Schedule {
+    /// One that another build wrote may not.
+    pub fn adds_up(&self) -> bool {
+        self.served.iter().zip(self.asked).all(|(&served, asked)| served <= asked)
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        let now = now.as_nanos() as u64;
+        let passed = now.saturating_sub(std::mem::replace(&mut self.at, now));
+        let for_quorum: u64 = (QUORUM..LOADING).map(|class| self.backlog(class)).sum();
+        if for_quorum > 0 {
+            self.kept_until = now - passed + for_quorum.min(passed) + KEPT_FOR_QUORUM.as_nanos() as u64;
+        }
+        let for_clients = self.owed_by_clients.min(passed / 100 * CLIENTS_PERCENT);
+        self.owed_by_clients -= for_clients;
+        let mut left = passed - for_clients;
+        for class in 0..CLASSES {
+            left -= self.serve(class, left.min(passed / 100 * floor_percent(class)));
+        }
+        for class in 0..CLASSES {
+            if class == LOADING {
+                left = left.min(now.saturating_sub(self.kept_until));
+            }
+            left -= self.serve(class, left);
+        }
+    }
+
+    /// The place at the end of a class's queue.
+    pub fn next_position(&self, class: usize) -> QueuePosition {
+        QueuePosition { class, ahead: self.asked[class] }
+    }
+
+    /// A job pays while it works, not before. So a lone job never waits for its first slice, and an urgent
+    /// one keeps its class busy between slices, where lesser work would otherwise slip in.
+    ///
+    /// Scrubbing pays double. It goes on for minutes, and a disk that is kept full makes every sync wait.
+    pub fn enqueue(&mut self, class: usize, cost: Duration) {
+        self.asked[class] += cost.as_nanos() as u64 * if class == SCRUB { 2 } else { 1 };
+    }
+
+    pub fn charge_clients(&mut self, cost: Duration) {
+        let owed = Duration::from_nanos(self.owed_by_clients) + cost;
+        self.owed_by_clients = owed.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
+    }
+
+    /// About how long until the ticket's turn, if nothing more urgent arrives. Zero means now.
+    pub fn wait(&self, QueuePosition { class, ahead }: QueuePosition) -> Duration {
+        // A ticket beyond the queue's end is from before the folder was emptied.
+        if ahead <= self.served[class] || ahead > self.asked[class] {
+            return Duration::ZERO;
+        }
+        let own = ahead - self.served[class];
+        let above: u64 = (0..class).map(|class| self.backlog(class)).sum();
+        let above = if class < LOADING { above } else { above.max(self.kept_until.saturating_sub(self.at)) };
+        Duration::from_nanos((own + above).min(own.saturating_mul(100) / floor_percent(class)))
+    }
+
+    fn backlog(&self, class: usize) -> u64 {
+        self.asked[class] - self.served[class]
+    }
+
+    fn serve(&mut self, class: usize, most: u64) -> u64 {
+        let served = self.backlog(class).min(most);
+        self.served[class] += served;
+        served
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: Duration = Duration::from_millis(1);
+
+    /// How many slices each of these jobs moves in the time of a thousand, if each always wants another.
+    fn compete<const N: usize>(jobs: [Priority; N]) -> [u32; N] {
+        compete_with_clients(0, jobs)
+    }
+
+    fn compete_with_clients<const N: usize>(percent: u32, jobs: [Priority; N]) -> [u32; N] {
+        let mut schedule = Schedule::default();
+        let (mut positions, mut moved) = ([None; N], [0; N]);
+        for tick in 0..10_000 {
+            schedule.advance(SLICE / 10 * tick);
+            schedule.charge_clients(SLICE / 10 * percent / 100);
+            for (job, priority) in jobs.into_iter().enumerate() {
+                let class = class_of(priority).unwrap();
+                let position = *positions[job].get_or_insert_with(|| {
+                    let position = schedule.next_position(class);
+                    schedule.enqueue(class, SLICE);
+                    position
+                });
+                if schedule.wait(position).is_zero() {
+                    moved[job] += 1;
+                    positions[job] = None;
+                }
+            }
+        }
+        moved
+    }
+
+    fn lacking(mebibytes: u64) -> Priority {
+        Priority::Quorum { lacking_bytes: mebibytes << 20 }
+    }
+
+    #[test]
+    fn scrubbing_gets_half_of_what_is_left() {
+        assert_eq!(compete([Priority::Scrub]), [500]);
+        assert_eq!(compete_with_clients(60, [Priority::Scrub]), [200]);
+    }
+
+    #[test]
+    fn clients_come_first_but_cannot_stop_a_repair() {
+        assert_eq!(compete_with_clients(60, [lacking(0)]), [400]);
+        assert_eq!(compete_with_clients(300, [lacking(0)]), [250]);
+    }
+
+    #[test]
+    fn equals_share_evenly() {
+        assert_eq!(compete([Priority::Repair; 4]), [250; 4]);
+    }
+
+    #[test]
+    fn the_node_that_lacks_least_goes_first() {
+        assert_eq!(compete([lacking(u64::MAX >> 20), lacking(48), lacking(16)]), [10, 10, 980]);
+    }
+
+    #[test]
+    fn followers_load_after_repairs_and_the_least_behind_first() {
+        let [near, far] = [20 << 20, 200 << 20].map(|behind_bytes| Priority::Loading { behind_bytes });
+        assert_eq!(compete([far, near, Priority::Repair]), [10, 10, 980]);
+        assert_eq!(compete([far, near]), [10, 990]);
+    }
+
+    #[test]
+    fn nothing_starves() {
+        let jobs = [Priority::Scrub, Priority::Checkpoint, Priority::Repair, lacking(0)];
+        assert_eq!(compete(jobs), [25, 120, 50, 780]);
+    }
+
+    #[test]
+    fn a_quorums_turn_is_kept_between_its_slices_and_no_longer() {
+        let mut schedule = Schedule::default();
+        schedule.enqueue(QUORUM, SLICE);
+        schedule.enqueue(REPAIR, 20 * SLICE);
+        let position = schedule.next_position(REPAIR);
+        schedule.advance(KEPT_FOR_QUORUM / 2);
+        assert!(!schedule.wait(position).is_zero());
+        schedule.advance(KEPT_FOR_QUORUM * 2);
+        assert!(schedule.wait(position).is_zero());
+    }
+
+    #[test]
+    fn a_job_that_dies_waiting_costs_one_turn() {
+        let mut schedule = Schedule::default();
+        schedule.enqueue(0, SLICE);
+        let position = schedule.next_position(0);
+        assert_eq!(schedule.wait(position), SLICE);
+        schedule.advance(SLICE);
+        assert!(schedule.wait(position).is_zero());
+    }
+}

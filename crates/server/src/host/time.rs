@@ -1,0 +1,71 @@
+//! The machine's monotonic clock, and an alarm on it.
+
+use caulk_node::{Clock, Time};
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use std::io;
+use std::time::Duration;
+use tokio::net::unix::pipe::Receiver;
+
+/// Reads the same in every process of the machine.
+pub(crate) struct Monotonic;
+
+impl Clock for Monotonic {
+    fn now(&self) -> Time {
+        time::clock_gettime(time::ClockId::Monotonic).try_into().expect("the clock starts at zero")
+    }
+}
+
+/// A timer of the kernel's. Tokio's own rounds up to whole milliseconds, which is a whole batch interval.
+pub(crate) struct Timer {
+    /// Not a pipe, but this is how tokio watches a descriptor without `unsafe`.
+    timer: Receiver,
+    armed: Option<Time>,
+}
+
+impl Timer {
+    pub fn new() -> io::Result<Timer> {
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        Ok(Timer { timer: Receiver::from_owned_fd_unchecked(timer)?, armed: None })
+    }
+
+    /// Safe to cancel.
+    pub async fn until(&mut self, deadline: Time) {
+        loop {
+            let now = Monotonic.now();
+            if now >= deadline {
+                return;
+            }
+            // Most calls only put a deadline off. It is cheaper to let the timer ring early, now and then.
+            if self.armed.is_none_or(|armed| armed <= now || armed > deadline) {
+                self.arm(deadline);
+            }
+            self.timer.readable().await.expect("the runtime outlives its tasks");
+            // Forgets the ring. No read is needed: arming the timer again resets it.
+            let _ = self.timer.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        }
+    }
+
+    fn arm(&mut self, at: Time) {
+        let at = at.min(Monotonic.now() + Duration::from_secs(3600));
+        let it_value = at.try_into().expect("the machine is not that old");
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        time::timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once).expect("the time is valid");
+        self.armed = Some(at);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn rings_for_each_deadline_and_never_early() {
+        let mut timer = Timer::new().unwrap();
+        assert!(tokio::time::timeout(Duration::from_millis(1), timer.until(Time::MAX)).await.is_err());
+        for micros in [300, 0, 2000, 1] {
+            let deadline = Monotonic.now() + Duration::from_micros(micros);
+            timer.until(deadline).await;
+            assert!(Monotonic.now() >= deadline);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What the server counts around the node, for `/metrics`.
+
+use caulk_node::Priority;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Totals since the process started.
+#[derive(Default)]
+pub struct Metrics {
+    /// Every sync of a file or of the data directory.
+    pub fsync: Histogram,
+    pub disk_read_bytes: Counter,
+    pub disk_written_bytes: Counter,
+    /// By the member's position.
+    pub peers: [PeerMetrics; 5],
+    /// Connections that were turned away: strangers, failed handshakes, and those past the limit.
+    pub connections_refused: Counter,
+    /// What jobs drew from the machine's budget, in the order of [`PRIORITY_NAMES`].
+    pub job_bytes: [Counter; 5],
+    /// How long they waited for it, likewise.
+    pub job_waited_micros: [Counter; 5],
+}
+
+#[derive(Default)]
+pub struct PeerMetrics {
+    pub sent_bytes: Counter,
+    pub received_bytes: Counter,
+    /// Messages dropped because the link was down or full.
+    pub sent_failures: Counter,
+}
+
+pub const PRIORITY_NAMES: [&str; 5] = ["client", "quorum", "repair", "checkpoint", "scrub"];
+
+/// A priority's position in [`PRIORITY_NAMES`].
+pub fn priority_class(priority: Priority) -> usize {
+    match priority {
+        Priority::Batch | Priority::Client => 0,
+        Priority::Quorum { .. } => 1,
+        Priority::Repair | Priority::Loading { .. } => 2,
+        Priority::Checkpoint => 3,
+        Priority::Scrub => 4,
+    }
+}
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// Durations, in buckets that double from 125 µs to 8.192 s, and so include etcd's.
+#[derive(Default)]
+pub struct Histogram {
+    buckets: [Counter; 17],
+    count: Counter,
+    micros: Counter,
+}
+
+impl Histogram {
+    const FIRST_MICROS: u64 = 125;
+
+    pub fn observe(&self, took: Duration) {
+        let micros = took.as_micros() as u64;
+        self.count.add(1);
+        self.micros.add(micros);
+        let doublings = micros.div_ceil(Self::FIRST_MICROS).next_power_of_two().trailing_zeros();
+        if let Some(bucket) = self.buckets.get(doublings as usize) {
+            bucket.add(1);
+        }
+    }
+
+    /// Each upper bound in seconds, with the number of observations at or below it.
+    pub fn cumulative(&self) -> impl Iterator<Item = (f64, u64)> {
+        self.buckets.iter().enumerate().scan(0, |total, (doublings, bucket)| {
+            *total += bucket.get();
+            Some(((Self::FIRST_MICROS << doublings) as f64 / 1e6, *total))
+        })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count.get()
+    }
+
+    pub fn sum_seconds(&self) -> f64 {
+        self.micros.get() as f64 / 1e6
+    }
+}

@@ -1,0 +1,220 @@
+//! The node's thread: take in all that is at hand, step once, send what came of it, serve clients, sleep.
+//!
+//! A step blocks while the log syncs. Meanwhile requests and messages gather in the sockets, and
+//! they share the next sync. That is all the batching there is on this side of the node.
+
+use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
+use crate::host::{Budget, Jobs, Monotonic, Timer};
+use crate::net::Port;
+use crate::peer::{Event, Handshaker, Links};
+use crate::runtime::standby::StandbyThread;
+use anyhow::Result;
+use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId};
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+use tokio::task::{LocalSet, yield_now};
+
+/// How long a start may wait for the budget.
+const START_PATIENCE: Duration = Duration::from_millis(500);
+/// The node steps at least this often, so that a longer silence shows that it is stuck.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+/// After a longer step, the node must hear its peers before it looks at the time again.
+const BRIEF_STEP: Duration = Duration::from_millis(1);
+
+/// All that the node's thread starts from.
+pub(crate) struct NodeThread {
+    pub config: Config,
+    pub machine: Machine,
+    pub budget: Budget,
+    pub handshaker: Handshaker,
+    pub ports: Vec<Port>,
+    pub handle: Handle,
+}
+
+impl NodeThread {
+    /// Opens the node and drives it on the calling thread, until it is told to stop.
+    pub fn run(self, runtime: &Runtime, standby: &StandbyThread) -> Result<()> {
+        let NodeThread { config, machine, budget, handshaker, ports, handle } = self;
+        let node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
+        // These stay on this thread, whichever drives the runtime.
+        let mut link_tasks = LocalSet::new();
+        let _context = (runtime.enter(), link_tasks.enter());
+        let mut driver = Driver {
+            node,
+            links: Links::start(handshaker, ports),
+            jobs: Jobs::new(budget),
+            timer: Timer::new()?,
+            handle,
+            reply_senders: HashMap::new(),
+            watchers: HashMap::new(),
+            requests: 0,
+            misplaced: None,
+            events: Vec::new(),
+            inputs: Vec::new(),
+            deliveries: Vec::new(),
+        };
+        while standby.during(|| driver.step()).is_continue() {
+            // Unlike `LocalSet::run_until`, this lets the links read what has come before the node is asked.
+            let mut rest = pin!(driver.rest());
+            runtime.block_on(poll_fn(|context| {
+                let _ = Pin::new(&mut link_tasks).poll(context);
+                rest.as_mut().poll(context)
+            }));
+        }
+        // Closing the node's files may block too.
+        standby.take_over();
+        Ok(())
+    }
+}
+
+struct Driver {
+    node: Node,
+    links: Rc<Links>,
+    jobs: Jobs,
+    timer: Timer,
+    handle: Handle,
+    reply_senders: HashMap<RequestId, ReplySender>,
+    watchers: HashMap<StreamId, Watcher>,
+    requests: u64,
+    /// As last logged.
+    misplaced: Option<String>,
+    // Empty between steps, and kept for their memory.
+    events: Vec<Event>,
+    inputs: Vec<Input>,
+    deliveries: Vec<Delivery>,
+}
+
+impl Driver {
+    fn step(&mut self) -> ControlFlow<()> {
+        self.links.events.collect(&mut self.events);
+        for event in self.events.drain(..) {
+            match event {
+                Event::Message(from, message) => self.node.handle_message(from, message),
+                Event::Link { peer, up } => self.node.handle_link(peer, up),
+            }
+        }
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.handle.0.inbox.collect(&mut inputs);
+        for input in inputs.drain(..) {
+            if matches!(input, Input::Stop) {
+                return ControlFlow::Break(());
+            }
+            self.take_in(input);
+        }
+        self.inputs = inputs;
+        // A batch that was just begun aside is to be made during the step, not after it.
+        let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
+        self.node.step();
+        has_sent |= self.carry_out_all();
+        // A new batch is synced at once, unless the sockets need a turn first.
+        if !has_sent && self.node.has_writes() && began.elapsed() < BRIEF_STEP {
+            self.node.step();
+            self.carry_out_all();
+        }
+        // In this order, so that no client is answered by a node whose status does not yet show why.
+        self.publish_status();
+        self.handle.0.outbox.post_all(&mut self.deliveries);
+        ControlFlow::Continue(())
+    }
+
+    fn publish_status(&mut self) {
+        let mut status = self.node.status();
+        self.links.explain_silence(&mut status);
+        if status.misplaced != self.misplaced {
+            self.misplaced.clone_from(&status.misplaced);
+            self.misplaced.iter().for_each(|advice| tracing::warn!("{}. {advice}", status.detail));
+        }
+        self.handle.publish(status, Instant::now());
+    }
+
+    fn take_in(&mut self, input: Input) {
+        match input {
+            Input::Request(request, reply_to, _permit) => {
+                self.requests += 1;
+                self.reply_senders.insert(RequestId(self.requests), reply_to);
+                self.node.handle_request(RequestId(self.requests), request);
+            }
+            Input::WatchOpened(stream, watcher) => drop(self.watchers.insert(stream, watcher)),
+            Input::Watch(stream, request, _permit) if self.watchers.contains_key(&stream) => {
+                self.node.handle_watch(stream, request)
+            }
+            Input::WatchSent(stream, weight) if self.watchers.contains_key(&stream) => {
+                self.node.handle_watch_sent(stream, weight)
+            }
+            Input::WatchClosed(stream) => {
+                if self.watchers.remove(&stream).is_some() {
+                    self.node.handle_watch_closed(stream);
+                }
+            }
+            Input::Founding(founding, reply_to) => drop(reply_to.send(self.node.handle_founding(founding))),
+            Input::Recover(step, reply_to) => drop(reply_to.send(self.node.handle_recover(step))),
+            Input::Done(done) => self.node.handle_done(done),
+            Input::TransferLeadership => self.node.hand_over(),
+            // The stream has ended.
+            Input::Watch(..) | Input::WatchSent(..) | Input::Stop => {}
+        }
+    }
+
+    /// Returns whether there was any output.
+    fn carry_out_all(&mut self) -> bool {
+        let mut any = false;
+        while let Some(output) = self.node.poll_output() {
+            let delivery = self.carry_out(output);
+            self.deliveries.extend(delivery);
+            any = true;
+        }
+        any
+    }
+
+    /// Returns what is for a client.
+    fn carry_out(&mut self, output: Output) -> Option<Delivery> {
+        match output {
+            Output::Reply { id, result } => {
+                return Some(Delivery::Reply(
+                    self.reply_senders.remove(&id).expect("one reply for each request"),
+                    result,
+                ));
+            }
+            Output::Watch { stream, response, weight } => {
+                return Some(Delivery::Watch(self.watchers.get(&stream)?.clone(), Ok(response), weight));
+            }
+            Output::WatchClosed { stream, error } => {
+                return Some(Delivery::Watch(self.watchers.remove(&stream)?, Err(error), 0));
+            }
+            Output::Send { to, message, bulk } => self.links.send(to, message, bulk),
+            Output::Moved { member, address } => self.links.relocate(member, &address),
+            Output::Job(job) => {
+                let handle = self.handle.clone();
+                self.jobs.start(job, move |done| handle.0.inbox.post(Input::Done(done)));
+            }
+            Output::Notice { level: Level::Info, text } => tracing::info!("{text}"),
+            Output::Notice { level: Level::Warning, text } => tracing::warn!("{text}"),
+            Output::Notice { level: Level::Error, text } => tracing::error!("{text}"),
+        }
+        None
+    }
+
+    /// Returns when there is work, but never before the links have had a turn. They must send what this step
+    /// made; and after a slow sync, the next step must see the heartbeats that arrived, not only the time.
+    async fn rest(&mut self) {
+        let deadline = self.node.deadline().min(Monotonic.now() + LONGEST_SLEEP);
+        let mut work = pin!(async {
+            tokio::select! {
+                biased;
+                () = self.links.events.arrival() => {}
+                () = self.handle.0.inbox.arrival() => {}
+                () = self.timer.until(deadline) => {}
+            }
+        });
+        match poll_fn(|context| Poll::Ready(work.as_mut().poll(context))).await {
+            Poll::Ready(()) => yield_now().await,
+            Poll::Pending => work.await,
+        }
+    }
+}

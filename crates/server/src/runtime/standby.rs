@@ -1,0 +1,146 @@
+//! The second thread, which serves clients only when the node's own cannot.
+//!
+//! To pass a call to another thread and its answer back costs more than the call. So the node's thread also runs
+//! the clients' tasks, between its steps. Any thread may drive a tokio runtime, one at a time, and the understudy
+//! takes that over while a step hangs, so that `/status` answers, and while there is work enough for two.
+
+use parking_lot::Mutex;
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+
+/// How often the understudy looks, and how long a step must have lasted to be taken for stuck.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// It looks more rarely at a node that spends less than [`IDLE_SHARE`] of its time in steps.
+const IDLE_CHECK_EVERY: Duration = Duration::from_millis(500);
+const IDLE_SHARE: f64 = 0.01;
+/// The shares of one thread's time, taken by steps and clients together, at which it joins in and leaves.
+const JOIN_SHARE: f64 = 0.85;
+const LEAVE_SHARE: f64 = 0.7;
+/// With less than this for clients, the rest is mostly a slow disk, and a second thread costs more than it gains.
+const LEAST_CLIENT_SHARE: f64 = 0.2;
+
+pub(crate) struct StandbyThread {
+    thread: Thread,
+    steps: Mutex<Steps>,
+}
+
+/// The time for which the node's thread has left the runtime alone.
+#[derive(Clone, Copy)]
+struct Steps {
+    since: Option<Instant>,
+    total: Duration,
+    /// The node is not open yet, or has stopped.
+    node_is_away: bool,
+}
+
+/// What the understudy saw when it last looked.
+struct Sample {
+    at: Instant,
+    in_steps: Duration,
+    serving: Duration,
+    busy: bool,
+    idle: bool,
+}
+
+impl StandbyThread {
+    /// The calling thread is the understudy.
+    pub fn new() -> StandbyThread {
+        let steps = Steps { since: None, total: Duration::ZERO, node_is_away: true };
+        StandbyThread { thread: std::thread::current(), steps: Mutex::new(steps) }
+    }
+
+    /// For the node's thread: does something that may block.
+    pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        self.steps.lock().since = Some(began);
+        let result = work();
+        let mut steps = self.steps.lock();
+        *steps = Steps { since: None, total: steps.total + began.elapsed(), node_is_away: false };
+        result
+    }
+
+    /// From now on the runtime is the understudy's alone.
+    pub fn take_over(&self) {
+        self.steps.lock().node_is_away = true;
+        self.thread.unpark();
+    }
+
+    /// Runs `task` on the runtime, which it drives whenever it is needed until that has ended.
+    pub fn run_until<T: Send + 'static>(
+        &self,
+        runtime: &Runtime,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let mut task = runtime.spawn(task);
+        let (in_steps, serving) = Default::default();
+        let mut sample = Sample { at: Instant::now(), in_steps, serving, busy: false, idle: false };
+        loop {
+            while !task.is_finished() && !self.is_needed(runtime, &mut sample) {
+                std::thread::park_timeout(if sample.idle { IDLE_CHECK_EVERY } else { CHECK_EVERY });
+            }
+            let ended = runtime.block_on(async {
+                loop {
+                    match tokio::time::timeout(CHECK_EVERY, &mut task).await {
+                        Ok(ended) => return Some(ended.expect("a panic ends the process")),
+                        Err(_) if self.is_needed(runtime, &mut sample) => {}
+                        Err(_) => return None,
+                    }
+                }
+            });
+            if let Some(ended) = ended {
+                return ended;
+            }
+        }
+    }
+
+    fn is_needed(&self, runtime: &Runtime, sample: &mut Sample) -> bool {
+        let (steps, now) = (*self.steps.lock(), Instant::now());
+        if now >= sample.at + CHECK_EVERY {
+            sample.renew(now, steps.total, runtime.metrics().worker_total_busy_duration(0));
+        }
+        let stuck = steps.since.is_some_and(|since| now >= since + CHECK_EVERY);
+        steps.node_is_away || stuck || sample.busy
+    }
+}
+
+impl Sample {
+    fn renew(&mut self, now: Instant, in_steps: Duration, serving: Duration) {
+        let share = |time: Duration| time.div_duration_f64(now - self.at);
+        let (steps, clients) = (share(in_steps - self.in_steps), share(serving.saturating_sub(self.serving)));
+        let enough = if self.busy { LEAVE_SHARE } else { JOIN_SHARE };
+        let busy = clients >= LEAST_CLIENT_SHARE && steps + clients >= enough;
+        *self = Sample { at: now, in_steps, serving, busy, idle: steps < IDLE_SHARE };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc;
+    use tokio::sync::oneshot;
+
+    #[test]
+    fn tasks_run_while_a_step_hangs_and_after_the_node_has_stopped() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let standby = StandbyThread::new();
+        let (stop, stopped) = oneshot::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                for _ in 0..3 {
+                    // Long enough for the understudy to leave, and this thread to drive the runtime.
+                    standby.during(|| ());
+                    runtime.block_on(async { tokio::time::sleep(3 * CHECK_EVERY).await });
+                    let (answer, answered) = mpsc::channel();
+                    standby.during(|| {
+                        runtime.spawn(async move { answer.send(()) });
+                        answered.recv().unwrap();
+                    });
+                }
+                standby.take_over();
+                stop.send(7).unwrap();
+            });
+            assert_eq!(standby.run_until(&runtime, stopped), Ok(7));
+        });
+    }
+}
