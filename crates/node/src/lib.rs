@@ -3,15 +3,15 @@
 //! A driver (the server, or the simulator) feeds a [`Node`] with `handle_*`, calls [`Node::step`], and
 //! carries out whatever [`Node::poll_output`] returns. The node opens no socket and starts no thread.
 //!
-//! It has two halves. `replica` keeps this node's copy of the log, and knows nothing of keys. `service`
+//! It has two halves. `log` keeps this node's copy of the log, and knows nothing of keys. `service`
 //! turns clients' requests into entries and entries into state, and knows nothing of votes or repair.
 
 mod api;
 mod config;
 mod job;
+mod log;
 mod node;
 mod packet;
-mod replica;
 mod service;
 mod status;
 
@@ -21,7 +21,7 @@ pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use job::{Done, Job, Pace, Priority};
+pub use log::{OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, restore};
 pub use node::Node;
 pub use packet::{Outgoing, describe_message, message_checksum};
-pub use replica::{OpenError, Plan, RecoverError, RecoverStep, RestoreError, Statement, restore};
 pub use status::*;

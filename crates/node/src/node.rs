@@ -3,7 +3,7 @@
 use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
-use crate::replica::{OpenError, RecoverError, RecoverStep, Replica, Statement};
+use crate::log::{OpenError, RecoverError, RecoverStep, Replica, Statement};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;

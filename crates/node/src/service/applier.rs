@@ -17,7 +17,7 @@ use super::state::{Duties, State};
 use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::job::{Pace, Priority};
-use crate::replica::Replica;
+use crate::log::Replica;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};

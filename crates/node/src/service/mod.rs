@@ -22,7 +22,7 @@ mod watches;
 use crate::api::{Error, Output, Request, RequestId, StreamId};
 use crate::config::Config;
 use crate::job::Done;
-use crate::replica::{Era, Replica};
+use crate::log::{Era, Replica};
 use crate::status::Status;
 use applier::{Applier, Progress};
 use bytes::Bytes;

@@ -6,7 +6,7 @@ use super::outbox::Outbox;
 use super::{Context, Finished};
 use crate::config::Config;
 use crate::job::Priority;
-use crate::replica::Replica;
+use crate::log::Replica;
 use caulk_consensus::Time;
 use caulk_kv::{Keys, Past, Revision, Rewind};
 use caulk_storage::ReadError;

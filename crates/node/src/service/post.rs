@@ -8,7 +8,7 @@
 use super::order::Order;
 use crate::api::{Error, Receipt, Reply, Request, Verdict};
 use crate::config::Config;
-use crate::replica::Replica;
+use crate::log::Replica;
 use bytes::Bytes;
 use caulk_consensus::{Index, LeaderId, Member, Members, PerMember, Time};
 use caulk_kv as kv;

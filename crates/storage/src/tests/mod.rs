@@ -5,7 +5,7 @@ mod directory;
 mod disk;
 mod flips;
 mod format;
-mod mend;
+mod repair;
 mod tail;
 
 use crate::segments::{Segments, parse_name};

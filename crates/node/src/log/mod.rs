@@ -5,7 +5,7 @@
 //! around: the replica drops all that it knew and opens the disk again, as after a crash.
 
 mod founding;
-mod log;
+mod interface;
 mod open;
 mod recover;
 mod report;

@@ -3,7 +3,7 @@
 use super::{Outcome, pay};
 use crate::api::Level;
 use crate::job::Priority;
-use crate::replica::{Context, Open};
+use crate::log::{Context, Open};
 use caulk_consensus::{Offset, Time};
 use caulk_storage::Failure;
 use std::ops::Range;
@@ -59,7 +59,7 @@ impl Open {
     }
 
     /// Returns whether entries can go in `span`, making a segment on the spot if the spare is not ready.
-    pub(in crate::replica) fn make_room(
+    pub(in crate::log) fn make_room(
         &mut self,
         context: &mut Context,
         span: Range<Offset>,

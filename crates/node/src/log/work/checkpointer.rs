@@ -3,7 +3,7 @@
 use super::{Outcome, pay};
 use crate::api::Chunks;
 use crate::api::Level;
-use crate::replica::{Context, Open};
+use crate::log::{Context, Open};
 use caulk_consensus::{ChunkSet, EntryId, Time};
 use caulk_storage::Failure;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 
 use super::{Outcome, size_of_batches, size_of_goods};
 use crate::job::{Pace, Priority};
-use crate::replica::{Context, Open};
+use crate::log::{Context, Open};
 use bytes::Bytes;
 use caulk_consensus::{Batch, EntryId, FetchRequest, FetchResponse, Member, Offset, Task};
 use caulk_storage::{ReadError, Reader};
@@ -11,7 +11,7 @@ use caulk_storage::{ReadError, Reader};
 const MAX_SEQUELS: usize = 64;
 
 impl Open {
-    pub(in crate::replica) fn start_task(&self, context: &mut Context, task: Task) {
+    pub(in crate::log) fn start_task(&self, context: &mut Context, task: Task) {
         match task {
             Task::CatchUp { peer, after, bytes, urgent } => {
                 let (reader, slice) = (self.reader(), context.config.io_unit_bytes);
