@@ -52,7 +52,7 @@ fn describe(found: &Inspection, out: &mut impl Write) -> io::Result<()> {
     } else {
         writeln!(
             out,
-            "\nThe files are damaged. Delete nothing: start the node, and it mends them from its peers."
+            "\nThe files are damaged. Delete nothing: start the node, and it repairs them from its peers."
         )
     }
 }

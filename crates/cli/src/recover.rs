@@ -41,12 +41,12 @@ impl Recover {
         if !inquiry.fence(self.timeout).await.context(unfinished)? {
             tell("No member wrote out the state in its memory in time, so that is given up too.");
         }
-        inquiry.plan.salvage.partial_checkpoints.clear();
+        inquiry.plan.recovery.partial_checkpoints.clear();
         let decided = describe(&inquiry);
         if decided != foreseen {
             tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n"));
         }
-        inquiry.rule(self.timeout).await.context(unfinished)?;
+        inquiry.apply(self.timeout).await.context(unfinished)?;
         let leader = inquiry.wait_for_writes(self.timeout).await.context(
             "the members have the ruling, but take no writes yet; `caulk status` says whether they are still \
              fetching, or have found more damage and need another recover",
@@ -65,8 +65,8 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
     let named = |members: Members| {
         list(&members.iter().filter_map(|member| names.get(member.position()).cloned()).collect::<Vec<_>>())
     };
-    let (salvage, mut lines) = (&plan.salvage, Vec::new());
-    let kept = salvage.forced_recovery.chain.end().index.0;
+    let (recovery, mut lines) = (&plan.recovery, Vec::new());
+    let kept = recovery.forced_recovery.chain.end().index.0;
     let mut say = |label: &str, text: String| lines.push(format!("{label:<12} {text}"));
     match kept {
         0 => say(
@@ -75,38 +75,38 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         ),
         _ => say("Kept", format!("Every write up to entry {kept}.")),
     }
-    if let Some((first, last)) = salvage.history_lost {
+    if let Some((first, last)) = recovery.history_lost {
         let text = "can no longer be read from the log. Their effects on keys and leases are kept.";
         say("Unreadable", format!("{} {text}", entries(first.0, last.0)));
     }
-    if let Some((first, last)) = salvage.supplanted {
+    if let Some((first, last)) = recovery.supplanted {
         let text =
             "of a second history, which was committed too. Clients may have been told of these writes.";
         say("Given up", format!("{} {text}", entries(first.0, last.0)));
     }
-    match salvage.discarded_to {
+    match recovery.discarded_to {
         Some(last) if last.0 > kept => {
             say(
                 "Given up",
                 format!("{}. Clients may have been told of these writes.", entries(kept + 1, last.0)),
             );
         }
-        _ if salvage.supplanted.is_some() => {}
+        _ if recovery.supplanted.is_some() => {}
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
         None => say("Given up", "No entry that any of these members knows of.".into()),
     }
-    if !salvage.partial_checkpoints.is_empty() {
+    if !recovery.partial_checkpoints.is_empty() {
         let text =
             "A damaged checkpoint has later writes. They are kept too, if a search finds the rest of it.";
         say("Maybe kept", text.into());
     }
-    if let Some((first, last)) = salvage.rival.filter(|_| salvage.supplanted.is_none()) {
+    if let Some((first, last)) = recovery.rival.filter(|_| recovery.supplanted.is_none()) {
         let text =
             "of an earlier leader, in whose place others are kept. Nobody can tell which were committed.";
         say("Maybe lost", format!("{} {text}", entries(first.0, last.0)));
     }
-    if !salvage.open_ended.is_empty() {
-        let who = named(salvage.open_ended);
+    if !recovery.open_ended.is_empty() {
+        let who = named(recovery.open_ended);
         say("Maybe lost", format!("Later writes that {who} may have acknowledged, and can no longer show."));
     }
     if !plan.absent.is_empty() {

@@ -3,7 +3,7 @@
 use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
-use crate::log::{OpenError, RecoverError, RecoverStep, Replica, Statement};
+use crate::log::{OpenError, RecoverError, RecoverReply, RecoverStep, Replica};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
@@ -57,7 +57,7 @@ impl Node {
         self.replica.handle_founding(founding)
     }
 
-    pub fn handle_recover(&mut self, step: RecoverStep) -> Result<Statement, RecoverError> {
+    pub fn handle_recover(&mut self, step: RecoverStep) -> Result<RecoverReply, RecoverError> {
         let applied = self.service.applied(&mut self.replica);
         self.replica.handle_recover(step, applied)
     }

@@ -101,7 +101,7 @@ pub enum Damage {
     /// `index` is zero if the node has no checkpoint at all, and needs one.
     Checkpoint {
         index: u64,
-        pieces: u64,
+        chunks: u64,
     },
     /// The disk refuses to read, write or sync.
     Disk {

@@ -12,7 +12,7 @@ use super::trace::note;
 use super::world::World;
 use caulk_consensus::{EntryId, LeaderId, Member, Members};
 use caulk_node::kv::{Command, Keys, Op, Put, Range};
-use caulk_node::{Error, Plan, RecoverError, RecoverStep, Reply, Request, RequestId, State, Statement};
+use caulk_node::{Error, Plan, RecoverError, RecoverReply, RecoverStep, Reply, Request, RequestId, State};
 use std::time::Duration;
 
 /// For all the rulings that hidden damage may call for, one after another.
@@ -157,13 +157,13 @@ impl World {
             self.run_and_ask(self.setup.config.heartbeat_interval, present)?;
             step = next;
         }
-        note!(self, Story, "== RULING {:?}", plan.salvage);
+        note!(self, Story, "== RULING {:?}", plan.recovery);
         self.tally.add("rulings", 1);
-        self.judge().kept.push(plan.salvage.forced_recovery.chain.end());
+        self.judge().kept.push(plan.recovery.forced_recovery.chain.end());
         if self.judge().kept.len() == 1 {
             self.oracle.judge_plan(&plan)?;
         }
-        self.tell(told, &plan.rule(), &mut steps).map(|_| None)
+        self.tell(told, &plan.apply(), &mut steps).map(|_| None)
     }
 
     /// `None` unless every one of them answers.
@@ -172,7 +172,7 @@ impl World {
         members: Members,
         step: &RecoverStep,
         steps: &mut usize,
-    ) -> Check<Option<Vec<Statement>>> {
+    ) -> Check<Option<Vec<RecoverReply>>> {
         let (mut order, mut statements) = (Vec::from_iter(members.iter()), Vec::new());
         self.rng.shuffle(&mut order);
         for member in order {

@@ -9,16 +9,16 @@ use caulk_consensus::EntryRange;
 const PREFIX: &str = "aside-";
 const MAX_FILES: usize = 8;
 
-/// Keeps the first `max_bytes` of `strays`, as they lie in the log, and returns how many bytes that was.
-pub fn set_aside(segments: &Segments, strays: &[EntryRange], max_bytes: u64) -> Result<u64, Failure> {
+/// Keeps the first `max_bytes` of `discarded`, as they lie in the log, and returns how many bytes that was.
+pub fn set_aside(segments: &Segments, discarded: &[EntryRange], max_bytes: u64) -> Result<u64, Failure> {
     let (disk, block) = (&segments.disk, segments.block_bytes());
     let (mut kept, mut room) = (Vec::new(), max_bytes);
-    for run in strays {
-        let (start, length) = (run.after.end, run.bytes().min(room));
+    for range in discarded {
+        let (start, length) = (range.after.end, range.bytes().min(room));
         let mut bytes = Vec::new();
         segments.read(start - start % block..(start + length).next_multiple_of(block), &mut bytes);
         kept.push((
-            run,
+            range,
             Bytes::from(bytes).slice((start % block) as usize..(start % block + length) as usize),
         ));
         room -= length;

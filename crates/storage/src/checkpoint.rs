@@ -118,10 +118,10 @@ impl Checkpoints {
         let (Some(manifest), Ok(file)) = (manifest, self.disk.open(&name(at))) else {
             return (ChunkSet::all(), None);
         };
-        let (mut bad, mut read, mut piece) = (ChunkSet::default(), 0, first.max(1));
-        while let Some(rest @ [_, ..]) = manifest.chunks.get(piece as usize - 1..) {
+        let (mut bad, mut read, mut number) = (ChunkSet::default(), 0, first.max(1));
+        while let Some(rest @ [_, ..]) = manifest.chunks.get(number as usize - 1..) {
             if read >= max_bytes {
-                return (bad, Some(piece));
+                return (bad, Some(number));
             }
             let chunks = self.first_few(rest, STEP_BYTES.min(max_bytes - read));
             let bytes = chunks.iter().map(|chunk| u64::from(chunk.length)).sum();
@@ -129,40 +129,40 @@ impl Checkpoints {
             read += bytes;
             for chunk in self.read_together(&*file, chunks) {
                 if chunk.is_none() {
-                    bad.insert(piece);
+                    bad.insert(number);
                 }
-                piece += 1;
+                number += 1;
             }
         }
         (bad, None)
     }
 
     /// Reads one piece from the disk, even if it is the manifest and that is cached.
-    pub fn is_bad(&self, at: EntryId, piece: u32) -> bool {
-        match piece {
+    pub fn is_bad(&self, at: EntryId, number: u32) -> bool {
+        match number {
             0 => self.read_manifest_of(at).is_none(),
-            _ => self.read(at, piece..piece.saturating_add(1)).any(|piece| piece.is_err()),
+            _ => self.read(at, number..number.saturating_add(1)).any(|chunk| chunk.is_err()),
         }
     }
 
     /// The pieces in turn, each verified. One that is bad is given by its number.
-    pub fn read(&self, at: EntryId, pieces: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
+    pub fn read(&self, at: EntryId, numbers: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
         let this = self.clone();
         let opened = self.manifest(at).zip(self.disk.open(&name(at)).ok());
         let count =
-            opened.as_ref().map_or(pieces.start.saturating_add(1), |(m, _)| m.chunks.len() as u32 + 1);
-        let (end, mut ahead) = (pieces.end.min(count), VecDeque::new());
-        (pieces.start..end).map(move |piece| match (&opened, piece) {
+            opened.as_ref().map_or(numbers.start.saturating_add(1), |(m, _)| m.chunks.len() as u32 + 1);
+        let (end, mut ahead) = (numbers.end.min(count), VecDeque::new());
+        (numbers.start..end).map(move |number| match (&opened, number) {
             (None, _) => Err(0),
             (Some((manifest, _)), 0) => {
                 Ok(envelope::seal(Purpose::Manifest(this.cluster), manifest, 1).into())
             }
             (Some((manifest, file)), _) => {
                 if ahead.is_empty() {
-                    let rest = &manifest.chunks[piece as usize - 1..end as usize - 1];
+                    let rest = &manifest.chunks[number as usize - 1..end as usize - 1];
                     ahead = this.read_together(&**file, this.first_few(rest, LOAD_BYTES));
                 }
-                ahead.pop_front().flatten().ok_or(piece)
+                ahead.pop_front().flatten().ok_or(number)
             }
         })
     }
@@ -179,22 +179,22 @@ impl Checkpoints {
         &self,
         at: EntryId,
         first: u32,
-        pieces: &[Bytes],
+        received: &[Bytes],
         donors: &[EntryId],
         spend: &mut dyn FnMut(u64),
     ) -> Option<Vec<Range<u32>>> {
         if first == 0 {
-            let manifest: Manifest = envelope::open(Purpose::Manifest(self.cluster), pieces.first()?)?;
+            let manifest: Manifest = envelope::open(Purpose::Manifest(self.cluster), received.first()?)?;
             return (manifest.at == at).then(|| self.begin(&manifest, donors, spend).ok())?;
         }
         let (manifest, file) = (self.manifest(at)?, self.disk.open(&name(at)).ok()?);
-        let chunks = manifest.chunks.get(first as usize - 1..)?.get(..pieces.len())?;
-        for (chunk, bytes) in chunks.iter().zip(pieces) {
+        let chunks = manifest.chunks.get(first as usize - 1..)?.get(..received.len())?;
+        for (chunk, bytes) in chunks.iter().zip(received) {
             (self.cluster.hash(CHUNK_PLACE, bytes) == chunk.hash).then_some(())?;
             file.write(chunk.offset, &self.padded(bytes)).ok()?;
         }
         file.sync().ok()?;
-        Some(std::iter::once(first..first + pieces.len() as u32).collect())
+        Some(std::iter::once(first..first + received.len() as u32).collect())
     }
 
     fn begin(
@@ -214,7 +214,7 @@ impl Checkpoints {
         let file = self.disk.open(&name(manifest.at))?;
         let existed = !matches!(file.read(0, &mut vec![0; self.disk.block_bytes() as usize]), Ok(0));
         let mut stored = vec![0..1, manifest.chunks.len() as u32 + 1..u32::MAX];
-        for (piece, chunk) in (1..).zip(&manifest.chunks) {
+        for (number, chunk) in (1..).zip(&manifest.chunks) {
             let donor = elsewhere.get(&chunk.hash);
             if existed || donor.is_some() {
                 spend(chunk.length.into());
@@ -227,8 +227,8 @@ impl Checkpoints {
                 file.write(chunk.offset, &self.padded(&bytes))?;
             }
             match stored.last_mut() {
-                Some(last) if last.end == piece => last.end += 1,
-                _ => stored.push(piece..piece + 1),
+                Some(last) if last.end == number => last.end += 1,
+                _ => stored.push(number..number + 1),
             }
         }
         let ending = self.ending(manifest);

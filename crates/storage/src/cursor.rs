@@ -28,12 +28,12 @@ pub struct Intact {
 }
 
 impl Intact {
-    pub fn run(&self) -> EntryRange {
+    pub fn range(&self) -> EntryRange {
         EntryRange { after: self.parent, last: self.header.identity }
     }
 
-    pub fn is_in(&self, run: &EntryRange) -> bool {
-        run.contains(self.header.identity) && (self.parent == run.after || run.contains(self.parent))
+    pub fn is_in(&self, range: &EntryRange) -> bool {
+        range.contains(self.header.identity) && (self.parent == range.after || range.contains(self.parent))
     }
 }
 
@@ -97,7 +97,7 @@ impl<'a> Cursor<'a> {
     pub fn intact(&mut self, start: Offset, limit: Offset) -> Option<Intact> {
         let header = self.header(start).filter(|header| header.identity.end <= limit)?;
         let parent = header.verify(self.segments.cluster, self.entry(&header))?;
-        Some(Intact { header, parent }).filter(|entry| entry.run().is_well_formed())
+        Some(Intact { header, parent }).filter(|entry| entry.range().is_well_formed())
     }
 
     pub fn holds_any_fill(&mut self, span: Range<Offset>) -> bool {
@@ -114,15 +114,15 @@ impl<'a> Cursor<'a> {
         })
     }
 
-    /// The first intact entry of `run` that begins at or after `offset`.
-    pub fn next_in(&mut self, run: &EntryRange, offset: Offset) -> Option<Intact> {
-        let mut starts = self.starts(offset..run.last.end);
-        starts.find_map(|start| self.intact(start, run.last.end).filter(|entry| entry.is_in(run)))
+    /// The first intact entry of `range` that begins at or after `offset`.
+    pub fn next_in(&mut self, range: &EntryRange, offset: Offset) -> Option<Intact> {
+        let mut starts = self.starts(offset..range.last.end);
+        starts.find_map(|start| self.intact(start, range.last.end).filter(|entry| entry.is_in(range)))
     }
 
-    /// The last intact entry of `run` that begins at or before `offset`.
-    pub fn previous_in(&mut self, run: &EntryRange, offset: Offset) -> Option<Intact> {
-        let mut starts = self.starts(run.after.end..offset + 1).rev();
-        starts.find_map(|start| self.intact(start, run.last.end).filter(|entry| entry.is_in(run)))
+    /// The last intact entry of `range` that begins at or before `offset`.
+    pub fn previous_in(&mut self, range: &EntryRange, offset: Offset) -> Option<Intact> {
+        let mut starts = self.starts(range.after.end..offset + 1).rev();
+        starts.find_map(|start| self.intact(start, range.last.end).filter(|entry| entry.is_in(range)))
     }
 }

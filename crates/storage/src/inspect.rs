@@ -5,8 +5,8 @@ use crate::metadata::{self, COPIES, Copy};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::Segments;
 use crate::storage::identify;
-use crate::tail::Row;
-use crate::writer::MEND;
+use crate::tail::Case;
+use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk};
 use caulk_consensus::{AckBound, Chain, EntryId, Metadata};
 use serde::Serialize;
@@ -22,10 +22,10 @@ pub struct Inspection {
     pub last_index: u64,
     /// The highest entry that the metadata says was finished.
     #[serde(skip)]
-    pub mark: Option<EntryId>,
+    pub synced_to: Option<EntryId>,
     /// The head that the metadata has saved, and how many copies of it can be read.
     #[serde(skip)]
-    pub saved_head: Option<AckBound>,
+    pub saved_bound: Option<AckBound>,
     #[serde(skip)]
     pub metadata_copies: usize,
     pub segments: usize,
@@ -43,7 +43,7 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     let mut report = Inspection::default();
     let copies = report.read_metadata(&*disk, &files);
     let member =
-        copies.iter().map(|copy| copy.metadata.member.clone()).find(|member| member != crate::ANY_MEMBER);
+        copies.iter().map(|copy| copy.stored.member.clone()).find(|member| member != crate::ANY_MEMBER);
     let member = member.unwrap_or_default();
     let (cluster, copies) = identify(&files, copies, &member).unwrap_or_default();
     let Some(cluster) = cluster else {
@@ -51,23 +51,23 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         return Ok(report);
     };
     report.metadata_copies = copies.len();
-    let record =
-        copies.into_iter().max_by_key(|copy| copy.metadata.sequence).map(|copy| copy.metadata.record);
+    let metadata =
+        copies.into_iter().max_by_key(|copy| copy.stored.sequence).map(|copy| copy.stored.metadata);
     report.name = Some(member).filter(|name| !name.is_empty());
-    report.term = record.as_ref().map(|record| record.hard_state.term.0);
-    report.mark = record.as_ref().map(|record| record.synced_to.end());
-    report.saved_head = record.as_ref().and_then(|record| record.head);
-    if report.saved_head.is_some() {
+    report.term = metadata.as_ref().map(|metadata| metadata.hard_state.term.0);
+    report.synced_to = metadata.as_ref().map(|metadata| metadata.synced_to.end());
+    report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.head);
+    if report.saved_bound.is_some() {
         report.notes.push("the node had not finished recovering".into());
     }
-    if scan::file_length(&files, MEND).is_some_and(|length| length > 0) {
+    if scan::file_length(&files, REPAIR_JOURNAL).is_some_and(|length| length > 0) {
         report.notes.push("a repair was interrupted; the next start finishes it".into());
     }
     let segments = Segments::new(disk.clone(), cluster, &files);
-    let term = record.as_ref().map(|record| record.hard_state.term);
-    let scan = scan::scan(&segments, record.as_ref(), term, &files, Depth::FULL);
-    report.check_log(&segments, &files, record.as_ref(), &scan);
-    report.check_checkpoints(disk, cluster, &files, record.as_ref());
+    let term = metadata.as_ref().map(|metadata| metadata.hard_state.term);
+    let scan = scan::scan(&segments, metadata.as_ref(), term, &files, Depth::FULL);
+    report.check_log(&segments, &files, metadata.as_ref(), &scan);
+    report.check_checkpoints(disk, cluster, &files, metadata.as_ref());
     Ok(report)
 }
 
@@ -93,36 +93,42 @@ impl Inspection {
         &mut self,
         segments: &Segments,
         files: &[(String, u64)],
-        record: Option<&Metadata>,
+        metadata: Option<&Metadata>,
         scan: &Scan,
     ) {
-        let runs = scan.holdings.ranges();
-        let first = runs.first().map_or(EntryId::GENESIS, |run| run.after);
-        let (mark, trim) = record.map_or((first, first), |record| (record.synced_to.end(), record.trim));
-        let end = Chain::piece_together(mark, runs.iter().copied()).end();
+        let ranges = scan.holdings.ranges();
+        let first = ranges.first().map_or(EntryId::GENESIS, |range| range.after);
+        let (synced_to, trim) =
+            metadata.map_or((first, first), |metadata| (metadata.synced_to.end(), metadata.trim));
+        let end = Chain::piece_together(synced_to, ranges.iter().copied()).end();
         (self.first_index, self.last_index) = (first.index.0 + 1, end.index.0);
         self.segments = segments.all().count();
         self.bytes_verified += segments.all().map(|segment| segment.end - segment.start).sum::<u64>();
 
-        let owed =
-            record.filter(|record| record.synced_to.contains(trim)).map(|r| r.synced_to.starting_at(trim));
+        let owed = metadata
+            .filter(|metadata| metadata.synced_to.contains(trim))
+            .map(|r| r.synced_to.starting_at(trim));
         let mut holes = owed.map(|chain| scan.holdings.lacking(&chain)).unwrap_or_default();
         holes.extend(
-            scan.findings.holes.iter().filter(|hole| hole.last.end <= trim.end || hole.after.end >= mark.end),
+            scan.findings
+                .holes
+                .iter()
+                .filter(|hole| hole.last.end <= trim.end || hole.after.end >= synced_to.end),
         );
         self.damage.extend(holes.iter().map(|hole| match (hole.after.index.0 + 1, hole.last.index.0) {
             (first, last) if first == last => format!("entry {first} is damaged or missing"),
             (first, last) => format!("entries {first} to {last} are damaged or missing"),
         }));
-        for smudge in &scan.findings.smudges {
-            self.damage.push(format!("the padding at log offset {} is damaged", smudge.padding.start));
+        for bad in &scan.findings.bad_padding {
+            self.damage.push(format!("the padding at log offset {} is damaged", bad.padding.start));
         }
         let rest = segments.not_fill(end.end..segments.end());
-        if scan.tail.rows.iter().any(|row| matches!(row, Row::Corrupt | Row::Garbled | Row::Endless)) {
+        if scan.tail.cases.iter().any(|case| matches!(case, Case::Corrupt | Case::Garbled | Case::Endless)) {
             self.damage
                 .push(format!("the log is damaged after entry {}; more may have followed", end.index.0));
-        } else if let Some(stray) = rest.first() {
-            self.damage.push(format!("an unfinished write or stray bytes lie at log offset {}", stray.start));
+        } else if let Some(unfinished) = rest.first() {
+            self.damage
+                .push(format!("an unfinished write or stray bytes lie at log offset {}", unfinished.start));
         }
         for segment in segments.all() {
             let name = segments.name(&segment);
@@ -137,7 +143,7 @@ impl Inspection {
         disk: Arc<dyn Disk>,
         cluster: ClusterId,
         files: &[(String, u64)],
-        record: Option<&Metadata>,
+        metadata: Option<&Metadata>,
     ) {
         let checkpoints = Checkpoints::new(disk, cluster);
         for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
@@ -152,8 +158,10 @@ impl Inspection {
                 None => self.damage.push(format!("the manifest of {name} is damaged")),
             }
         }
-        for name in
-            record.iter().flat_map(|record| &record.checkpoints).map(|listed| checkpoint::name(listed.at))
+        for name in metadata
+            .iter()
+            .flat_map(|metadata| &metadata.checkpoints)
+            .map(|listed| checkpoint::name(listed.at))
         {
             if scan::file_length(files, &name).is_none() {
                 self.damage.push(format!("{name} is missing"));

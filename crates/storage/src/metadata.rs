@@ -29,18 +29,18 @@ pub struct MetadataFile {
     /// Of the copies that can be read, the one with the highest counts.
     pub sequence: u64,
     /// Drawn at each start, and kept in the memo too (R6).
-    pub run: u64,
+    pub run_id: u64,
     /// Where the disk is at home. After a move it is [`IN_TRANSIT`] until the node is proven again.
     pub machine: u64,
     /// The file that this was written to (R3).
     pub origin: Origin,
-    pub record: Metadata,
+    pub metadata: Metadata,
 }
 
 /// A copy that could be read.
 pub struct Copy {
     pub number: usize,
-    pub metadata: MetadataFile,
+    pub stored: MetadataFile,
     /// It is not in the file that it was written to.
     pub copied: bool,
     /// Something follows it in its file, which does not make it less true.
@@ -50,7 +50,7 @@ pub struct Copy {
 
 impl Copy {
     fn is_sound(&self) -> bool {
-        !self.copied && !self.overlong && self.metadata.member != ANY_MEMBER
+        !self.copied && !self.overlong && self.stored.member != ANY_MEMBER
     }
 }
 
@@ -61,17 +61,17 @@ pub fn name(copy: usize) -> String {
 pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let file = disk.open(&name(copy)).ok()?;
     let bytes = envelope::read(&*file, disk.block_bytes())?;
-    let metadata: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
-    let copied = file.origin().ok() != Some(metadata.origin);
+    let stored: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
+    let copied = file.origin().ok() != Some(stored.origin);
     let overlong = match file.read(bytes.len() as u64, &mut [0]) {
         Ok(read) => read > 0,
         Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(bytes.len() as u64)),
     };
-    Some(Copy { number: copy, metadata, copied, overlong, length: bytes.len() as u64 })
+    Some(Copy { number: copy, stored, copied, overlong, length: bytes.len() as u64 })
 }
 
 pub struct Writer {
-    metadata: MetadataFile,
+    stored: MetadataFile,
     /// What is in each copy, if it is known to be good.
     copies: [Option<Summary>; COPIES],
     /// With honest disks, term and vote are not taken from peers either, so every copy needs them.
@@ -90,40 +90,40 @@ struct Summary {
 }
 
 impl Summary {
-    fn of(metadata: &MetadataFile, length: u64) -> Summary {
-        let MetadataFile { sequence, record, .. } = metadata;
-        let (permits, log_start) = (record.hard_state.permits, record.synced_to.start().end);
-        Summary { sequence: *sequence, permits, serial: record.hard_state.serial, log_start, length }
+    fn of(stored: &MetadataFile, length: u64) -> Summary {
+        let MetadataFile { sequence, metadata, .. } = stored;
+        let (permits, log_start) = (metadata.hard_state.permits, metadata.synced_to.start().end);
+        Summary { sequence: *sequence, permits, serial: metadata.hard_state.serial, log_start, length }
     }
 
     /// The same permit under an older serial would not do: its node could be told that it was dropped.
-    fn has_permits_of(&self, record: &Metadata) -> bool {
-        let HardState { permits, serial, .. } = record.hard_state;
+    fn has_permits_of(&self, metadata: &Metadata) -> bool {
+        let HardState { permits, serial, .. } = metadata.hard_state;
         self.permits.covers(permits) && (self.serial == serial || permits == Trios::default())
     }
 }
 
 impl Writer {
-    /// `metadata.record` is never written: `save` comes first, and replaces it.
-    pub fn new(mut metadata: MetadataFile, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
-        let (machine, mut copies) = (metadata.machine, [None; COPIES]);
+    /// `stored.metadata` is never written: `save` comes first, and replaces it.
+    pub fn new(mut stored: MetadataFile, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
+        let (machine, mut copies) = (stored.machine, [None; COPIES]);
         if moved {
             // No copy may rest, for the other machine's memo would take it for the disk as it left there.
-            metadata.machine = IN_TRANSIT;
+            stored.machine = IN_TRANSIT;
         } else {
             for copy in found.iter().filter(|copy| copy.is_sound()) {
-                copies[copy.number] = Some(Summary::of(&copy.metadata, copy.length));
+                copies[copy.number] = Some(Summary::of(&copy.stored, copy.length));
             }
         }
-        Writer { metadata, copies, rests_one, machine }
+        Writer { stored, copies, rests_one, machine }
     }
 
     /// Begins with the oldest and the bad, so that the newest good copy is the last at risk.
-    pub fn save(&mut self, disk: &dyn Disk, record: Metadata) -> Result<(), Failure> {
-        let has_permits = |copy: &usize| self.copies[*copy].is_some_and(|it| it.has_permits_of(&record));
+    pub fn save(&mut self, disk: &dyn Disk, metadata: Metadata) -> Result<(), Failure> {
+        let has_permits = |copy: &usize| self.copies[*copy].is_some_and(|it| it.has_permits_of(&metadata));
         let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(has_permits);
         let resting = resting.filter(|_| self.rests_one);
-        self.set(record);
+        self.set(metadata);
         self.oldest_first()
             .into_iter()
             .filter(|&copy| Some(copy) != resting)
@@ -131,17 +131,17 @@ impl Writer {
     }
 
     /// With `refresh`, the copy that has rested longest is brought up to date too.
-    pub fn mark(&mut self, disk: &dyn Disk, record: Metadata, refresh: bool) -> Result<(), Failure> {
-        if record.hard_state != self.metadata.record.hard_state {
-            return self.save(disk, record);
+    pub fn save_lazily(&mut self, disk: &dyn Disk, metadata: Metadata, refresh: bool) -> Result<(), Failure> {
+        if metadata.hard_state != self.stored.metadata.hard_state {
+            return self.save(disk, metadata);
         }
-        self.set(record);
+        self.set(metadata);
         let oldest = self.oldest_first().into_iter().find(|&copy| copy != BUSY).filter(|_| refresh);
         oldest.into_iter().chain([BUSY]).try_for_each(|copy| self.write(disk, copy))
     }
 
     pub fn last_written(&self) -> (Origin, u64) {
-        (self.metadata.origin, self.metadata.sequence)
+        (self.stored.origin, self.stored.sequence)
     }
 
     /// No copy names any entry before this offset.
@@ -153,7 +153,7 @@ impl Writer {
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
         let sound = |copy: &Copy| {
             copy.is_sound()
-                && self.copies[copy.number].is_some_and(|known| known.sequence == copy.metadata.sequence)
+                && self.copies[copy.number].is_some_and(|known| known.sequence == copy.stored.sequence)
         };
         let bad: Vec<usize> =
             (0..COPIES).filter(|&copy| !read(disk, copy).as_ref().is_some_and(sound)).collect();
@@ -164,12 +164,12 @@ impl Writer {
         Ok(bad.len())
     }
 
-    fn set(&mut self, record: Metadata) {
-        if record.head.is_none() {
-            self.metadata.machine = self.machine;
+    fn set(&mut self, metadata: Metadata) {
+        if metadata.head.is_none() {
+            self.stored.machine = self.machine;
         }
-        self.metadata.record = record;
-        self.metadata.sequence += 1;
+        self.stored.metadata = metadata;
+        self.stored.sequence += 1;
     }
 
     fn oldest_first(&self) -> [usize; COPIES] {
@@ -187,10 +187,10 @@ impl Writer {
             }
             opened => opened,
         }?;
-        self.metadata.origin = file.origin()?;
-        let sealed = |length| envelope::seal(Purpose::MetadataFile { copy }, &self.metadata, length);
+        self.stored.origin = file.origin()?;
+        let sealed = |length| envelope::seal(Purpose::MetadataFile { copy }, &self.stored, length);
         // Half a block is kept in hand, so that the record can still grow when the disk is full.
-        let (needed, block) = (envelope::unpadded_length(&self.metadata), disk.block_bytes());
+        let (needed, block) = (envelope::unpadded_length(&self.stored), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);
         if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {
             let fits = |&old: &u64| failure.is_disk_full() && (needed..length).contains(&old);
@@ -205,7 +205,7 @@ impl Writer {
         if before.is_none() {
             sync_names(disk)?;
         }
-        self.copies[copy] = Some(Summary::of(&self.metadata, length));
+        self.copies[copy] = Some(Summary::of(&self.stored, length));
         Ok(())
     }
 }

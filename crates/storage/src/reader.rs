@@ -14,7 +14,7 @@ use std::ops::Range;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suspect {
     Log(Offset),
-    Checkpoint { at: EntryId, piece: u32 },
+    Checkpoint { at: EntryId, chunk: u32 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,21 +35,21 @@ pub struct Reader {
 impl Reader {
     /// The entries that follow `after`: at least one, about `bytes` of them, and none that ends past `until`.
     pub fn batch(&self, after: EntryId, until: Offset, bytes: u64) -> Result<Batch, ReadError> {
-        let run = self.holdings.after(after).ok_or(ReadError::Absent)?;
+        let range = self.holdings.after(after).ok_or(ReadError::Absent)?;
         // Ending on a block lets a follower append the next batch without the mend journal.
         let (block, enough) = (self.segments.block_bytes(), after.end.saturating_add(bytes));
-        let mut cursor = Cursor::towards(&self.segments, enough.min(until).min(run.last.end));
-        read(&mut cursor, run, until, |end| end >= enough && end % block == 0)
+        let mut cursor = Cursor::towards(&self.segments, enough.min(until).min(range.last.end));
+        read(&mut cursor, range, until, |end| end >= enough && end % block == 0)
     }
 
     /// The entries that touch `span`, as far as one run has them.
     pub fn span(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
-        let run = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
+        let range = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
         let mut cursor = Cursor::new(&self.segments);
         let first =
-            cursor.previous_in(&run, span.start).filter(|entry| entry.header.identity.end > span.start);
+            cursor.previous_in(&range, span.start).filter(|entry| entry.header.identity.end > span.start);
         let after = first.ok_or(ReadError::Suspect(Suspect::Log(span.start)))?.parent;
-        read(&mut cursor, EntryRange { after, ..run }, run.last.end, |end| end >= span.end)
+        read(&mut cursor, EntryRange { after, ..range }, range.last.end, |end| end >= span.end)
     }
 
     /// The entry that covers `offset`.
@@ -59,16 +59,16 @@ impl Reader {
 
     /// A checkpoint's chunks, in order.
     pub fn checkpoint(&self, at: EntryId) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
-        self.pieces(at, 1..u32::MAX)
+        self.chunks(at, 1..u32::MAX)
     }
 
-    pub fn pieces(
+    pub fn chunks(
         &self,
         at: EntryId,
-        pieces: Range<u32>,
+        numbers: Range<u32>,
     ) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
-        let suspect = move |piece| ReadError::Suspect(Suspect::Checkpoint { at, piece });
-        self.checkpoints.read(at, pieces).map(move |piece| piece.map_err(suspect))
+        let suspect = move |chunk| ReadError::Suspect(Suspect::Checkpoint { at, chunk });
+        self.checkpoints.read(at, numbers).map(move |chunk| chunk.map_err(suspect))
     }
 
     /// For the scrubber: whether the held entries that touch `span`, and their padding, all check.
@@ -77,7 +77,7 @@ impl Reader {
         self.holdings
             .ranges()
             .iter()
-            .for_each(|run| scan::check(&self.segments, run, span.clone(), &mut findings));
+            .for_each(|range| scan::check(&self.segments, range, span.clone(), &mut findings));
         findings.is_empty()
     }
 
@@ -87,18 +87,19 @@ impl Reader {
     }
 }
 
-/// Reads from the start of `run`. Damage after the first entry only ends the batch early.
+/// Reads from the start of `range`. Damage after the first entry only ends the batch early.
 fn read(
     cursor: &mut Cursor,
-    run: EntryRange,
+    range: EntryRange,
     until: Offset,
     enough: impl Fn(Offset) -> bool,
 ) -> Result<Batch, ReadError> {
-    let (mut last, mut bytes) = (run.after, Vec::new());
+    let (mut last, mut bytes) = (range.after, Vec::new());
     let mut error = ReadError::Absent;
-    while last != run.last && (bytes.is_empty() || !enough(last.end)) && last.end < until {
-        let next =
-            cursor.intact(last.end, run.last.end).filter(|entry| entry.parent == last && entry.is_in(&run));
+    while last != range.last && (bytes.is_empty() || !enough(last.end)) && last.end < until {
+        let next = cursor
+            .intact(last.end, range.last.end)
+            .filter(|entry| entry.parent == last && entry.is_in(&range));
         let Some(header) = next.map(|entry| entry.header) else {
             error = ReadError::Suspect(Suspect::Log(last.end));
             break;
@@ -109,7 +110,7 @@ fn read(
         // The padding is made afresh, so that a smudge in it is not passed on.
         bytes.extend_from_slice(&cursor.entry(&header)[..header.padding_from()]);
         last = header.identity;
-        bytes.resize((last.end - run.after.end) as usize, 0);
+        bytes.resize((last.end - range.after.end) as usize, 0);
     }
-    EntryRange::between(run.after, last).map(|run| Batch { range: run, bytes: bytes.into() }).ok_or(error)
+    EntryRange::between(range.after, last).map(|range| Batch { range, bytes: bytes.into() }).ok_or(error)
 }

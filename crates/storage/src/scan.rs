@@ -11,23 +11,24 @@ use std::ops::Range;
 pub struct Findings {
     /// Entries that were thought to be held, and are not intact.
     pub holes: Vec<EntryRange>,
-    pub smudges: Vec<Smudge>,
+    pub bad_padding: Vec<BadPadding>,
     /// The highest trim point that any entry which was read names.
     pub trim: EntryId,
 }
 
 /// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
 #[derive(Debug)]
-pub struct Smudge {
+pub struct BadPadding {
     entry: EntryRange,
     pub padding: Range<Offset>,
 }
 
-impl Smudge {
-    fn of(cursor: &mut Cursor, entry: &Intact) -> Option<Smudge> {
+impl BadPadding {
+    fn of(cursor: &mut Cursor, entry: &Intact) -> Option<BadPadding> {
         let header = &entry.header;
         let padding = header.start + header.padding_from() as u64..header.identity.end;
-        (!header.has_clean_padding(cursor.entry(header))).then(|| Smudge { entry: entry.run(), padding })
+        (!header.has_clean_padding(cursor.entry(header)))
+            .then(|| BadPadding { entry: entry.range(), padding })
     }
 
     /// A repair can put its entries where a stray has only padding, and a torn append can leave those that it
@@ -39,7 +40,7 @@ impl Smudge {
 
 impl Findings {
     pub fn is_empty(&self) -> bool {
-        self.holes.is_empty() && self.smudges.is_empty()
+        self.holes.is_empty() && self.bad_padding.is_empty()
     }
 
     fn note_trim(&mut self, cursor: &mut Cursor, Intact { header, .. }: &Intact) {
@@ -48,22 +49,23 @@ impl Findings {
     }
 }
 
-/// Checks the entries of `run` that touch `span`. A hole is followed to its ends, in or out of the span.
-pub fn check(segments: &Segments, run: &EntryRange, span: Range<Offset>, findings: &mut Findings) {
-    let span = span.start.max(run.after.end)..span.end.min(run.last.end);
+/// Checks the entries of `range` that touch `span`. A hole is followed to its ends, in or out of the span.
+pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findings: &mut Findings) {
+    let span = span.start.max(range.after.end)..span.end.min(range.last.end);
     if span.is_empty() {
         return;
     }
     let mut cursor = Cursor::towards(segments, span.end);
-    let mut after = cursor.previous_in(run, span.start).map_or(run.after, |entry| entry.parent);
+    let mut after = cursor.previous_in(range, span.start).map_or(range.after, |entry| entry.parent);
     while after.end < span.end {
-        let next =
-            cursor.intact(after.end, run.last.end).filter(|entry| entry.parent == after && entry.is_in(run));
-        let Some(entry) = next.or_else(|| cursor.next_in(run, after.end + 1)) else {
-            return findings.holes.push(EntryRange { after, last: run.last });
+        let next = cursor
+            .intact(after.end, range.last.end)
+            .filter(|entry| entry.parent == after && entry.is_in(range));
+        let Some(entry) = next.or_else(|| cursor.next_in(range, after.end + 1)) else {
+            return findings.holes.push(EntryRange { after, last: range.last });
         };
         findings.holes.extend(EntryRange::between(after, entry.parent));
-        findings.smudges.extend(Smudge::of(&mut cursor, &entry));
+        findings.bad_padding.extend(BadPadding::of(&mut cursor, &entry));
         findings.note_trim(&mut cursor, &entry);
         after = entry.header.identity;
     }
@@ -99,92 +101,95 @@ pub struct Scan {
     pub unlisted: Vec<EntryRange>,
 }
 
-/// Checks part of what `record` lists, and searches everywhere else for entries that it does not.
+/// Checks part of what `metadata` lists, and searches everywhere else for entries that it does not.
 /// `term` is the node's last, if that is known.
 pub fn scan(
     segments: &Segments,
-    record: Option<&Metadata>,
+    metadata: Option<&Metadata>,
     term: Option<Term>,
     files: &[(String, u64)],
     depth: Depth,
 ) -> Scan {
     let short = short_parts(segments, files);
-    let holdings = record.map(|record| record.holdings.clone()).unwrap_or_default();
-    let listed_to = holdings.ranges().last().map_or(0, |run| run.last.end);
+    let holdings = metadata.map(|metadata| metadata.holdings.clone()).unwrap_or_default();
+    let listed_to = holdings.ranges().last().map_or(0, |range| range.last.end);
     let mut scan = Scan {
         holdings,
         unchained: Unchained::default(),
         findings: Findings::default(),
-        tail: Tail { head: AckBound::default(), rows: Vec::new() },
+        tail: Tail { acked_at_most: AckBound::default(), cases: Vec::new() },
         corrupt: AckBound::default(),
         written_to: short.iter().map(|span| span.end).fold(listed_to, Offset::max),
         searched_to: Offset::MAX,
         checked_from: 0,
         unlisted: Vec::new(),
     };
-    let owed_from = record.map_or(0, |record| record.trim.end);
+    let owed_from = metadata.map_or(0, |metadata| metadata.trim.end);
     scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
 
     // What was written since the metadata counts towards the newest bytes.
     let newest =
-        scan.unlisted.last().map_or(listed_to, |run| run.last.end).saturating_sub(depth.newest_bytes);
+        scan.unlisted.last().map_or(listed_to, |range| range.last.end).saturating_sub(depth.newest_bytes);
     scan.checked_from = newest;
     let missing = gaps(segments.all(), 0..listed_to);
     for span in short.iter().cloned().chain(missing).chain(std::iter::once(newest..listed_to)) {
         let known = scan.findings.holes.len();
-        scan.holdings.ranges().iter().for_each(|run| check(segments, run, span.clone(), &mut scan.findings));
+        scan.holdings
+            .ranges()
+            .iter()
+            .for_each(|range| check(segments, range, span.clone(), &mut scan.findings));
         scan.findings.holes[known..].iter().for_each(|hole| scan.holdings.remove(hole));
     }
     // A listed entry with another in its padding is searched for afresh, so that both are found.
     let cursor = &mut Cursor::new(segments);
-    let is_built_over =
-        |smudge: &mut Smudge| smudge.entry.after.end >= owed_from && smudge.hides_an_entry(cursor);
-    scan.findings
-        .smudges
-        .extract_if(.., is_built_over)
-        .for_each(|smudge| scan.holdings.remove(&smudge.entry));
+    let is_built_over = |bad: &mut BadPadding| bad.entry.after.end >= owed_from && bad.hides_an_entry(cursor);
+    scan.findings.bad_padding.extract_if(.., is_built_over).for_each(|bad| scan.holdings.remove(&bad.entry));
     for gap in gaps(scan.holdings.ranges().iter().map(EntryRange::span), owed_from..listed_to) {
         scan.search(segments, gap, depth);
     }
-    scan.unlisted.iter().for_each(|&run| scan.holdings.insert(run));
-    scan.tail = scan.read_tail(segments, record, term.unwrap_or(AckBound::OPEN_ENDED.term));
+    scan.unlisted.iter().for_each(|&range| scan.holdings.insert(range));
+    scan.tail = scan.read_tail(segments, metadata, term.unwrap_or(AckBound::OPEN_ENDED.term));
     scan
 }
 
 impl Scan {
-    fn read_tail(&self, segments: &Segments, record: Option<&Metadata>, term: Term) -> Tail {
-        let mut lasts =
-            Vec::from_iter(self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|run| run.last));
+    fn read_tail(&self, segments: &Segments, metadata: Option<&Metadata>, term: Term) -> Tail {
+        let mut lasts = Vec::from_iter(
+            self.holdings.ranges().iter().chain(self.unchained.ranges()).map(|range| range.last),
+        );
         lasts.sort_by_key(|last| last.end);
-        let known: Vec<EntryId> = match record {
+        let known: Vec<EntryId> = match metadata {
             // Nothing can raise it, and the mark may lie a whole refilled log away.
             Some(Metadata { head: Some(AckBound::OPEN_ENDED), .. }) => {
-                return Tail { head: AckBound::OPEN_ENDED, rows: Vec::new() };
+                return Tail { acked_at_most: AckBound::OPEN_ENDED, cases: Vec::new() };
             }
             // Entries that lead on from the mark have been read once already.
-            Some(record) => {
+            Some(metadata) => {
                 let next = |&entry: &EntryId| Some(self.holdings.after(entry)?.last);
-                std::iter::successors(Some(record.synced_to.end()), next).collect()
+                std::iter::successors(Some(metadata.synced_to.end()), next).collect()
             }
             // With no mark, any entry may have been acknowledged.
             None => lasts,
         };
         // A disk that lies can keep a term's entries and forget the term.
         let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.leader_id.term)));
-        let refilling = record.map_or(AckBound::default(), |record| record.refilling);
+        let refilling = metadata.map_or(AckBound::default(), |metadata| metadata.refilling);
         let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);
-        Tail { head: known.into_iter().map(AckBound::of).fold(tail.head, AckBound::max), ..tail }
+        Tail {
+            acked_at_most: known.into_iter().map(AckBound::of).fold(tail.acked_at_most, AckBound::max),
+            ..tail
+        }
     }
 
     /// See [`caulk_consensus::Found::ruined_next`].
     pub fn ruined_next(&self, segments: &Segments) -> Option<EntryRange> {
         let cursor = &mut Cursor::new(segments);
-        let ends = self.holdings.ranges().iter().map(|run| run.last);
+        let ends = self.holdings.ranges().iter().map(|range| range.last);
         let named = ends.filter(|&end| self.holdings.after(end).is_none()).filter_map(|after| {
             let header = cursor.header(after.end).filter(|header| header.parent_hash == after.hash)?;
             Some(EntryRange { after, last: header.identity }).filter(EntryRange::is_well_formed)
         });
-        named.max_by_key(|run| run.last.term_index())
+        named.max_by_key(|range| range.last.term_index())
     }
 
     /// Collects every intact entry that begins in `span`, of whatever history.
@@ -221,18 +226,18 @@ impl Scan {
         let identity = entry.header.identity;
         self.written_to = self.written_to.max(identity.end);
         self.findings.note_trim(cursor, entry);
-        match Smudge::of(cursor, entry) {
-            Some(smudge) if smudge.hides_an_entry(cursor) => {
-                self.unchained.insert(smudge.entry);
-                return smudge.padding.start.next_multiple_of(WORD as u64);
+        match BadPadding::of(cursor, entry) {
+            Some(bad) if bad.hides_an_entry(cursor) => {
+                self.unchained.insert(bad.entry);
+                return bad.padding.start.next_multiple_of(WORD as u64);
             }
-            smudge => self.findings.smudges.extend(smudge),
+            bad => self.findings.bad_padding.extend(bad),
         }
         match self.unlisted.last_mut() {
-            Some(run) if run.last == entry.parent && run.leader_id() == identity.leader_id => {
-                run.last = identity
+            Some(range) if range.last == entry.parent && range.leader_id() == identity.leader_id => {
+                range.last = identity
             }
-            _ => self.unlisted.push(entry.run()),
+            _ => self.unlisted.push(entry.range()),
         }
         identity.end
     }

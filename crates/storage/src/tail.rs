@@ -11,7 +11,7 @@ use caulk_consensus::{AckBound, Offset, Term};
 
 /// What lies where the next entry should begin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Row {
+pub enum Case {
     /// A: header and payload check.
     Intact,
     /// B: the header checks, the payload does not, and no fill shows.
@@ -35,49 +35,49 @@ enum Verdict {
     OpenEnded,
 }
 
-impl Row {
+impl Case {
     fn verdict(self) -> Verdict {
         match self {
-            Row::Intact | Row::Corrupt | Row::Garbled => Verdict::Count,
-            Row::TornPayload | Row::Unwritten => Verdict::Stop,
-            Row::Endless => Verdict::OpenEnded,
+            Case::Intact | Case::Corrupt | Case::Garbled => Verdict::Count,
+            Case::TornPayload | Case::Unwritten => Verdict::Stop,
+            Case::Endless => Verdict::OpenEnded,
         }
     }
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Tail {
-    pub head: AckBound,
+    pub acked_at_most: AckBound,
     /// The rows met, in order, without repeats in a row.
-    pub rows: Vec<Row>,
+    pub cases: Vec<Case>,
 }
 
 /// Reads on from `start`, where an entry ended. `term` bounds the term of an entry whose header is gone,
 /// except within the target that the node was `refilling`.
 pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBound) -> Tail {
-    let mut tail = Tail { head: AckBound::default(), rows: Vec::new() };
+    let mut tail = Tail { acked_at_most: AckBound::default(), cases: Vec::new() };
     let mut named = AckBound::default();
     loop {
-        let (row, extent) = match cursor.header(start) {
+        let (case, extent) = match cursor.header(start) {
             Some(header) => (classify_entry(cursor, &header), AckBound::of(header.identity)),
             None => {
-                let (row, end) = classify_gap(cursor, start);
+                let (case, end) = classify_gap(cursor, start);
                 let term = if end <= refilling.end { refilling.term } else { term.max(named.term) };
-                (row, AckBound { term, end })
+                (case, AckBound { term, end })
             }
         };
-        if tail.rows.last() != Some(&row) {
-            tail.rows.push(row);
+        if tail.cases.last() != Some(&case) {
+            tail.cases.push(case);
         }
-        match row.verdict() {
+        match case.verdict() {
             // Terms never fall along a log, so a later header says more than the bound before it did.
-            Verdict::Count if row == Row::Garbled => tail.head = named.max(extent),
+            Verdict::Count if case == Case::Garbled => tail.acked_at_most = named.max(extent),
             Verdict::Count => {
                 named = named.max(extent);
-                tail.head = named;
+                tail.acked_at_most = named;
             }
             Verdict::Stop => return tail,
-            Verdict::OpenEnded => return Tail { head: AckBound::OPEN_ENDED, ..tail },
+            Verdict::OpenEnded => return Tail { acked_at_most: AckBound::OPEN_ENDED, ..tail },
         }
         start = extent.end;
     }
@@ -85,35 +85,35 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBo
 
 /// Row B.
 pub fn is_corrupt(cursor: &mut Cursor, header: &Header) -> bool {
-    classify_entry(cursor, header) == Row::Corrupt
+    classify_entry(cursor, header) == Case::Corrupt
 }
 
-fn classify_entry(cursor: &mut Cursor, header: &Header) -> Row {
+fn classify_entry(cursor: &mut Cursor, header: &Header) -> Case {
     // A tear inside an entry's last word leaves no whole word of fill in it, but does in the next.
     let end = header.identity.end.min(cursor.segments.end());
     let end = (end + WORD as u64).min(end.next_multiple_of(cursor.segments.block_bytes()));
     if cursor.intact(header.start, cursor.segments.end()).is_some() {
-        Row::Intact
+        Case::Intact
     } else if cursor.holds_any_fill(header.start..end) {
-        Row::TornPayload
+        Case::TornPayload
     } else {
-        Row::Corrupt
+        Case::Corrupt
     }
 }
 
 /// Also returns where the gap ends.
-fn classify_gap(cursor: &mut Cursor, start: Offset) -> (Row, Offset) {
+fn classify_gap(cursor: &mut Cursor, start: Offset) -> (Case, Offset) {
     let block = cursor.segments.block_bytes();
     for at in cursor.starts(start..Offset::MAX) {
         if cursor.holds_any_fill(at..at + WORD as u64) {
             // The block with the fill was not finished, but whole blocks before it may have been.
             let unfinished_from = at / block * block;
             let here = unfinished_from <= start || at < start + HEADER_BYTES as u64;
-            return if here { (Row::Unwritten, start) } else { (Row::Garbled, unfinished_from) };
+            return if here { (Case::Unwritten, start) } else { (Case::Garbled, unfinished_from) };
         }
         if cursor.header(at).is_some() {
-            return (Row::Garbled, at);
+            return (Case::Garbled, at);
         }
     }
-    (Row::Endless, Offset::MAX)
+    (Case::Endless, Offset::MAX)
 }

@@ -17,7 +17,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub const MEND: &str = "mend";
+pub const REPAIR_JOURNAL: &str = "mend";
 /// Segments may be small, and a process may open only so many files.
 const MAX_OPEN_FILES: usize = 32;
 /// How often a block that is about to be rewritten is read before it counts as unreadable.
@@ -180,22 +180,22 @@ impl Writer {
     }
 
     /// Takes the segments that end by `offset` out of use. Returns their new names: removing is slow.
-    pub fn condemn_up_to(&mut self, offset: Offset) -> Result<Vec<String>, Failure> {
+    pub fn retire_up_to(&mut self, offset: Offset) -> Result<Vec<String>, Failure> {
         self.sync()?;
         let old: Vec<_> = self.segments.all().take_while(|segment| segment.end <= offset).collect();
-        let mut condemned = Vec::new();
+        let mut retired = Vec::new();
         for segment in old {
             self.segments.remove(&segment);
             self.open.retain(|(start, ..)| *start != segment.start);
-            condemned.extend(self.condemn(&self.segments.name(&segment)));
+            retired.extend(self.retire(&self.segments.name(&segment)));
         }
-        Ok(condemned)
+        Ok(retired)
     }
 
     /// If the file is gone or stuck, it is left for the next boot to find.
-    pub fn condemn(&mut self, name: &str) -> Option<String> {
-        let condemned = self.temporary_name();
-        self.segments.disk.rename(name, &condemned).ok().map(|()| condemned)
+    pub fn retire(&mut self, name: &str) -> Option<String> {
+        let retired = self.temporary_name();
+        self.segments.disk.rename(name, &retired).ok().map(|()| retired)
     }
 
     /// Looks again at which files there are, since an open one may have been removed or replaced.
@@ -232,10 +232,10 @@ impl Writer {
     /// Finishes a mend that was interrupted.
     pub fn replay_journal(&mut self) -> Result<(), Failure> {
         let disk = self.segments.disk.clone();
-        let journal = disk.create(MEND)?;
+        let journal = disk.create(REPAIR_JOURNAL)?;
         let blocks = envelope::read(&*journal, disk.block_bytes());
         let blocks: Option<Vec<(Offset, Bytes)>> =
-            blocks.and_then(|bytes| envelope::open(Purpose::Mend(self.segments.cluster), &bytes));
+            blocks.and_then(|bytes| envelope::open(Purpose::RepairJournal(self.segments.cluster), &bytes));
         for (start, block) in blocks.into_iter().flatten() {
             let block = self.keeping_intact_entries(start, block.into());
             self.write_blocks(start, &block)?;
@@ -345,8 +345,8 @@ impl Writer {
 
         let blocks: Vec<_> =
             shared.iter().map(|&at| (at, Bytes::copy_from_slice(&image[place(at, block)]))).collect();
-        let journal = self.segments.disk.create(MEND)?;
-        journal.write(0, &envelope::seal(Purpose::Mend(self.segments.cluster), &blocks, block))?;
+        let journal = self.segments.disk.create(REPAIR_JOURNAL)?;
+        journal.write(0, &envelope::seal(Purpose::RepairJournal(self.segments.cluster), &blocks, block))?;
         sync_file(&*journal)?;
         self.write_blocks(first, &image)?;
         self.clear_journal(&*journal)

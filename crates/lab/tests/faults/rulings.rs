@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
 use caulk_lab::disk::damage::{Files, Harm, Spot};
-use caulk_node::{Plan, RecoverError, RecoverStep, State, Statement};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State};
 use caulk_server::proto::etcdserverpb::{
     RangeRequest, RangeResponse, WatchCreateRequest, WatchRequest, kv_client::KvClient,
     watch_client::WatchClient, watch_request::RequestUnion,
@@ -301,7 +301,7 @@ fn a_watch_that_resumes_after_a_ruling_is_told_to_start_afresh() -> Result<()> {
 }
 
 /// One step of a recover that is never finished.
-fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<Statement>> {
+fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<RecoverReply>> {
     let ask = |&node: &usize| {
         let request = ureq::post(format!("{}/admin/recover", story[node].endpoint()));
         let answer = request.content_type("application/json").send(serde_json::to_string(step)?)?;
@@ -326,7 +326,7 @@ fn interrupted(fenced: usize, ruled: usize) -> Result<()> {
         }
         // Paused, or they would hear of the ruling from the others.
         all[ruled..].iter().for_each(|&node| story[node].pause());
-        take_step(&story, &all[..ruled], &plan.rule())?;
+        take_step(&story, &all[..ruled], &plan.apply())?;
     }
     story.power_loss(&all)?;
     story.start(&all)?;

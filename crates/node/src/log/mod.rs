@@ -13,7 +13,7 @@ mod restore;
 mod scrub;
 mod work;
 
-pub use recover::{Era, Plan, RecoverError, RecoverStep, Statement};
+pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
 pub use restore::{RestoreError, restore};
 
 use crate::api::{Level, Output};
@@ -57,7 +57,7 @@ pub struct Replica {
     /// Since when this node has reported a loss, and when it last searched its disk for what is missing.
     lost: Option<(Time, Time)>,
     /// R6: between two openings of the disk, the most that this process knows it may have acknowledged.
-    known_head: Option<AckBound>,
+    known_bound: Option<AckBound>,
 }
 
 /// What outlasts a failure of the disk.
@@ -100,7 +100,7 @@ struct Open {
     /// When the last such job began.
     prepared_at: Option<Time>,
     /// Of the log, fetched since it was last whole.
-    mended_bytes: u64,
+    repaired_bytes: u64,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
@@ -130,7 +130,7 @@ impl Replica {
             reserved: None,
             links: PerMember::default(),
             lost: None,
-            known_head: None,
+            known_bound: None,
         };
         match replica.open_disk(Occasion::Start) {
             Err(storage::OpenError::OtherMember { owner }) => return Err(OpenError::OtherMember { owner }),
@@ -194,7 +194,7 @@ impl Replica {
     }
 
     fn take_second_look(&mut self, loss: Option<Loss>) {
-        self.known_head = self.opened().and_then(Open::known_head);
+        self.known_bound = self.opened().and_then(Open::known_bound);
         _ = self.open_disk(Occasion::SecondLook(loss));
     }
 
@@ -242,7 +242,7 @@ impl Replica {
                 else {
                     unreachable!("it was open a moment ago")
                 };
-                self.known_head = open.known_head();
+                self.known_bound = open.known_bound();
                 let failure = open.storage.close(failure, &mut *self.context.machine.memory);
                 self.fail(&failure);
                 None
@@ -274,13 +274,13 @@ impl Replica {
         match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), join) {
             Ok(Some(mut boot)) => {
                 if let Occasion::Founding(_, addresses) = occasion {
-                    let record = Metadata::founding(addresses);
-                    boot.remembered = Consensus::founding_memo(&record);
-                    (boot.found.record, boot.found.moved) = (Some(record), false);
+                    let metadata = Metadata::founding(addresses);
+                    boot.remembered = Consensus::founding_memo(&metadata);
+                    (boot.found.record, boot.found.moved) = (Some(metadata), false);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
-                if let Some(head) = self.known_head.take() {
-                    open.consensus.handle_known_head(head);
+                if let Some(acked_at_most) = self.known_bound.take() {
+                    open.consensus.handle_known_head(acked_at_most);
                 }
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);

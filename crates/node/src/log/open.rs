@@ -12,7 +12,7 @@ impl Open {
     pub(super) fn new(context: &mut Context, boot: Boot, links: &PerMember<Option<bool>>) -> Open {
         context.report_boot(&boot);
         let (config, now) = (context.consensus_config(), context.now());
-        let last = boot.found.holdings.ranges().last().map(|run| run.last);
+        let last = boot.found.holdings.ranges().last().map(|range| range.last);
         let damaged_after =
             last.filter(|&last| boot.found.head > AckBound::of(last)).map(|last| last.index.0);
         let peers = config.peers();
@@ -27,7 +27,7 @@ impl Open {
             room: Room::Enough,
             room_bytes: Arc::default(),
             prepared_at: None,
-            mended_bytes: 0,
+            repaired_bytes: 0,
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, boot.checked_from),
             damaged_after,
@@ -46,7 +46,7 @@ impl Open {
             }
             if message.is_bulk() {
                 context.counters.bytes_fetched += batch.range.bytes();
-                self.mended_bytes += batch.range.bytes();
+                self.repaired_bytes += batch.range.bytes();
             }
             for hole in self.consensus.holes_in(&batch.range) {
                 self.flush(context)?;
@@ -115,7 +115,7 @@ impl Open {
         );
     }
 
-    pub(super) fn known_head(&self) -> Option<AckBound> {
-        self.consensus.unproven_head().or(self.storage.remembered_head())
+    pub(super) fn known_bound(&self) -> Option<AckBound> {
+        self.consensus.unproven_head().or(self.storage.remembered_bound())
     }
 }

@@ -25,10 +25,10 @@ impl Era {
         consensus.forced_recovery().map_or(Era::default(), Era::begun_by)
     }
 
-    fn begun_by(ruling: &ForcedRecovery) -> Era {
+    fn begun_by(recovery: &ForcedRecovery) -> Era {
         Era {
-            leader_id: ruling.era,
-            first_revision: Revision(ruling.first_revision.min(1 << 62).cast_signed()),
+            leader_id: recovery.era,
+            first_revision: Revision(recovery.first_revision.min(1 << 62).cast_signed()),
         }
     }
 
@@ -37,7 +37,7 @@ impl Era {
     }
 }
 
-/// Each step is answered with a [`Statement`].
+/// Each step is answered with a [`RecoverReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoverStep {
     /// Changes nothing.
@@ -49,17 +49,17 @@ pub enum RecoverStep {
     },
     /// Has a fenced member look for the chunks of another's damaged checkpoint.
     Search(Manifest),
-    Rule(ForcedRecovery),
+    Apply(ForcedRecovery),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Statement {
+pub struct RecoverReply {
     pub member: Member,
     pub members: Vec<String>,
     address: String,
     outlook: Outlook,
     /// `None` from a blank node.
-    testimony: Option<(ClusterId, MemberReport)>,
+    report: Option<(ClusterId, MemberReport)>,
 }
 
 /// What would become of a member if it were left alone.
@@ -69,7 +69,7 @@ enum Outlook {
     Led,
     /// Healthy, and without a leader.
     Serving,
-    Mending,
+    Repairing,
     Waiting,
     Lost,
 }
@@ -81,7 +81,7 @@ pub enum RecoverError {
     #[error(
         "the cluster is recovering by itself, and need give up nothing; `caulk status` says how far it is"
     )]
-    Mending,
+    Repairing,
     #[error(
         "{needed} members must answer, not {answered}; name them all in --endpoints, and start blank nodes in \
          place of those that are gone"
@@ -102,7 +102,7 @@ pub enum RecoverError {
 #[derive(Clone, Debug)]
 pub struct Plan {
     cluster: ClusterId,
-    pub salvage: RecoveryPlan,
+    pub recovery: RecoveryPlan,
     /// Whatever only they hold is given up.
     pub absent: Members,
     /// Those that answer at another address than their seat's, and will be seated there.
@@ -116,67 +116,67 @@ pub struct Plan {
 impl Plan {
     /// From the answers to `Ask`. `nonce` should be the time: of two rulings that know nothing of each other,
     /// the earlier then never undoes what was written under the later.
-    pub fn new(statements: &[Statement], nonce: u64) -> Result<Plan, RecoverError> {
-        let plan = Plan::for_era(statements, consensus::next_era(&testimonies(statements), nonce))?;
-        let count = |outlook| statements.iter().filter(|statement| statement.outlook == outlook).count();
-        let has_blank = statements.iter().any(|statement| statement.testimony.is_none());
+    pub fn new(replies: &[RecoverReply], nonce: u64) -> Result<Plan, RecoverError> {
+        let plan = Plan::for_era(replies, consensus::next_era(&reports(replies), nonce))?;
+        let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
+        let has_blank = replies.iter().any(|reply| reply.report.is_none());
         let lacks_someone = has_blank || !plan.absent.is_empty() || !plan.moved.is_empty();
-        let can_elect = count(Outlook::Serving) > statements[0].members.len() / 2;
-        let stuck = count(Outlook::Lost) > 0 || lacks_someone && !can_elect && count(Outlook::Mending) == 0;
-        if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Mending) }
+        let can_elect = count(Outlook::Serving) > replies[0].members.len() / 2;
+        let stuck = count(Outlook::Lost) > 0 || lacks_someone && !can_elect && count(Outlook::Repairing) == 0;
+        if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
     }
 
     pub fn fence(&self) -> RecoverStep {
-        RecoverStep::Fence { cluster: self.cluster, era: self.salvage.forced_recovery.era }
+        RecoverStep::Fence { cluster: self.cluster, era: self.recovery.forced_recovery.era }
     }
 
     /// From what the fenced members say now. Go on while the result has a [`Plan::next_step`]; if that takes
     /// too long, do without what is only `in_memory`.
-    pub fn revise(&self, statements: &[Statement], in_memory: bool) -> Result<Plan, RecoverError> {
-        let (era, mut statements) = (self.salvage.forced_recovery.era, statements.to_vec());
-        let is_fenced = |s: &Statement| s.testimony.as_ref().is_some_and(|(_, t)| t.fenced_for == Some(era));
-        if !statements.iter().all(is_fenced) {
+    pub fn revise(&self, replies: &[RecoverReply], in_memory: bool) -> Result<Plan, RecoverError> {
+        let (era, mut replies) = (self.recovery.forced_recovery.era, replies.to_vec());
+        let is_fenced = |s: &RecoverReply| s.report.as_ref().is_some_and(|(_, t)| t.fenced_for == Some(era));
+        if !replies.iter().all(is_fenced) {
             return Err(RecoverError::NotFenced);
         }
-        let mut plan = Plan::for_era(&statements, era)?;
-        if plan.search.is_none() && plan.salvage.forced_recovery.chain.end().term_index() < self.foreseen {
+        let mut plan = Plan::for_era(&replies, era)?;
+        if plan.search.is_none() && plan.recovery.forced_recovery.chain.end().term_index() < self.foreseen {
             return Err(RecoverError::Worse);
         }
         if !in_memory {
-            statements.iter_mut().flat_map(|s| &mut s.testimony).for_each(|(_, t)| t.applied = None);
-            plan = Plan::for_era(&statements, era)?;
+            replies.iter_mut().flat_map(|s| &mut s.report).for_each(|(_, t)| t.applied = None);
+            plan = Plan::for_era(&replies, era)?;
         }
         Ok(Plan { foreseen: self.foreseen, ..plan })
     }
 
     /// `None` once it is time to rule.
     pub fn next_step(&self) -> Option<RecoverStep> {
-        self.search.clone().or(self.salvage.awaits_checkpoint.then_some(RecoverStep::Ask))
+        self.search.clone().or(self.recovery.awaits_checkpoint.then_some(RecoverStep::Ask))
     }
 
-    pub fn rule(&self) -> RecoverStep {
+    pub fn apply(&self) -> RecoverStep {
         assert!(self.next_step().is_none());
-        RecoverStep::Rule(self.salvage.forced_recovery.clone())
+        RecoverStep::Apply(self.recovery.forced_recovery.clone())
     }
 
     /// The revision goes on from here, or from higher.
     pub fn first_revision(&self) -> Revision {
-        Era::begun_by(&self.salvage.forced_recovery).first_revision
+        Era::begun_by(&self.recovery.forced_recovery).first_revision
     }
 
-    fn for_era(statements: &[Statement], era: LeaderId) -> Result<Plan, RecoverError> {
-        let testified = || statements.iter().filter_map(|statement| statement.testimony.as_ref());
-        let members = statements.first().map_or(&[][..], |statement| &statement.members);
+    fn for_era(replies: &[RecoverReply], era: LeaderId) -> Result<Plan, RecoverError> {
+        let reported = || replies.iter().filter_map(|reply| reply.report.as_ref());
+        let members = replies.first().map_or(&[][..], |reply| &reply.members);
         let everyone = Members::all(members.len().min(MAX_MEMBERS));
-        let present: Members = statements.iter().map(|statement| statement.member).collect();
-        let cluster = testified().map(|(cluster, _)| *cluster).next();
-        if present.len() != statements.len()
-            || statements.iter().any(|statement| statement.members != members)
-            || testified().any(|(other, _)| Some(*other) != cluster)
+        let present: Members = replies.iter().map(|reply| reply.member).collect();
+        let cluster = reported().map(|(cluster, _)| *cluster).next();
+        if present.len() != replies.len()
+            || replies.iter().any(|reply| reply.members != members)
+            || reported().any(|(other, _)| Some(*other) != cluster)
         {
             return Err(RecoverError::Mixed);
         }
-        if statements.iter().any(|statement| statement.outlook == Outlook::TakesWrites) {
+        if replies.iter().any(|reply| reply.outlook == Outlook::TakesWrites) {
             return Err(RecoverError::InService);
         }
         // The absent must be too few to carry the old history on.
@@ -184,21 +184,20 @@ impl Plan {
         if present.len() < needed {
             return Err(RecoverError::TooFew { answered: present.len(), needed });
         }
-        let addresses: Vec<_> = statements.iter().map(|s| (s.member, s.address.clone())).collect();
+        let addresses: Vec<_> = replies.iter().map(|s| (s.member, s.address.clone())).collect();
         let moved = addresses.iter().filter(|(member, address)| {
-            testified().any(|(_, testimony)| testimony.seats_elsewhere(*member, address))
+            reported().any(|(_, report)| report.seats_elsewhere(*member, address))
         });
-        let salvage = consensus::plan_recovery(&testimonies(statements), &addresses, era);
-        let (absent, heard) = (everyone.except(present), Vec::from_iter(testified().map(|(_, t)| t)));
+        let recovery = consensus::plan_recovery(&reports(replies), &addresses, era);
+        let (absent, heard) = (everyone.except(present), Vec::from_iter(reported().map(|(_, t)| t)));
         let moved: Members = moved.map(|(member, _)| *member).collect();
         // Two machines that miss the ruling could vouch for a member that forgot its fence (R5), and go on with it.
-        let must_age =
-            absent.len() + moved.len() >= 2 && heard.iter().any(|testimony| testimony.may_forget_fence);
+        let must_age = absent.len() + moved.len() >= 2 && heard.iter().any(|report| report.may_forget_fence);
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
-            foreseen: salvage.forced_recovery.chain.end().term_index(),
-            search: next_search(&heard, &salvage).or(must_age.then_some(RecoverStep::Ask)),
-            salvage,
+            foreseen: recovery.forced_recovery.chain.end().term_index(),
+            search: next_search(&heard, &recovery).or(must_age.then_some(RecoverStep::Ask)),
+            recovery,
             absent,
             moved,
         })
@@ -206,22 +205,22 @@ impl Plan {
 }
 
 /// One search at a time, so that two never work on the same file.
-fn next_search(testimonies: &[&MemberReport], salvage: &RecoveryPlan) -> Option<RecoverStep> {
-    if testimonies.iter().any(|testimony| testimony.is_searching()) {
+fn next_search(reports: &[&MemberReport], recovery: &RecoveryPlan) -> Option<RecoverStep> {
+    if reports.iter().any(|report| report.is_searching()) {
         return Some(RecoverStep::Ask);
     }
     let untried =
-        salvage.partial_checkpoints.iter().filter(|&&at| !testimonies.iter().all(|t| t.has_searched_for(at)));
-    let mut manifests = untried.filter_map(|&at| testimonies.iter().find_map(|t| t.manifest(at)));
+        recovery.partial_checkpoints.iter().filter(|&&at| !reports.iter().all(|t| t.has_searched_for(at)));
+    let mut manifests = untried.filter_map(|&at| reports.iter().find_map(|t| t.manifest(at)));
     manifests.next().cloned().map(RecoverStep::Search)
 }
 
-fn testimonies(statements: &[Statement]) -> PerMember<Option<MemberReport>> {
-    let mut testimonies = PerMember::<Option<MemberReport>>::default();
-    for statement in statements {
-        testimonies[statement.member] = statement.testimony.clone().map(|(_, testimony)| testimony);
+fn reports(replies: &[RecoverReply]) -> PerMember<Option<MemberReport>> {
+    let mut reports = PerMember::<Option<MemberReport>>::default();
+    for reply in replies {
+        reports[reply.member] = reply.report.clone().map(|(_, report)| report);
     }
-    testimonies
+    reports
 }
 
 impl Replica {
@@ -230,8 +229,8 @@ impl Replica {
         &mut self,
         step: RecoverStep,
         applied: Option<EntryId>,
-    ) -> Result<Statement, RecoverError> {
-        let obeyed = match step {
+    ) -> Result<RecoverReply, RecoverError> {
+        let accepted = match step {
             RecoverStep::Ask => Some(true),
             RecoverStep::Fence { cluster, era } => {
                 if let Life::Blank(_) = self.life {
@@ -250,24 +249,24 @@ impl Replica {
                 let searching = open.consensus.search_by(context.now(), manifest);
                 open.flush(context).map(|()| searching)
             }),
-            RecoverStep::Rule(ruling) => self.with_open(|open, context| {
-                let ruled = open.consensus.rule(context.now(), ruling);
-                open.flush(context).map(|()| ruled)
+            RecoverStep::Apply(recovery) => self.with_open(|open, context| {
+                let applied_it = open.consensus.rule(context.now(), recovery);
+                open.flush(context).map(|()| applied_it)
             }),
         };
         if let Life::Failed { error, .. } = &self.life {
             return Err(RecoverError::Disk(error.clone()));
         }
-        if obeyed != Some(true) {
+        if accepted != Some(true) {
             return Err(RecoverError::NotFenced);
         }
         let config = &self.context.config;
-        Ok(Statement {
+        Ok(RecoverReply {
             member: config.me,
             members: config.names.clone(),
             address: config.address.clone(),
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
-            testimony: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
+            report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
     }
 
@@ -287,7 +286,7 @@ fn outlook(consensus: &Consensus) -> Outlook {
         _ if consensus.takes_writes() => Outlook::TakesWrites,
         _ if consensus.leader().is_some() => Outlook::Led,
         Condition::Serving => Outlook::Serving,
-        Condition::Repairing | Condition::Recovering => Outlook::Mending,
+        Condition::Repairing | Condition::Recovering => Outlook::Repairing,
         Condition::Waiting(_) => Outlook::Waiting,
         Condition::Lost(_) => Outlook::Lost,
     }

@@ -106,13 +106,13 @@ impl Open {
         let mut damage: Vec<Damage> = log.holes().iter().take(MAX_DAMAGE_LISTED).map(entries).collect();
         for held in log.checkpoints() {
             damage.extend(
-                held.lacking().map(|bad| Damage::Checkpoint { index: held.at.index.0, pieces: bad.count() }),
+                held.lacking().map(|bad| Damage::Checkpoint { index: held.at.index.0, chunks: bad.count() }),
             );
         }
         if !log.is_anchored() {
             damage.extend(self.damaged_after.map(|after| Damage::Tail { after }));
         } else if damage.is_empty() && !log.is_whole() {
-            damage.push(Damage::Checkpoint { index: 0, pieces: 0 });
+            damage.push(Damage::Checkpoint { index: 0, chunks: 0 });
         }
         damage
     }
@@ -121,12 +121,12 @@ impl Open {
 impl Context {
     pub(super) fn report_boot(&mut self, boot: &Boot) {
         self.counters.bytes_read_at_start += boot.bytes_read;
-        self.report_blemish(boot.blemishes > 0, "a copy of the metadata, or padding in the log,");
+        self.report_local_damage(boot.local_damage > 0, "a copy of the metadata, or padding in the log,");
         boot.damage.iter().for_each(|&hole| self.report(Event::Damaged(hole)));
     }
 
     /// Damage that needed no peer, and is already mended.
-    pub(super) fn report_blemish(&mut self, found: bool, what: &str) {
+    pub(super) fn report_local_damage(&mut self, found: bool, what: &str) {
         if found {
             self.counters.damage_found += 1;
             self.notice(Level::Warning, format!("{what} was damaged, and is rewritten"));
@@ -165,7 +165,7 @@ fn words(config: &Config, event: Event) -> (Level, String) {
         Event::Booted { proven: false, why } => {
             (Warning, format!("starts unproven, and will recover: {why}"))
         }
-        Event::Stood(term) => (Info, format!("stands for term {}", term.0)),
+        Event::Stood(term) => (Info, format!("campaigns for term {}", term.0)),
         Event::Voted { term, candidate } => {
             (Info, format!("votes for {} in term {}", config.name(candidate), term.0))
         }
@@ -180,11 +180,11 @@ fn words(config: &Config, event: Event) -> (Level, String) {
             (Warning, format!("only {} keep up: asking for permits", list(trio)))
         }
         Event::TrioChanged(None) => (Info, "four nodes keep up again".into()),
-        Event::Damaged(run) => {
-            (Warning, format!("{} damaged or missing", entries(run.after.index.0 + 1, run.last.index.0)))
+        Event::Damaged(range) => {
+            (Warning, format!("{} damaged or missing", entries(range.after.index.0 + 1, range.last.index.0)))
         }
-        Event::CheckpointDamaged { at, chunks: pieces } => {
-            (Warning, format!("checkpoint {} has {pieces} bad pieces", at.index.0))
+        Event::CheckpointDamaged { at, chunks } => {
+            (Warning, format!("checkpoint {} has {chunks} bad chunks", at.index.0))
         }
         Event::Repaired => (Info, "repaired: no known damage is left".into()),
         Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
@@ -214,9 +214,10 @@ fn words(config: &Config, event: Event) -> (Level, String) {
         Event::Moved { member, address } => {
             (Warning, format!("{} has moved to {address}", config.name(member)))
         }
-        Event::Ruled { kept } => {
-            (Warning, format!("an operator has ruled: the history is kept up to entry {}", kept.index.0))
-        }
+        Event::Ruled { kept } => (
+            Warning,
+            format!("a forced recovery was applied: the history is kept up to entry {}", kept.index.0),
+        ),
     }
 }
 
@@ -232,7 +233,7 @@ fn entries(first: u64, last: u64) -> String {
 fn waiting(config: &Config, silent: Members) -> String {
     // A node is never silent to itself, so all have answered, and these may yet find more.
     if silent.contains(config.me) {
-        return format!("waiting for {} to finish searching and mending", names(config, silent).join(", "));
+        return format!("waiting for {} to finish searching and repairing", names(config, silent).join(", "));
     }
     format!(
         "waiting for {}, who may hold writes that no one in reach can vouch for",

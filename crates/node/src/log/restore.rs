@@ -42,8 +42,8 @@ pub fn restore(
     let temporary = storage.temporary_name();
     storage.checkpoints().write(at, &temporary, chunks, &mut |_| {})?;
     let checkpoints = vec![Checkpoint { at, stage: Stage::Written }];
-    let record =
+    let metadata =
         Metadata { synced_to: Chain::at(at), trim: at, commit: at, checkpoints, ..Metadata::founding(&[]) };
     storage.write(Write::Cut(at.end), memory)?;
-    Ok(storage.write(Write::Save(Box::new(record)), memory)?)
+    Ok(storage.write(Write::Save(Box::new(metadata)), memory)?)
 }

@@ -28,9 +28,9 @@ const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
 /// How often the metadata and the list of files are checked.
-const SLICES_PER_ROLL_CALL: u64 = 32;
+const UNITS_PER_FILE_CHECK: u64 = 32;
 /// The first pass takes few jobs, however long the log, so that it ends soon even where each is slow to start.
-const SLICES_PER_JOB: u64 = 32;
+const UNITS_PER_JOB: u64 = 32;
 const JOBS_PER_LOG: u64 = 16;
 
 /// Within its bounds, a pause is this part of the time for which the disk has been calm.
@@ -48,7 +48,7 @@ pub struct Scrubber {
     began_at: Time,
     passes: u64,
     /// Read so far in this pass.
-    slices: u64,
+    units: u64,
     /// When the disk was opened, or damage was last found.
     calm_since: Time,
 }
@@ -67,17 +67,17 @@ enum Place {
 pub struct Scrubbed {
     next: Place,
     bytes: u64,
-    doubt: Option<Doubt>,
+    suspicion: Option<Suspicion>,
 }
 
 /// What looked wrong to a job. It may only have raced with a write, so the node's own thread looks again.
-enum Doubt {
+enum Suspicion {
     Log(Range<Offset>),
     ChunkSet(EntryId, Vec<u32>),
     Fill(Range<Offset>),
 }
 
-pub type Slice = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
+pub type ScrubJob = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
     /// The boot has just checked the log from `checked_from` on.
@@ -87,7 +87,7 @@ impl Scrubber {
             due_at: now,
             began_at: now,
             passes: 0,
-            slices: 0,
+            units: 0,
             calm_since: now,
         }
     }
@@ -97,7 +97,7 @@ impl Scrubber {
     }
 
     fn end_pass(&mut self, now: Time) {
-        (self.place, self.slices) = (Place::Log(Offset::MAX), 0);
+        (self.place, self.units) = (Place::Log(Offset::MAX), 0);
         (self.passes, self.due_at) = (self.passes + 1, self.after(REST, now));
     }
 
@@ -137,9 +137,9 @@ impl Open {
         };
         while context.now() < until
             && (until == Time::MAX || pace.allows(context.config.io_unit_bytes))
-            && let Some(slice) = self.next_slice(context, 1)
+            && let Some(job) = self.next_job(context, 1)
         {
-            let scrubbed = slice(pace);
+            let scrubbed = job(pace);
             context.counters.bytes_read_at_start += scrubbed.bytes;
             self.on_scrubbed(context, scrubbed)?;
         }
@@ -147,7 +147,7 @@ impl Open {
     }
 
     /// The next slices to read, if it is time for them.
-    pub(super) fn slice_to_scrub(&mut self, context: &mut Context) -> Option<Slice> {
+    pub(super) fn scrub_job_due(&mut self, context: &mut Context) -> Option<ScrubJob> {
         let (scrubber, now) = (&mut self.scrubber, context.now());
         if scrubber.due_at <= now && !context.loaded && now < scrubber.calm_since + WAIT_FOR_STATE {
             scrubber.due_at = now + context.config.heartbeat_interval;
@@ -157,33 +157,33 @@ impl Open {
             scrubber.due_at = now + context.config.election_timeout;
         }
         let held = self.consensus.log().holdings().bytes() / context.config.io_unit_bytes;
-        let slices =
-            if self.scrubber.has_seen_everything() { 1 } else { SLICES_PER_JOB.max(held / JOBS_PER_LOG) };
-        let slice = (self.scrubber.due_at <= now).then(|| self.next_slice(context, slices))??;
+        let units =
+            if self.scrubber.has_seen_everything() { 1 } else { UNITS_PER_JOB.max(held / JOBS_PER_LOG) };
+        let job = (self.scrubber.due_at <= now).then(|| self.next_job(context, units))??;
         (self.scrubber.due_at, self.scrubber.began_at) = (Time::MAX, now);
-        Some(slice)
+        Some(job)
     }
 
     /// Returns `None`, having set when to look again, if there is nothing to read now.
-    fn next_slice(&mut self, context: &mut Context, slices: u64) -> Option<Slice> {
+    fn next_job(&mut self, context: &mut Context, units: u64) -> Option<ScrubJob> {
         let (log, size) = (self.consensus.log(), context.config.io_unit_bytes);
         loop {
             self.scrubber.place = match self.scrubber.place.clone() {
                 Place::Log(before) => {
-                    let runs = log.holdings().ranges();
-                    match runs.iter().rfind(|run| run.after.end < before) {
-                        Some(run) => {
-                            let end = run.last.end.min(before);
-                            let start = end.saturating_sub(slices * size).max(runs[0].after.end);
-                            return Some(self.log_slice(start..end, size));
+                    let ranges = log.holdings().ranges();
+                    match ranges.iter().rfind(|range| range.after.end < before) {
+                        Some(range) => {
+                            let end = range.last.end.min(before);
+                            let start = end.saturating_sub(units * size).max(ranges[0].after.end);
+                            return Some(self.log_job(start..end, size));
                         }
                         None => Place::Checkpoint(Offset::MAX, 0),
                     }
                 }
-                Place::Checkpoint(upto, piece) => {
+                Place::Checkpoint(upto, chunk) => {
                     match log.checkpoints().iter().rfind(|held| held.is_whole() && held.at.end <= upto) {
                         Some(held) if held.at.end == upto => {
-                            return Some(self.checkpoint_slice(held.at, piece, slices * size));
+                            return Some(self.checkpoint_job(held.at, chunk, units * size));
                         }
                         Some(held) => Place::Checkpoint(held.at.end, 0),
                         None => Place::Fill(0..self.storage.unwritten().end),
@@ -198,7 +198,7 @@ impl Open {
                     let unwritten = self.storage.unwritten();
                     let (start, end) = (rest.start.max(unwritten.start), rest.end.min(unwritten.end));
                     if start < end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
-                        return Some(self.fill_slice(start..end, slices, size));
+                        return Some(self.fill_job(start..end, units, size));
                     }
                     self.scrubber.end_pass(context.now());
                     context.counters.scrub_passes += 1;
@@ -208,21 +208,21 @@ impl Open {
         }
     }
 
-    fn log_slice(&self, span: Range<Offset>, size: u64) -> Slice {
+    fn log_job(&self, span: Range<Offset>, size: u64) -> ScrubJob {
         let reader = self.reader();
         Box::new(move |pace| {
-            let (mut before, mut doubt) = (span.end, None);
-            while span.start < before && doubt.is_none() {
-                let slice = before.saturating_sub(size).max(span.start)..before;
-                before = slice.start;
-                pace.spend(slice.end - slice.start);
-                doubt = (!reader.is_sound(slice.clone())).then_some(Doubt::Log(slice));
+            let (mut before, mut suspicion) = (span.end, None);
+            while span.start < before && suspicion.is_none() {
+                let unit = before.saturating_sub(size).max(span.start)..before;
+                before = unit.start;
+                pace.spend(unit.end - unit.start);
+                suspicion = (!reader.is_sound(unit.clone())).then_some(Suspicion::Log(unit));
             }
-            Scrubbed { next: Place::Log(before), bytes: span.end - before, doubt }
+            Scrubbed { next: Place::Log(before), bytes: span.end - before, suspicion }
         })
     }
 
-    fn checkpoint_slice(&self, at: EntryId, first: u32, size: u64) -> Slice {
+    fn checkpoint_job(&self, at: EntryId, first: u32, size: u64) -> ScrubJob {
         let checkpoints = self.storage.checkpoints().clone();
         Box::new(move |pace| {
             let mut bytes = 0;
@@ -230,32 +230,32 @@ impl Open {
                 bytes += chunk;
                 pace.spend(chunk);
             });
-            let pieces =
+            let chunks =
                 if bad.contains(0) { vec![0] } else { bad.ranges().iter().cloned().flatten().collect() };
-            let next = next.map_or(Place::Checkpoint(at.end.saturating_sub(1), 0), |piece| {
-                Place::Checkpoint(at.end, piece)
+            let next = next.map_or(Place::Checkpoint(at.end.saturating_sub(1), 0), |chunk| {
+                Place::Checkpoint(at.end, chunk)
             });
-            Scrubbed { next, bytes, doubt: Some(Doubt::ChunkSet(at, pieces)) }
+            Scrubbed { next, bytes, suspicion: Some(Suspicion::ChunkSet(at, chunks)) }
         })
     }
 
-    fn fill_slice(&self, rest: Range<Offset>, slices: u64, size: u64) -> Slice {
-        let (reader, end) = (self.reader(), rest.end.min(rest.start + slices * size));
+    fn fill_job(&self, rest: Range<Offset>, units: u64, size: u64) -> ScrubJob {
+        let (reader, end) = (self.reader(), rest.end.min(rest.start + units * size));
         Box::new(move |pace| {
-            let (mut from, mut doubt) = (rest.start, None);
-            while from < end && doubt.is_none() {
-                let slice = from..end.min(from + size);
-                from = slice.end;
-                pace.spend(slice.end - slice.start);
-                doubt = (!reader.is_fill(slice.clone())).then_some(Doubt::Fill(slice));
+            let (mut from, mut suspicion) = (rest.start, None);
+            while from < end && suspicion.is_none() {
+                let unit = from..end.min(from + size);
+                from = unit.end;
+                pace.spend(unit.end - unit.start);
+                suspicion = (!reader.is_fill(unit.clone())).then_some(Suspicion::Fill(unit));
             }
-            Scrubbed { next: Place::Fill(from..rest.end), bytes: from - rest.start, doubt }
+            Scrubbed { next: Place::Fill(from..rest.end), bytes: from - rest.start, suspicion }
         })
     }
 
     /// The metadata, and that every segment is there at its size: too cheap to leave for once in a pass.
-    fn call_the_roll(&mut self, context: &mut Context) -> Result<(), Failure> {
-        context.report_blemish(self.storage.mend_metadata()?, "a copy of the metadata");
+    fn check_files(&mut self, context: &mut Context) -> Result<(), Failure> {
+        context.report_local_damage(self.storage.repair_metadata()?, "a copy of the metadata");
         self.storage.absent_parts()?.into_iter().try_for_each(|span| self.examine_log(context, span))
     }
 
@@ -269,20 +269,20 @@ impl Open {
         scrubber.place = scrubbed.next;
         context.counters.bytes_scrubbed += scrubbed.bytes;
         self.flush(context)?;
-        if self.scrubber.slices.is_multiple_of(SLICES_PER_ROLL_CALL) {
-            self.call_the_roll(context)?;
+        if self.scrubber.units.is_multiple_of(UNITS_PER_FILE_CHECK) {
+            self.check_files(context)?;
         }
-        self.scrubber.slices += 1;
-        match scrubbed.doubt {
+        self.scrubber.units += 1;
+        match scrubbed.suspicion {
             None => {}
-            Some(Doubt::Log(span)) => self.examine_log(context, span)?,
-            Some(Doubt::ChunkSet(at, pieces)) => {
-                pieces
+            Some(Suspicion::Log(span)) => self.examine_log(context, span)?,
+            Some(Suspicion::ChunkSet(at, chunks)) => {
+                chunks
                     .into_iter()
-                    .try_for_each(|piece| self.examine(context, Suspect::Checkpoint { at, piece }))?;
+                    .try_for_each(|chunk| self.examine(context, Suspect::Checkpoint { at, chunk }))?;
             }
-            Some(Doubt::Fill(span)) => {
-                context.report_blemish(self.storage.mend_fill(span)?, "unwritten space")
+            Some(Suspicion::Fill(span)) => {
+                context.report_local_damage(self.storage.repair_fill(span)?, "unwritten space")
             }
         }
         Ok(())
@@ -292,10 +292,10 @@ impl Open {
     pub(super) fn examine(&mut self, context: &mut Context, suspect: Suspect) -> Result<(), Failure> {
         match suspect {
             Suspect::Log(offset) => self.examine_log(context, offset..offset + 1),
-            Suspect::Checkpoint { at, piece } => {
-                if self.storage.checkpoints().is_bad(at, piece) {
+            Suspect::Checkpoint { at, chunk } => {
+                if self.storage.checkpoints().is_bad(at, chunk) {
                     self.scrubber.on_damage(context.now());
-                    self.consensus.handle_bad_chunk(context.now(), at, piece);
+                    self.consensus.handle_bad_chunk(context.now(), at, chunk);
                 }
                 self.flush(context)
             }
@@ -323,10 +323,10 @@ impl Open {
 
     fn report_damage_in(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {
         let log = self.consensus.log();
-        let (mut holes, mended_padding) = self.storage.examine(log.holdings(), span.clone())?;
-        holes.extend(self.storage.examine_leftovers(log.unchained(), span));
-        context.report_blemish(mended_padding, "padding in the log");
-        if mended_padding || !holes.is_empty() {
+        let (mut holes, repaired_padding) = self.storage.examine(log.holdings(), span.clone())?;
+        holes.extend(self.storage.examine_unchained(log.unchained(), span));
+        context.report_local_damage(repaired_padding, "padding in the log");
+        if repaired_padding || !holes.is_empty() {
             self.scrubber.on_damage(context.now());
         }
         holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));

@@ -5,7 +5,7 @@ use super::{Forbidden, RECOVER, ask};
 use crate::dial::Dialer;
 use crate::settings::Url;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_node::{Plan, RecoverError, RecoverStep, Statement, Status};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, Status};
 use futures_util::future::join_all;
 use std::time::{Duration, SystemTime};
 
@@ -32,8 +32,8 @@ impl Inquiry {
         loop {
             match Inquiry::look_twice(dialer.clone(), endpoints).await {
                 // A node that has just started, or just joined, takes a moment to find out whom it must wait for.
-                Err(error) if error.downcast_ref() == Some(&RecoverError::Mending) && retry.again().await => {
-                }
+                Err(error)
+                    if error.downcast_ref() == Some(&RecoverError::Repairing) && retry.again().await => {}
                 result => return result,
             }
         }
@@ -76,21 +76,21 @@ impl Inquiry {
             self.plan = self.plan.revise(&statements, true)?;
             let Some(step) = self.plan.next_step() else { return Ok(true) };
             if !retry.again().await {
-                let end = self.plan.salvage.forced_recovery.chain.end();
+                let end = self.plan.recovery.forced_recovery.chain.end();
                 self.plan = self.plan.revise(&statements, false)?;
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(
                     is_ready,
                     "the members are still reading their checkpoints, or waiting out --fsync-window, and need a longer --timeout"
                 );
-                return Ok(self.plan.salvage.forced_recovery.chain.end() == end);
+                return Ok(self.plan.recovery.forced_recovery.chain.end() == end);
             }
             statements = self.tell_all(&step, timeout).await?;
         }
     }
 
-    pub async fn rule(&self, timeout: Duration) -> Result<()> {
-        self.tell_all(&self.plan.rule(), timeout).await.map(drop)
+    pub async fn apply(&self, timeout: Duration) -> Result<()> {
+        self.tell_all(&self.plan.apply(), timeout).await.map(drop)
     }
 
     /// Returns the leader's status.
@@ -98,13 +98,18 @@ impl Inquiry {
         wait_for_writes(&self.dialer, &self.present, timeout).await
     }
 
-    async fn tell_all(&self, step: &RecoverStep, timeout: Duration) -> Result<Vec<Statement>> {
+    async fn tell_all(&self, step: &RecoverStep, timeout: Duration) -> Result<Vec<RecoverReply>> {
         let told = self.present.iter().map(|url| take_step(&self.dialer, url, step, timeout));
         join_all(told).await.into_iter().collect()
     }
 }
 
-async fn take_step(dialer: &Dialer, url: &Url, step: &RecoverStep, timeout: Duration) -> Result<Statement> {
-    let answer: Result<Statement, RecoverError> = ask(dialer, url, RECOVER, step, timeout).await?;
+async fn take_step(
+    dialer: &Dialer,
+    url: &Url,
+    step: &RecoverStep,
+    timeout: Duration,
+) -> Result<RecoverReply> {
+    let answer: Result<RecoverReply, RecoverError> = ask(dialer, url, RECOVER, step, timeout).await?;
     answer.with_context(|| format!("{url} cannot take part"))
 }

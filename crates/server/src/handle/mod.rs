@@ -9,7 +9,7 @@ pub(crate) mod mailbox;
 use crate::settings::{Roster, Url};
 use caulk_node::kv::{WatchRequest, WatchResponse};
 use caulk_node::{
-    Done, Error, Founding, FoundingError, RecoverError, RecoverStep, Reply, Request, State, Statement,
+    Done, Error, Founding, FoundingError, RecoverError, RecoverReply, RecoverStep, Reply, Request, State,
     Status, StreamId,
 };
 use mailbox::Mailbox;
@@ -93,7 +93,7 @@ pub(crate) enum Input {
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
     Founding(Founding, oneshot::Sender<Result<(), FoundingError>>),
-    Recover(RecoverStep, oneshot::Sender<Result<Statement, RecoverError>>),
+    Recover(RecoverStep, oneshot::Sender<Result<RecoverReply, RecoverError>>),
     Done(Done),
     TransferLeadership,
     Stop,
@@ -198,7 +198,7 @@ impl Handle {
         answer.await.unwrap_or(Err(FoundingError::NotReserved))
     }
 
-    pub(crate) async fn recover(&self, step: RecoverStep) -> Result<Statement, RecoverError> {
+    pub(crate) async fn recover(&self, step: RecoverStep) -> Result<RecoverReply, RecoverError> {
         let (reply_to, answer) = oneshot::channel();
         self.0.inbox.post(Input::Recover(step, reply_to));
         answer.await.unwrap_or(Err(RecoverError::NotFenced))

@@ -45,7 +45,7 @@ impl Oracle {
 
     pub(super) fn has_saved_open_end(&self, member: Member) -> bool {
         platter::metadata(self.host(member))
-            .saved_head
+            .saved_bound
             .is_some_and(|head| head.term == AckBound::OPEN_ENDED.term)
     }
 

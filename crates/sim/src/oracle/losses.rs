@@ -321,8 +321,9 @@ impl Oracle {
             let holds_more = || self.survey(member).iter().any(|held| held.identity.term_index() >= rank);
             // Its memo, or an earlier start, saw the entry before the disk took it back, and it has saved that.
             // A saved head is no excuse alone: the node must really have written so far.
-            let saved_head = || platter::metadata(self.host(member)).saved_head;
-            let remembers = || known.taken_back >= rank && saved_head() >= Some(AckBound::of(entry.identity));
+            let saved_bound = || platter::metadata(self.host(member)).saved_bound;
+            let remembers =
+                || known.taken_back >= rank && saved_bound() >= Some(AckBound::of(entry.identity));
             known.end_hidden
                 || known.end_blurred.is_some()
                 || known.reached.max(known.torn_unseen) >= rank

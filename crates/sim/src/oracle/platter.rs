@@ -61,7 +61,7 @@ pub fn inspect(host: &Host) -> Inspection {
 
 /// `None` if no copy of the metadata can be read.
 pub fn mark(host: &Host) -> Option<EntryId> {
-    metadata(host).mark
+    metadata(host).synced_to
 }
 
 pub fn metadata(host: &Host) -> Inspection {

@@ -9,8 +9,8 @@ use caulk_storage::Content;
 
 impl Oracle {
     /// For the first ruling, while the disks still hold the old history.
-    pub fn judge_plan(&mut self, Plan { salvage, absent, .. }: &Plan) -> Check {
-        let (kept, top) = (salvage.forced_recovery.chain.end(), self.ledger.top());
+    pub fn judge_plan(&mut self, Plan { recovery, absent, .. }: &Plan) -> Check {
+        let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
         let fork = self.ledger.fork(kept)?;
         let present = self.setup.everyone().except(*absent);
         let marks = present.iter().filter_map(|member| platter::mark(self.host(member)));
@@ -18,8 +18,8 @@ impl Oracle {
             marks.max_by_key(EntryId::term_index).filter(|&mark| self.ledger.is_committed(mark));
         if let Some(fork) = fork.filter(|_| !self.shows_a_commit_above(present, kept))
             && !self.has_a_checkpoint_from(present, fork)
-            && salvage.supplanted.is_none()
-            && salvage.rival.is_some_and(|(first, _)| first <= fork)
+            && recovery.supplanted.is_none()
+            && recovery.rival.is_some_and(|(first, _)| first <= fork)
         {
             self.tally.add("rulings that kept the wrong one of two branches, and said that they might", 1);
             return Ok(());
@@ -34,7 +34,7 @@ impl Oracle {
             self.tally.add("rulings that kept every commit", 1);
             return Ok(());
         }
-        let warned = salvage.discarded_to.is_some() || !salvage.open_ended.is_empty() || !absent.is_empty();
+        let warned = recovery.discarded_to.is_some() || !recovery.open_ended.is_empty() || !absent.is_empty();
         require!(warned || self.forgiven.is_some(), "a ruling gives up {first_lost:?} and does not say so");
         if self.forgiven.is_some_and(|(from, _)| from <= first_lost) {
             return Ok(());

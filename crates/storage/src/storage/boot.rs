@@ -32,7 +32,7 @@ pub struct Boot {
     /// Entries that the metadata listed, and that are not intact.
     pub damage: Vec<EntryRange>,
     /// Copies of the metadata and stretches of padding that were bad, and need no peer to mend.
-    pub blemishes: usize,
+    pub local_damage: usize,
     pub bytes_read: u64,
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
@@ -52,7 +52,7 @@ impl Storage {
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
         let memo = StoredMemo::load(memory, &settings.member);
         let (cluster, copies) = identify(&files, copies, &settings.member)?;
-        let mut lists = copies.iter().map(|copy| &copy.metadata.members);
+        let mut lists = copies.iter().map(|copy| &copy.stored.members);
         if let Some(members) = lists.find(|&members| !members.is_empty() && *members != settings.members) {
             return Err(OpenError::OtherMembers { members: members.clone() });
         }
@@ -77,24 +77,24 @@ impl Storage {
     ) -> Result<Boot, Failure> {
         let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         let newest = newest(&copies);
-        let last_run = newest.map(|copy| copy.metadata.run);
+        let last_run_id = newest.map(|copy| copy.stored.run_id);
         let moved = has_moved(files, &copies, memory);
         let copied = newest.is_some_and(|copy| copy.copied);
         let memo = memo.map(|memo| memo.unless_superseded(&copies, newest));
-        let left_head = memo.as_ref().and_then(|memo| memo.kept.head);
+        let memo_bound = memo.as_ref().and_then(|memo| memo.kept.head);
         // A copy has its original's run id.
-        let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run));
+        let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run_id));
         let memo = memo.filter(|memo| !memo.revoked);
-        let remembered = memo.map_or(MemoMatch::Nothing, |memo| memo.about(last_run));
-        let record = newest.map(|copy| &copy.metadata.record);
+        let remembered = memo.map_or(MemoMatch::Nothing, |memo| memo.about(last_run_id));
+        let metadata = newest.map(|copy| &copy.stored.metadata);
 
         let mut storage = Storage::new(segments.clone(), memory, settings, seed, files, &copies, moved);
-        storage.memo_file.previous_run =
-            last_run.filter(|_| !matches!(remembered, MemoMatch::AnotherDisk(_)));
+        storage.memo_file.previous_run_id =
+            last_run_id.filter(|_| !matches!(remembered, MemoMatch::AnotherDisk(_)));
         // A copy that is left alone may be the one that rested through the last elections.
         let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
-            || record.is_some_and(|record| record.term_may_be_old);
-        let scan = storage.scan_log(&segments, files, record, term_may_be_old)?;
+            || metadata.is_some_and(|metadata| metadata.term_may_be_old);
+        let scan = storage.scan_log(&segments, files, metadata, term_may_be_old)?;
 
         // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
         // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
@@ -102,10 +102,13 @@ impl Storage {
         if trusts_gaps {
             storage.empty_old_spares(files)?;
         }
-        let head = if trusts_gaps { scan.tail.head } else { scan.tail.head.max(scan.corrupt) };
+        let acked_at_most =
+            if trusts_gaps { scan.tail.acked_at_most } else { scan.tail.acked_at_most.max(scan.corrupt) };
         // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
-        let head = left_head.filter(|_| is_same_disk && !moved).map_or(head, |left| head.min(left));
-        let listed = record.map_or(&[][..], |record| &record.checkpoints);
+        let acked_at_most = memo_bound
+            .filter(|_| is_same_disk && !moved)
+            .map_or(acked_at_most, |left| acked_at_most.min(left));
+        let listed = metadata.map_or(&[][..], |metadata| &metadata.checkpoints);
         let (checkpoints, unnamed) = storage.find_checkpoints(files, listed);
         let is_second_look = storage.settings.effort == Effort::SecondLook;
         let found = Found {
@@ -115,22 +118,22 @@ impl Storage {
             term_may_be_old,
             holdings: scan.holdings,
             unchained: scan.unchained,
-            head,
+            head: acked_at_most,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,
             checkpoints,
             unnamed,
             // A disk that comes from another machine is not older than what was left here.
-            other_disks_head: left_head.filter(|_| copied || !is_same_disk && !moved),
-            record: record.cloned(),
+            other_disks_head: memo_bound.filter(|_| copied || !is_same_disk && !moved),
+            record: metadata.cloned(),
         };
-        let (damage, blemishes) = (scan.findings.holes, bad_copies + scan.findings.smudges.len());
+        let (damage, local_damage) = (scan.findings.holes, bad_copies + scan.findings.bad_padding.len());
         Ok(Boot {
             storage,
             found,
             remembered,
             damage,
-            blemishes,
+            local_damage,
             bytes_read: segments.bytes_read(),
             checked_from: scan.checked_from,
         })
@@ -147,32 +150,32 @@ impl Storage {
         moved: bool,
     ) -> Storage {
         let (disk, cluster, mut rng) = (segments.disk.clone(), segments.cluster, Rng::new(seed));
-        let (run, member) = (rng.draw(), settings.member.clone());
-        let metadata = MetadataFile {
+        let (run_id, member) = (rng.draw(), settings.member.clone());
+        let stored = MetadataFile {
             cluster,
             member: member.clone(),
             members: settings.members.clone(),
-            sequence: newest(copies).map_or(0, |copy| copy.metadata.sequence),
-            run,
+            sequence: newest(copies).map_or(0, |copy| copy.stored.sequence),
+            run_id,
             machine: memory.machine(),
             origin: Default::default(),
-            record: Metadata::founding(&[]),
+            metadata: Metadata::founding(&[]),
         };
         let names = files.iter().map(|(name, _)| name.clone());
         Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
-            metadata: metadata::Writer::new(metadata, copies, moved, settings.may_lie),
+            metadata: metadata::Writer::new(stored, copies, moved, settings.may_lie),
             checkpoints: Checkpoints::new(disk, cluster),
             memo_file: StoredMemo {
                 cluster,
                 member,
-                run,
-                previous_run: None,
+                run_id,
+                previous_run_id: None,
                 written: Default::default(),
                 kept: Default::default(),
                 revoked: false,
             },
-            condemned: names.filter(|name| name.starts_with(TEMPORARY)).collect(),
+            retired: names.filter(|name| name.starts_with(TEMPORARY)).collect(),
             bytes_set_aside: 0,
             deletable_to: 0,
             settings,
@@ -192,24 +195,24 @@ impl Storage {
         &mut self,
         segments: &Segments,
         files: &[(String, u64)],
-        record: Option<&Metadata>,
+        metadata: Option<&Metadata>,
         term_may_be_old: bool,
     ) -> Result<Scan, Failure> {
         self.log.replay_journal()?;
         self.restore_lengths(files)?;
-        let slice = self.settings.io_unit_bytes;
-        let quick = Depth { newest_bytes: 8 * slice, fill_bytes: slice };
+        let io_unit = self.settings.io_unit_bytes;
+        let quick = Depth { newest_bytes: 8 * io_unit, fill_bytes: io_unit };
         let depth = match self.settings.effort {
             // With no mark the tail begins after the last entry found, and what it shows is saved for good.
-            Effort::Quick if record.is_some() => quick,
+            Effort::Quick if metadata.is_some() => quick,
             Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };
-        let term = record.filter(|_| !term_may_be_old).map(|record| record.hard_state.term);
-        let scan = scan::scan(segments, record, term, files, depth);
+        let term = metadata.filter(|_| !term_may_be_old).map(|metadata| metadata.hard_state.term);
+        let scan = scan::scan(segments, metadata, term, files, depth);
         self.log.found_written_to(scan.written_to);
         let mut unlisted = scan.unlisted.iter().chain(scan.unchained.ranges());
-        unlisted.try_for_each(|run| self.log.distrust(run.span()))?;
+        unlisted.try_for_each(|range| self.log.distrust(range.span()))?;
         self.restore_padding(&scan.findings)?;
         self.log.sync()?;
         Ok(scan)
@@ -265,23 +268,23 @@ impl Storage {
         if lacking.contains(0) {
             bad = self.checkpoints.verify(known.at, 0, u64::MAX, &mut |_| {}).0;
         } else {
-            let doubted = lacking.ranges().iter().cloned().flatten();
-            doubted
-                .filter(|&piece| self.checkpoints.is_bad(known.at, piece))
-                .for_each(|piece| bad.insert(piece));
+            let lacked = lacking.ranges().iter().cloned().flatten();
+            lacked
+                .filter(|&number| self.checkpoints.is_bad(known.at, number))
+                .for_each(|number| bad.insert(number));
         }
         Checkpoint { at: known.at, stage: if bad.is_empty() { Stage::Written } else { Stage::Lacking(bad) } }
     }
 }
 
 fn newest(copies: &[Copy]) -> Option<&Copy> {
-    copies.iter().max_by_key(|copy| copy.metadata.sequence)
+    copies.iter().max_by_key(|copy| copy.stored.sequence)
 }
 
 /// Metadata that cannot be read may name another machine, and a power loss could bring it back readable.
 fn has_moved(files: &[(String, u64)], copies: &[Copy], memory: &dyn Memory) -> bool {
     match newest(copies) {
-        Some(copy) => copy.metadata.machine != memory.machine(),
+        Some(copy) => copy.stored.machine != memory.machine(),
         None => (0..COPIES).any(|copy| scan::file_length(files, &metadata::name(copy)).is_some()),
     }
 }
@@ -294,19 +297,19 @@ pub(crate) fn identify(
     member: &str,
 ) -> Result<(Option<ClusterId>, Vec<Copy>), OpenError> {
     let (mut own, others): (Vec<Copy>, Vec<Copy>) =
-        copies.into_iter().partition(|c| [member, crate::ANY_MEMBER].contains(&c.metadata.member.as_str()));
+        copies.into_iter().partition(|c| [member, crate::ANY_MEMBER].contains(&c.stored.member.as_str()));
     if let [first, second, ..] = &others[..]
-        && first.metadata.member == second.metadata.member
+        && first.stored.member == second.stored.member
     {
-        return Err(OpenError::OtherMember { owner: first.metadata.member.clone() });
+        return Err(OpenError::OtherMember { owner: first.stored.member.clone() });
     }
     let in_names =
         files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|(_, cluster)| cluster);
     let mut votes = BTreeMap::<ClusterId, usize>::new();
-    for cluster in in_names.chain(own.iter().map(|copy| copy.metadata.cluster)) {
+    for cluster in in_names.chain(own.iter().map(|copy| copy.stored.cluster)) {
         *votes.entry(cluster).or_default() += 1;
     }
     let cluster = votes.into_iter().max_by_key(|&(_, votes)| votes).map(|(cluster, _)| cluster);
-    own.retain(|copy| Some(copy.metadata.cluster) == cluster);
+    own.retain(|copy| Some(copy.stored.cluster) == cluster);
     Ok((cluster, own))
 }

@@ -18,22 +18,22 @@ impl Storage {
         let findings = self.check(holdings.ranges(), span);
         self.restore_padding(&findings)?;
         self.log.sync()?;
-        Ok((findings.holes, !findings.smudges.is_empty()))
+        Ok((findings.holes, !findings.bad_padding.is_empty()))
     }
 
     /// As `examine`, but what lies in a leftover's padding is another entry, and stays.
-    pub fn examine_leftovers(&self, unchained: &Unchained, span: Range<Offset>) -> Vec<EntryRange> {
+    pub fn examine_unchained(&self, unchained: &Unchained, span: Range<Offset>) -> Vec<EntryRange> {
         self.check(unchained.ranges(), span).holes
     }
 
-    pub(super) fn check(&self, runs: &[EntryRange], span: Range<Offset>) -> Findings {
+    pub(super) fn check(&self, ranges: &[EntryRange], span: Range<Offset>) -> Findings {
         let mut findings = Findings::default();
-        runs.iter().for_each(|run| scan::check(&self.log.segments, run, span.clone(), &mut findings));
+        ranges.iter().for_each(|range| scan::check(&self.log.segments, range, span.clone(), &mut findings));
         findings
     }
 
     pub(super) fn restore_padding(&mut self, findings: &Findings) -> Result<(), Failure> {
-        findings.smudges.iter().try_for_each(|smudge| self.log.restore_padding(smudge.padding.clone()))
+        findings.bad_padding.iter().try_for_each(|bad| self.log.restore_padding(bad.padding.clone()))
     }
 
     /// The block that a write which begins or ends at `edge` would share, if that cannot be read. No write may
@@ -43,11 +43,11 @@ impl Storage {
     }
 
     /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.
-    pub fn mend_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
+    pub fn repair_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
         self.log.relist()?;
-        let mended = self.log.restore_fill(span)?;
+        let repaired = self.log.restore_fill(span)?;
         self.log.sync()?;
-        Ok(mended)
+        Ok(repaired)
     }
 
     /// The parts of the segments whose files have gone, or shrunk, under the running node.
@@ -60,7 +60,7 @@ impl Storage {
     }
 
     /// Rewrites the bad copies of the metadata. Returns whether there were any.
-    pub fn mend_metadata(&mut self) -> Result<bool, Failure> {
+    pub fn repair_metadata(&mut self) -> Result<bool, Failure> {
         Ok(self.metadata.scrub(&*self.log.segments.disk)? > 0)
     }
 }

@@ -47,7 +47,7 @@ pub struct Storage {
     memo_file: StoredMemo,
     deletable_to: Offset,
     /// Files that are out of use, for someone with time to remove.
-    condemned: Vec<String>,
+    retired: Vec<String>,
     bytes_set_aside: u64,
 }
 
@@ -57,8 +57,8 @@ impl Storage {
     }
 
     /// By what was last left in the machine's memory. Nothing past it has been acknowledged.
-    pub fn remembered_head(&self) -> Option<AckBound> {
-        self.memo_file.head()
+    pub fn remembered_bound(&self) -> Option<AckBound> {
+        self.memo_file.acked_at_most()
     }
 
     pub fn bytes_set_aside(&self) -> u64 {
@@ -94,10 +94,10 @@ impl Storage {
 
     /// Returns the work of removing the files that are out of use, if there are any.
     pub fn take_removals(&mut self) -> Option<impl FnOnce() + Send + use<>> {
-        if self.condemned.is_empty() {
+        if self.retired.is_empty() {
             return None;
         }
-        let (disk, names) = (self.log.segments.disk.clone(), std::mem::take(&mut self.condemned));
+        let (disk, names) = (self.log.segments.disk.clone(), std::mem::take(&mut self.retired));
         // Whatever cannot be removed now is tried again after the next boot.
         Some(move || names.iter().for_each(|name| _ = disk.remove(name)))
     }
@@ -119,7 +119,7 @@ impl Storage {
         if self.log.still_wants(&spare) {
             return self.log.install(spare);
         }
-        self.condemned.push(spare.name);
+        self.retired.push(spare.name);
         Ok(())
     }
 
@@ -137,17 +137,17 @@ impl Storage {
         let disk = self.log.segments.disk.clone();
         match write {
             Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
-            Write::SetAside(strays) if strays.is_empty() => {}
-            Write::SetAside(strays) => {
+            Write::SetAside(discarded) if discarded.is_empty() => {}
+            Write::SetAside(discarded) => {
                 self.log.sync()?;
                 // Nobody is owed them, so a disk too full to keep them is no reason to stop.
-                match aside::set_aside(&self.log.segments, &strays, 8 * self.settings.io_unit_bytes) {
+                match aside::set_aside(&self.log.segments, &discarded, 8 * self.settings.io_unit_bytes) {
                     Ok(kept) => self.bytes_set_aside += kept,
                     Err(Failure::Write(_)) => {}
                     Err(failure @ Failure::Sync(_)) => return Err(failure),
                 }
             }
-            Write::Claim(runs) => self.restore_padding(&self.check(&runs, 0..Offset::MAX))?,
+            Write::Claim(ranges) => self.restore_padding(&self.check(&ranges, 0..Offset::MAX))?,
             Write::GiveUp(block) => self.log.give_up(block)?,
             Write::Cut(end) => {
                 self.deletable_to = self.deletable_to.min(end);
@@ -158,19 +158,20 @@ impl Storage {
                 self.memo_file.kept = *kept;
                 self.remember(memory)?;
             }
-            Write::Save(record) => {
+            Write::Save(metadata) => {
                 self.log.sync()?;
-                let head = record.head.filter(|_| record.refilling != AckBound::default());
-                self.log.unacknowledged_from = head.map_or(Offset::MAX, |head| head.end);
-                self.metadata.save(&*disk, *record)?;
-                if self.memo_file.previous_run.take().is_some() {
+                let acked_at_most = metadata.head.filter(|_| metadata.refilling != AckBound::default());
+                self.log.unacknowledged_from =
+                    acked_at_most.map_or(Offset::MAX, |acked_at_most| acked_at_most.end);
+                self.metadata.save(&*disk, *metadata)?;
+                if self.memo_file.previous_run_id.take().is_some() {
                     self.remember(memory)?;
                 }
                 self.delete_log()?;
             }
-            Write::Mark { record, refresh } => {
+            Write::Mark { record: metadata, refresh } => {
                 self.log.sync()?;
-                self.metadata.mark(&*disk, *record, refresh)?;
+                self.metadata.save_lazily(&*disk, *metadata, refresh)?;
                 self.delete_log()?;
             }
             Write::DeleteLog(end) => self.deletable_to = end,
@@ -186,8 +187,8 @@ impl Storage {
 
     /// Only a boot looks for checkpoints that consensus has forgotten, so one that is stuck fails the disk.
     fn delete_checkpoint(&mut self, name: &str) -> Result<(), Failure> {
-        match self.log.condemn(name) {
-            Some(condemned) => self.condemned.push(condemned),
+        match self.log.retire(name) {
+            Some(retired) => self.retired.push(retired),
             None => match self.log.segments.disk.remove(name) {
                 Err(error) if error.kind() != std::io::ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
@@ -198,7 +199,7 @@ impl Storage {
 
     /// If an older copy of the metadata were all that survived, what it names must not look lost.
     fn delete_log(&mut self) -> Result<(), Failure> {
-        self.condemned.extend(self.log.condemn_up_to(self.deletable_to.min(self.metadata.log_start()))?);
+        self.retired.extend(self.log.retire_up_to(self.deletable_to.min(self.metadata.log_start()))?);
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! What a start makes of files that are missing, short, ruined or someone else's.
 
 use super::disk::{TestDisk, TestMemory};
-use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, open, reopen, settings};
+use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, each, open, reopen, settings};
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
 use crate::{Disk, Effort, OpenError, Settings, Storage, verify};
@@ -41,15 +41,15 @@ fn with_no_metadata_the_segments_speak_for_themselves_and_few_are_open_at_once()
     let node = filled(100);
     remove_metadata(&node.disk, None);
     let found = reopen(&node.disk).found;
-    let head = AckBound::of(node.record.synced_to.end());
-    assert_eq!((found.record, &found.holdings, found.head), (None, &node.record.holdings, head));
+    let acked_at_most = AckBound::of(node.metadata.synced_to.end());
+    assert_eq!((found.record, &found.holdings, found.head), (None, &node.metadata.holdings, acked_at_most));
     assert!(node.disk.state().most_open_files < 50);
 }
 
 #[test]
 fn any_one_copy_of_the_metadata_has_a_new_permit() {
     let mut node = Node::new();
-    node.record.hard_state.permits = Trios::ALL;
+    node.metadata.hard_state.permits = Trios::ALL;
     node.save();
     for survivor in 0..COPIES {
         let disk = node.disk.copy();
@@ -62,11 +62,11 @@ fn any_one_copy_of_the_metadata_has_a_new_permit() {
 fn a_torn_save_leaves_the_old_metadata_or_the_new() {
     for writes in 0..COPIES - 1 {
         let mut node = filled(1);
-        let old = node.record.clone();
-        node.record.commit = old.synced_to.end();
+        let old = node.metadata.clone();
+        node.metadata.commit = old.synced_to.end();
         node.disk.state().tears_after = Some(writes);
-        assert!(node.write(Write::Save(Box::new(node.record.clone()))).is_err());
-        assert!([old, node.record].contains(&reopen(&node.disk).found.record.unwrap()));
+        assert!(node.write(Write::Save(Box::new(node.metadata.clone()))).is_err());
+        assert!([old, node.metadata].contains(&reopen(&node.disk).found.record.unwrap()));
     }
 }
 
@@ -77,7 +77,7 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
     let mut start = |disk: &TestDisk, seed| {
         let opened = Storage::open(Arc::new(disk.clone()), &mut node.memory, settings(), seed, None);
         let mut boot = opened.unwrap().unwrap();
-        for write in [Write::Remember(Box::default()), Write::Save(Box::new(node.record.clone()))] {
+        for write in [Write::Remember(Box::default()), Write::Save(Box::new(node.metadata.clone()))] {
             boot.storage.write(write, &mut node.memory).unwrap();
         }
         boot.remembered
@@ -88,9 +88,9 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
 }
 
 #[test]
-fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
+fn a_crash_in_mid_recovery_does_not_raise_the_ack_bound_but_a_power_loss_may() {
     let mut node = filled(1);
-    let end = node.record.synced_to.end();
+    let end = node.metadata.synced_to.end();
     let kept = MemoFile { head: Some(AckBound::of(end)), ..MemoFile::default() };
     node.write(Write::Remember(Box::new(kept))).unwrap();
     node.harm(end.end..end.end + BLOCK, |bytes| bytes.fill(0));
@@ -100,31 +100,31 @@ fn a_crash_in_mid_recovery_does_not_raise_the_head_but_a_power_loss_may() {
 }
 
 #[test]
-fn a_head_that_was_left_bounds_a_node_that_has_recovered_but_not_yet_written_its_memo() {
+fn an_ack_bound_that_was_left_bounds_a_node_that_has_recovered_but_not_yet_written_its_memo() {
     let mut node = filled(1);
-    let head = Some(AckBound::of(node.record.synced_to.end()));
-    node.write(Write::Remember(Box::new(MemoFile { head, ..MemoFile::default() }))).unwrap();
-    assert_eq!(node.storage.remembered_head(), head);
+    let acked_at_most = Some(AckBound::of(node.metadata.synced_to.end()));
+    node.write(Write::Remember(Box::new(MemoFile { head: acked_at_most, ..MemoFile::default() }))).unwrap();
+    assert_eq!(node.storage.remembered_bound(), acked_at_most);
 }
 
 #[test]
 fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows() {
     let (node, mut memory) = (filled(1), TestMemory::default());
     memory.is_elsewhere = true;
-    let runs = || (0..COPIES).map(|copy| metadata::read(&node.disk, copy).unwrap().metadata.run);
-    let old_run = runs().next_back().unwrap();
+    let run_ids = || (0..COPIES).map(|copy| metadata::read(&node.disk, copy).unwrap().stored.run_id);
+    let old_run_id = run_ids().next_back().unwrap();
     let opened = Storage::open(Arc::new(node.disk.clone()), &mut memory, settings(), 2, None);
-    let save = Write::Save(Box::new(node.record.clone()));
+    let save = Write::Save(Box::new(node.metadata.clone()));
     opened.unwrap().unwrap().storage.write(save, &mut memory).unwrap();
-    assert!(runs().all(|run| run != old_run));
+    assert!(run_ids().all(|run_id| run_id != old_run_id));
 }
 
 #[test]
 fn a_failed_sync_of_entries_that_are_set_aside_is_a_failed_sync() {
     let mut node = filled(1);
-    let strays = node.record.holdings.ranges().to_vec();
+    let discarded = node.metadata.holdings.ranges().to_vec();
     node.disk.state().syncs_fail = true;
-    assert!(matches!(node.write(Write::SetAside(strays)), Err(crate::Failure::Sync(_))));
+    assert!(matches!(node.write(Write::SetAside(discarded)), Err(crate::Failure::Sync(_))));
 }
 
 #[test]
@@ -157,7 +157,7 @@ enum Harm {
 }
 
 fn do_harm(node: &Node, (harm, place, words): (Harm, Pick, u64)) {
-    let start = place.index(node.record.synced_to.end().end as usize / 8) as u64 * 8;
+    let start = place.index(node.metadata.synced_to.end().end as usize / 8) as u64 * 8;
     let segments = node.segments();
     let Some(segment) = segments.at(start) else { return };
     let (name, at) = (segments.name(&segment), (start - segment.start) as usize);
@@ -178,14 +178,14 @@ fn do_harm(node: &Node, (harm, place, words): (Harm, Pick, u64)) {
 /// The entries whose header or payload differs from what was written.
 fn changed(node: &Node, batches: &[Batch]) -> Vec<EntryRange> {
     let mut log = Vec::new();
-    node.segments().read(0..node.record.synced_to.end().end, &mut log);
+    node.segments().read(0..node.metadata.synced_to.end().end, &mut log);
     let differs = |entry: &Batch| {
         let start = entry.range.after.end;
         let length = Header::read(CLUSTER, start, &entry.bytes).unwrap().padding_from();
         log[start as usize..][..length] != entry.bytes[..length]
     };
     let entries =
-        batches.iter().flat_map(|batch| each(batch).into_iter().filter_map(|run| batch.within(&run)));
+        batches.iter().flat_map(|batch| each(batch).into_iter().filter_map(|range| batch.within(&range)));
     entries.filter(differs).map(|entry| entry.range).collect()
 }
 
@@ -196,7 +196,7 @@ proptest! {
     #[test]
     fn after_any_damage_a_boot_holds_exactly_the_unchanged_entries_and_a_repair_restores_the_rest(
         sizes in prop::collection::vec(prop::collection::vec(prop_oneof![9 => 0..400usize, 1 => 0..5000usize], 0..5), 1..8),
-        marked: Pick,
+        synced: Pick,
         harms in prop::collection::vec(
             (prop::sample::select(&[Harm::Flip, Harm::Zero, Harm::Unwrite, Harm::Truncate, Harm::Remove]), any::<Pick>(), 1..40u64),
             0..4,
@@ -206,12 +206,12 @@ proptest! {
         let (mut node, mut batches) = (Node::new(), Vec::new());
         for (number, batch) in sizes.iter().enumerate() {
             batches.push(node.append(batch));
-            if number == marked.index(sizes.len() + 1) {
+            if number == synced.index(sizes.len() + 1) {
                 node.save();
             }
         }
         harms.into_iter().for_each(|harm| do_harm(&node, harm));
-        let (holes, end) = (changed(&node, &batches), node.record.synced_to.end());
+        let (holes, end) = (changed(&node, &batches), node.metadata.synced_to.end());
         let settings = Settings { segment_bytes: segment_blocks * BLOCK, ..settings() };
         let boot = open(node.disk.clone(), settings).unwrap();
         assert_eq!(boot.found.holdings, node.holdings_without(&holes));
@@ -222,8 +222,8 @@ proptest! {
             node.write(Write::Put(batches.iter().find_map(|batch| batch.within(hole)).unwrap())).unwrap();
         }
         let found = reopen(&node.disk).found;
-        assert_eq!(found.holdings, node.record.holdings);
-        assert!(found.head <= AckBound { term: REIGN.term, end: end.end });
+        assert_eq!(found.holdings, node.metadata.holdings);
+        assert!(found.head <= AckBound { term: LEADER.term, end: end.end });
         let read = node.storage.reader(&found.holdings).batch(EntryId::GENESIS, end.end, u64::MAX).unwrap();
         assert!(read.range.last == end && verify(CLUSTER, &read));
     }

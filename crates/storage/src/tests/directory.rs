@@ -79,6 +79,6 @@ fn a_log_outlasts_a_restart_and_a_copy_of_it_is_known_for_one() {
     }
     for (folder, copied) in [(&original, false), (&copy, true)] {
         let found = start(folder).found;
-        assert_eq!((&found.holdings, found.copied), (&node.record.holdings, copied));
+        assert_eq!((&found.holdings, found.copied), (&node.metadata.holdings, copied));
     }
 }

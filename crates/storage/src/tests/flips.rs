@@ -26,12 +26,12 @@ fn every_flipped_bit_of_a_batch_from_a_peer_is_noticed() {
 }
 
 #[test]
-fn a_batch_is_refused_if_it_is_short_or_of_another_run_or_cluster() {
+fn a_batch_is_refused_if_it_is_short_or_of_another_range_or_cluster() {
     let batch = Node::new().append(&[13, 200]);
     for length in 0..batch.bytes.len() {
         assert!(!verify(CLUSTER, &Batch { bytes: batch.bytes.slice(..length), ..batch }));
     }
-    assert!(each(&batch).into_iter().all(|run| !verify(CLUSTER, &Batch { range: run, ..batch.clone() })));
+    assert!(each(&batch).into_iter().all(|range| !verify(CLUSTER, &Batch { range, ..batch.clone() })));
     assert!(!verify(ClusterId(CLUSTER.0 ^ 1), &batch));
 }
 
@@ -41,7 +41,7 @@ fn a_flipped_bit_on_disk_costs_just_its_entry_and_in_padding_nothing() {
     let batch = node.append(&[0, 13, 200]);
     node.save();
     for (byte, flipped) in flips(&batch.bytes) {
-        let entry = each(&batch).into_iter().find(|run| run.span().contains(&(byte as u64))).unwrap();
+        let entry = each(&batch).into_iter().find(|range| range.span().contains(&(byte as u64))).unwrap();
         let start = entry.after.end as usize;
         let header = Header::read(CLUSTER, entry.after.end, &batch.bytes[start..]).unwrap();
         let holes: Vec<EntryRange> =
@@ -70,7 +70,7 @@ fn every_flipped_bit_of_an_envelope_is_noticed_and_so_is_another_purpose() {
 }
 
 #[test]
-fn a_flipped_bit_of_a_checkpoint_costs_just_its_piece() {
+fn a_flipped_bit_of_a_checkpoint_costs_just_its_chunk() {
     let mut node = Node::new();
     let at = node.append(&[]).range.last;
     node.checkpoint(at, &["one block", "", "each"]);
@@ -78,8 +78,8 @@ fn a_flipped_bit_of_a_checkpoint_costs_just_its_piece() {
     for (byte, flipped) in flips(&whole) {
         node.disk.change(&checkpoint::name(at), |file| *file = flipped);
         let (bad, _) = node.storage.checkpoints().verify(at, 0, u64::MAX, &mut |_| {});
-        let piece = Some(byte as u32 / BLOCK as u32 + 1).filter(|&piece| piece <= 3).unwrap_or(0);
-        assert!(bad.contains(piece) && bad.count() == 1, "byte {byte}");
+        let chunk = Some(byte as u32 / BLOCK as u32 + 1).filter(|&chunk| chunk <= 3).unwrap_or(0);
+        assert!(bad.contains(chunk) && bad.count() == 1, "byte {byte}");
     }
 }
 

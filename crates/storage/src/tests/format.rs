@@ -4,7 +4,7 @@
 //! add a fixture beside this one: `CAULK_WRITE_FIXTURE=1` writes it.
 
 use super::disk::TestDisk;
-use super::{Node, REIGN, each, reopen};
+use super::{LEADER, Node, each, reopen};
 use crate::{Content, entries};
 use caulk_consensus::{Checkpoint, EntryId, Metadata, Seats, Stage, Trios};
 use std::collections::BTreeMap;
@@ -18,14 +18,14 @@ fn sample() -> Node {
     let mut node = Node::new();
     let at = each(&node.append(&[3, 1500]))[1].last;
     node.checkpoint(at, &["first", "second"]);
-    let mut draft = node.storage.draft(node.record.synced_to.end(), REIGN);
+    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER);
     draft.push(&[b'x'; 400]);
     draft.push_trim(at);
     node.put(draft.finish());
     let checkpoints = vec![Checkpoint { at, stage: Stage::Aged }];
-    node.record = Metadata { trim: at, commit: at, checkpoints, ..node.record };
-    node.record.hard_state.permits = Trios::ALL;
-    node.record.hard_state.seats = Seats::founding(&["a", "b", "c"].map(String::from));
+    node.metadata = Metadata { trim: at, commit: at, checkpoints, ..node.metadata };
+    node.metadata.hard_state.permits = Trios::ALL;
+    node.metadata.hard_state.seats = Seats::founding(&["a", "b", "c"].map(String::from));
     node.save();
     node
 }
@@ -46,8 +46,8 @@ fn format_1_is_still_written() {
 
 #[test]
 fn format_1_is_still_read() {
-    let (boot, record) = (reopen(&TestDisk::with(fixture())), sample().record);
-    assert_eq!((boot.found.record.as_ref(), boot.blemishes), (Some(&record), 0));
+    let (boot, metadata) = (reopen(&TestDisk::with(fixture())), sample().metadata);
+    assert_eq!((boot.found.record.as_ref(), boot.local_damage), (Some(&metadata), 0));
     let reader = boot.storage.reader(&boot.found.holdings);
     let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
     let words = entries(&log).map(|entry| match entry.content {
@@ -55,5 +55,5 @@ fn format_1_is_still_read() {
         other => format!("{other:?}"),
     });
     assert_eq!(words.collect::<Vec<_>>(), ["Opening", "3", "1500", "Seal", "400", "Trim(e2t1@144)"]);
-    assert_eq!(reader.checkpoint(record.trim).map(Result::unwrap).collect::<Vec<_>>(), ["first", "second"]);
+    assert_eq!(reader.checkpoint(metadata.trim).map(Result::unwrap).collect::<Vec<_>>(), ["first", "second"]);
 }

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef_fedc_ba98_7654_3210);
-const REIGN: LeaderId = LeaderId { term: Term(1), nonce: 7 };
+const LEADER: LeaderId = LeaderId { term: Term(1), nonce: 7 };
 const SEGMENT: u64 = 16 * BLOCK;
 
 fn settings() -> Settings {
@@ -46,13 +46,14 @@ struct Node<D = TestDisk> {
     storage: Storage,
     memory: TestMemory,
     /// What the next `save` writes.
-    record: Metadata,
+    metadata: Metadata,
 }
 
 impl<D> Node<D> {
     fn found(disk: D, storage: Storage) -> Node<D> {
-        let mut node = Node { disk, storage, memory: TestMemory::default(), record: Metadata::founding(&[]) };
-        node.record.hard_state.term = REIGN.term;
+        let mut node =
+            Node { disk, storage, memory: TestMemory::default(), metadata: Metadata::founding(&[]) };
+        node.metadata.hard_state.term = LEADER.term;
         node.write(Write::Cut(0)).unwrap();
         node.save();
         node
@@ -65,7 +66,7 @@ impl<D> Node<D> {
 
     /// Writes a batch with payloads of these sizes. The first batch begins with the opening entry too.
     fn append(&mut self, sizes: &[usize]) -> Batch {
-        let mut draft = self.storage.draft(self.record.synced_to.end(), REIGN);
+        let mut draft = self.storage.draft(self.metadata.synced_to.end(), LEADER);
         for &size in sizes {
             draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
         }
@@ -74,14 +75,14 @@ impl<D> Node<D> {
 
     fn put(&mut self, batch: Batch) -> Batch {
         self.write(Write::Put(batch.clone())).unwrap();
-        self.record.synced_to.push(batch.range);
-        self.record.holdings.insert(batch.range);
+        self.metadata.synced_to.push(batch.range);
+        self.metadata.holdings.insert(batch.range);
         batch
     }
 
     /// Brings the mark up to the log's end.
     fn save(&mut self) {
-        self.write(Write::Save(Box::new(self.record.clone()))).unwrap();
+        self.write(Write::Save(Box::new(self.metadata.clone()))).unwrap();
     }
 
     fn checkpoint(&mut self, at: EntryId, chunks: &[&str]) {
@@ -91,8 +92,8 @@ impl<D> Node<D> {
 
     /// The holdings, if these entries were gone.
     fn holdings_without(&self, gone: &[EntryRange]) -> Holdings {
-        let mut holdings = self.record.holdings.clone();
-        gone.iter().for_each(|run| holdings.remove(run));
+        let mut holdings = self.metadata.holdings.clone();
+        gone.iter().for_each(|range| holdings.remove(range));
         holdings
     }
 }

@@ -1,6 +1,6 @@
 //! Repairs and cuts rewrite blocks that hold other entries, and must never cost them.
 
-use super::{BLOCK, CLUSTER, Node, REIGN, each, reopen};
+use super::{BLOCK, CLUSTER, LEADER, Node, each, reopen};
 use crate::envelope::{self, Purpose};
 use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
@@ -31,15 +31,15 @@ fn tear_everywhere(setup: impl Fn() -> (Node, EntryRange, Write)) {
 }
 
 #[test]
-fn a_mend_fills_the_hole_and_empties_the_journal() {
+fn a_repair_fills_the_hole_and_empties_the_journal() {
     let (mut node, _, mend) = holed();
     node.write(mend).unwrap();
-    assert!(node.disk.state().files[crate::writer::MEND].is_empty());
-    assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+    assert!(node.disk.state().files[crate::writer::REPAIR_JOURNAL].is_empty());
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
 }
 
 #[test]
-fn a_torn_mend_harms_no_neighbour() {
+fn a_torn_repair_harms_no_neighbour() {
     tear_everywhere(holed);
 }
 
@@ -47,7 +47,7 @@ fn a_torn_mend_harms_no_neighbour() {
 fn a_torn_cut_harms_no_entry_before_it() {
     tear_everywhere(|| {
         let (node, hole, _) = holed();
-        let cut = EntryRange { after: hole.after, last: node.record.synced_to.end() };
+        let cut = EntryRange { after: hole.after, last: node.metadata.synced_to.end() };
         (node, cut, Write::Cut(cut.after.end))
     });
 }
@@ -57,11 +57,11 @@ fn a_read_error_that_passes_does_not_cost_the_neighbours() {
     let (mut node, _, mend) = holed();
     node.disk.state().read_errors = 1;
     node.write(mend).unwrap();
-    assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
 }
 
 #[test]
-fn a_mend_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read() {
+fn a_repair_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read() {
     let (mut node, hole, mend) = holed();
     node.disk.state().read_errors = usize::MAX;
     assert!(node.storage.unreadable_at(hole.after.end).is_some());
@@ -78,16 +78,16 @@ fn a_block_that_is_given_up_is_spared_if_it_can_be_read_after_all() {
 }
 
 #[test]
-fn a_journal_that_comes_back_does_not_undo_a_later_mend() {
+fn a_journal_that_comes_back_does_not_undo_a_later_repair() {
     let (mut node, hole, mend) = holed();
     let start = hole.after.end / BLOCK * BLOCK;
     let mut block = vec![0; BLOCK as usize];
     node.disk.open(&node.segment(0)).unwrap().read(start, &mut block).unwrap();
     node.write(mend).unwrap();
 
-    let stale = envelope::seal(Purpose::Mend(CLUSTER), &vec![(start, Bytes::from(block))], BLOCK);
-    node.disk.open(crate::writer::MEND).unwrap().write(0, &stale).unwrap();
-    assert_eq!(reopen(&node.disk).found.holdings, node.record.holdings);
+    let stale = envelope::seal(Purpose::RepairJournal(CLUSTER), &vec![(start, Bytes::from(block))], BLOCK);
+    node.disk.open(crate::writer::REPAIR_JOURNAL).unwrap().write(0, &stale).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn an_append_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read()
 #[test]
 fn an_append_and_what_shows_through_its_padding_are_both_found() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut newer = node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..REIGN });
+    let mut newer = node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..LEADER });
     newer.push(&[]);
     let newer = newer.finish();
     node.write(Write::Put(newer.clone())).unwrap();
@@ -130,7 +130,7 @@ fn an_append_and_what_shows_through_its_padding_are_both_found() {
         assert_eq!(found.unchained.ranges(), [each(&newer)[1]]);
     };
     both_are_found(&node);
-    node.record.holdings.insert(newer.range);
+    node.metadata.holdings.insert(newer.range);
     node.save();
     both_are_found(&node);
 
@@ -149,19 +149,19 @@ fn what_is_cut_is_gone_and_the_fill_proves_the_new_end() {
 }
 
 #[test]
-fn the_padding_of_a_stray_is_not_restored_over_what_a_repair_put_there() {
+fn the_padding_of_a_discarded_entry_is_not_restored_over_what_a_repair_put_there() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut strays = node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..REIGN });
-    strays.push(&[]);
-    let strays = strays.finish();
-    node.write(Write::Put(strays.clone())).unwrap();
+    let mut discarded = node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..LEADER });
+    discarded.push(&[]);
+    let discarded = discarded.finish();
+    node.write(Write::Put(discarded.clone())).unwrap();
 
     // The target's later entries arrive first, and begin where the stray has only padding.
     let target = source.append(&[8, 300]);
     let later = each(&target)[2];
-    assert!(each(&strays)[1].span().contains(&later.after.end));
+    assert!(each(&discarded)[1].span().contains(&later.after.end));
     node.write(Write::Put(target.within(&later).unwrap())).unwrap();
-    node.record.holdings.insert(later);
+    node.metadata.holdings.insert(later);
     node.save();
     assert_eq!(reopen(&node.disk).found.holdings.ranges().last(), Some(&later));
 }
@@ -172,16 +172,16 @@ fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_sam
     let (old, new) = (source.append(&[]).range.last, source.append(&[]).range.last);
     node.checkpoint(old, &["same", "old"]);
     source.checkpoint(new, &["same", "new"]);
-    let pieces: Vec<Bytes> = source.storage.checkpoints().read(new, 0..3).map(Result::unwrap).collect();
-    let store = |first, piece: &Bytes| {
-        node.storage.checkpoints().store(new, first, std::slice::from_ref(piece), &[old], &mut |_| {})
+    let chunks: Vec<Bytes> = source.storage.checkpoints().read(new, 0..3).map(Result::unwrap).collect();
+    let store = |first, chunk: &Bytes| {
+        node.storage.checkpoints().store(new, first, std::slice::from_ref(chunk), &[old], &mut |_| {})
     };
 
     node.storage.checkpoints().reserve(new);
-    let in_place = store(0, &pieces[0]).unwrap();
-    assert_eq!([1, 2].map(|piece| in_place.iter().any(|pieces| pieces.contains(&piece))), [true, false]);
-    assert_eq!(store(2, &pieces[1]), None);
-    assert!(store(2, &pieces[2]).is_some());
+    let in_place = store(0, &chunks[0]).unwrap();
+    assert_eq!([1, 2].map(|chunk| in_place.iter().any(|chunks| chunks.contains(&chunk))), [true, false]);
+    assert_eq!(store(2, &chunks[1]), None);
+    assert!(store(2, &chunks[2]).is_some());
     let name = checkpoint::name(new);
     assert_eq!(node.disk.state().files[&name], source.disk.state().files[&name]);
 }

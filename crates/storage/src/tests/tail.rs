@@ -1,8 +1,8 @@
 //! The table that tells an unfinished write from a corrupt one, row by row.
 
-use super::{BLOCK, CLUSTER, Node, REIGN, SEGMENT, each, reopen};
+use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, each, reopen};
 use crate::cursor::Cursor;
-use crate::tail::Row::{self, *};
+use crate::tail::Case::{self, *};
 use crate::{Disk, Draft, HEADER_BYTES, metadata, tail};
 use caulk_consensus::{AckBound, EntryRange, Offset, Term};
 
@@ -17,40 +17,40 @@ fn log() -> (Node, [EntryRange; 2]) {
     (node, each(&batch).try_into().unwrap())
 }
 
-/// Checks the rows met after `mark`, and the head that a boot then finds.
+/// Checks the rows met after `synced_to`, and the head that a boot then finds.
 #[track_caller]
-fn assert_tail(node: &Node, mark: Offset, rows: &[Row], head: AckBound) {
+fn assert_tail(node: &Node, synced_to: Offset, cases: &[Case], acked_at_most: AckBound) {
     assert_eq!(
-        tail::read(&mut Cursor::new(&node.segments()), mark, REIGN.term, AckBound::default()).rows,
-        rows
+        tail::read(&mut Cursor::new(&node.segments()), synced_to, LEADER.term, AckBound::default()).cases,
+        cases
     );
     let boot = reopen(&node.disk);
-    let marked = AckBound::of(boot.found.record.unwrap().synced_to.end());
-    assert_eq!(boot.found.head.max(marked), head);
+    let synced = AckBound::of(boot.found.record.unwrap().synced_to.end());
+    assert_eq!(boot.found.head.max(synced), acked_at_most);
 }
 
 #[test]
-fn row_a_intact_entries_are_taken_in() {
+fn case_a_intact_entries_are_taken_in() {
     let (node, [first, last]) = log();
     assert_tail(&node, first.after.end, &[Intact, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
-fn row_b_a_flipped_bit_is_never_taken_for_a_tear() {
+fn case_b_a_flipped_bit_is_never_taken_for_a_tear() {
     let (node, [first, last]) = log();
     node.flip(last.after.end + HEADER);
     assert_tail(&node, first.after.end, &[Intact, Corrupt, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
-fn row_c_fill_in_a_payload_shows_that_it_was_never_finished() {
+fn case_c_fill_in_a_payload_shows_that_it_was_never_finished() {
     let (node, [first, last]) = log();
     node.unwrite(last.last.end - BLOCK..last.last.end);
     assert_tail(&node, first.after.end, &[Intact, TornPayload], AckBound::of(first.last));
 }
 
 #[test]
-fn row_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
+fn case_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
     let (node, [first, last]) = log();
     node.unwrite(first.after.end..first.after.end + BLOCK);
     assert_tail(&node, first.after.end, &[Unwritten], AckBound::of(first.after));
@@ -58,7 +58,7 @@ fn row_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
 }
 
 #[test]
-fn row_b_counts_beyond_a_write_that_the_disk_may_have_dropped() {
+fn case_b_counts_beyond_a_write_that_the_disk_may_have_dropped() {
     let (node, [first, last]) = log();
     node.unwrite(first.after.end..first.after.end + BLOCK);
     node.flip(last.after.end + HEADER);
@@ -66,21 +66,21 @@ fn row_b_counts_beyond_a_write_that_the_disk_may_have_dropped() {
 }
 
 #[test]
-fn row_e_a_garbled_header_is_bounded_by_the_next() {
+fn case_e_a_garbled_header_is_bounded_by_the_next() {
     let (node, [first, last]) = log();
     node.flip(first.after.end);
     assert_tail(&node, first.after.end, &[Garbled, Intact, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
-fn row_e_a_zeroed_batch_is_bounded_by_the_fill_after_it() {
+fn case_e_a_zeroed_batch_is_bounded_by_the_fill_after_it() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
     assert_tail(&node, first.after.end, &[Garbled, Unwritten], AckBound::of(last.last));
 }
 
 #[test]
-fn row_e_may_be_of_any_term_if_one_copy_of_the_metadata_is_all_that_is_left() {
+fn case_e_may_be_of_any_term_if_one_copy_of_the_metadata_is_all_that_is_left() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
     (1..metadata::COPIES).for_each(|copy| node.disk.change(&metadata::name(copy), Vec::clear));
@@ -88,9 +88,9 @@ fn row_e_may_be_of_any_term_if_one_copy_of_the_metadata_is_all_that_is_left() {
 }
 
 #[test]
-fn row_e_is_of_no_lower_term_than_the_entry_before_it() {
+fn case_e_is_of_no_lower_term_than_the_entry_before_it() {
     let (mut node, [_, last]) = log();
-    node.record.hard_state.term = Term(0);
+    node.metadata.hard_state.term = Term(0);
     node.save();
     let batch = node.append(&[300]);
     node.harm(last.last.end..batch.range.last.end, |bytes| bytes.fill(0));
@@ -98,7 +98,7 @@ fn row_e_is_of_no_lower_term_than_the_entry_before_it() {
 }
 
 #[test]
-fn row_e_fill_from_another_place_proves_nothing() {
+fn case_e_fill_from_another_place_proves_nothing() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..SEGMENT, |bytes| {
         let (batch, fill) = bytes.split_at_mut((last.last.end - first.after.end) as usize);
@@ -108,18 +108,18 @@ fn row_e_fill_from_another_place_proves_nothing() {
 }
 
 #[test]
-fn row_f_a_file_that_ends_with_an_entry_may_have_gone_on() {
+fn case_f_a_file_that_ends_with_an_entry_may_have_gone_on() {
     let (node, [first, last]) = log();
     node.disk.change(&node.segment(0), |file| file.truncate(last.last.end as usize));
     assert_tail(&node, first.after.end, &[Intact, Endless], AckBound::OPEN_ENDED);
 }
 
 #[test]
-fn row_f_mending_padding_does_not_make_up_a_missing_segment() {
+fn case_f_repairing_padding_does_not_make_up_a_missing_segment() {
     // A leader with larger segments can pad an entry into this node's next one.
     let mut node = Node::new();
     node.append(&[1000]);
-    let mut draft = Draft::new(CLUSTER, BLOCK, 3 * SEGMENT / 2, node.record.synced_to.end(), REIGN);
+    let mut draft = Draft::new(CLUSTER, BLOCK, 3 * SEGMENT / 2, node.metadata.synced_to.end(), LEADER);
     draft.push(&[b'x'; 2000]);
     let batch = draft.finish();
     node.put(batch.within(&each(&batch)[0]).unwrap());
@@ -132,7 +132,7 @@ fn row_f_mending_padding_does_not_make_up_a_missing_segment() {
 }
 
 #[test]
-fn row_f_a_missing_last_segment_does_not_look_like_a_short_log() {
+fn case_f_a_missing_last_segment_does_not_look_like_a_short_log() {
     let (mut node, [first, _]) = log();
     node.append(&[1500]);
     node.disk.remove(&node.segment(SEGMENT)).unwrap();

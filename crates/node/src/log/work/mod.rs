@@ -71,13 +71,13 @@ impl Open {
     fn repair_priority(&self) -> Priority {
         match self.consensus.leader() {
             Some(_) => Priority::Repair,
-            None => Priority::Quorum { lacking_bytes: self.consensus.lacking_bytes() + self.mended_bytes },
+            None => Priority::Quorum { lacking_bytes: self.consensus.lacking_bytes() + self.repaired_bytes },
         }
     }
 
     pub(super) fn start_background_work(&mut self, context: &mut Context) {
         if self.consensus.log().is_whole() {
-            self.mended_bytes = 0;
+            self.repaired_bytes = 0;
         }
         if let Some(remove) = self.storage.take_removals() {
             self.start(context, "remove", Priority::Client, |_| {
@@ -87,8 +87,8 @@ impl Open {
         }
         self.prepare_segment(context);
         self.start_checkpoint(context);
-        if let Some(slice) = self.slice_to_scrub(context) {
-            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(slice(pace)));
+        if let Some(job) = self.scrub_job_due(context) {
+            self.start(context, "scrub", Priority::Scrub, |pace| Outcome::Scrubbed(job(pace)));
         }
     }
 
@@ -99,11 +99,11 @@ impl Open {
                 context.counters.bytes_served += batch.as_ref().map_or(0, |batch| batch.range.bytes());
                 self.consensus.handle_catch_up(context.now(), peer, batch);
             }
-            Outcome::Served(peer, goods, sequels) => {
-                let goods = self.unless_suspect(context, goods)?;
+            Outcome::Served(peer, response, sequels) => {
+                let response = self.unless_suspect(context, response)?;
                 context.counters.bytes_served +=
-                    goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels);
-                self.consensus.handle_served(context.now(), peer, goods, sequels);
+                    response.as_ref().map_or(0, size_of_response) + size_of_batches(&sequels);
+                self.consensus.handle_served(context.now(), peer, response, sequels);
             }
             Outcome::Allowed(peer) => self.consensus.handle_allowance(context.now(), peer),
             Outcome::Stored { peer, at, stored } => {
@@ -111,7 +111,7 @@ impl Open {
                 self.consensus.handle_stored(context.now(), peer, at, stored);
                 // No chunk can be stored without the manifest, and the scrubber reads only whole checkpoints.
                 if has_failed {
-                    self.examine(context, Suspect::Checkpoint { at, piece: 0 })?;
+                    self.examine(context, Suspect::Checkpoint { at, chunk: 0 })?;
                 }
             }
             Outcome::Verified { at, bad } => self.consensus.handle_verified(context.now(), at, bad),
@@ -155,9 +155,9 @@ fn size_of_batches(batches: &[Batch]) -> u64 {
     batches.iter().map(|batch| batch.range.bytes()).sum()
 }
 
-fn size_of_goods(goods: &FetchResponse) -> u64 {
-    match goods {
+fn size_of_response(response: &FetchResponse) -> u64 {
+    match response {
         FetchResponse::Entries(batch) | FetchResponse::Sequel(batch) => batch.range.bytes(),
-        FetchResponse::Chunks { chunks: pieces, .. } => pieces.iter().map(|piece| piece.len() as u64).sum(),
+        FetchResponse::Chunks { chunks, .. } => chunks.iter().map(|chunk| chunk.len() as u64).sum(),
     }
 }

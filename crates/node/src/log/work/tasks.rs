@@ -1,6 +1,6 @@
 //! Each of consensus's tasks as a job: reading for a peer, and storing or checking a checkpoint.
 
-use super::{Outcome, size_of_batches, size_of_goods};
+use super::{Outcome, size_of_batches, size_of_response};
 use crate::job::{Pace, Priority};
 use crate::log::{Context, Open};
 use bytes::Bytes;
@@ -14,26 +14,24 @@ impl Open {
     pub(in crate::log) fn start_task(&self, context: &mut Context, task: Task) {
         match task {
             Task::CatchUp { peer, after, bytes, urgent } => {
-                let (reader, slice) = (self.reader(), context.config.io_unit_bytes);
+                let (reader, io_unit) = (self.reader(), context.config.io_unit_bytes);
                 self.start(context, "catch-up", priority_for_peer(urgent), move |pace| {
                     let batch = reader.batch(after, Offset::MAX, bytes);
-                    spend_by_slices(pace, batch.as_ref().map_or(0, |batch| batch.range.bytes()), slice);
+                    spend_by_units(pace, batch.as_ref().map_or(0, |batch| batch.range.bytes()), io_unit);
                     Outcome::CaughtUp(peer, batch)
                 });
             }
-            Task::Serve { peer, request: want, until, urgent } => {
-                self.start_serve(context, peer, want, until, urgent)
+            Task::Serve { peer, request, until, urgent } => {
+                self.start_serve(context, peer, request, until, urgent)
             }
             Task::Allowance { peer, bytes } => {
-                let slice = context.config.io_unit_bytes;
+                let io_unit = context.config.io_unit_bytes;
                 self.start(context, "fetch", self.repair_priority(), move |pace| {
-                    spend_by_slices(pace, bytes, slice);
+                    spend_by_units(pace, bytes, io_unit);
                     Outcome::Allowed(peer)
                 })
             }
-            Task::Store { peer, at, first, chunks: pieces } => {
-                self.start_store(context, peer, at, first, pieces)
-            }
+            Task::Store { peer, at, first, chunks } => self.start_store(context, peer, at, first, chunks),
             Task::Verify(at) => self.start_verify(context, at),
             Task::Search { at, manifest } => self.start_search(context, at, manifest),
         }
@@ -43,36 +41,40 @@ impl Open {
         &self,
         context: &mut Context,
         peer: Member,
-        want: FetchRequest,
+        request: FetchRequest,
         until: Offset,
         urgent: bool,
     ) {
-        let (log, slice) = (self.reader(), context.config.io_unit_bytes);
-        let reader = match want {
+        let (log, io_unit) = (self.reader(), context.config.io_unit_bytes);
+        let reader = match request {
             FetchRequest::Entries { leader_id, .. } => {
                 self.storage.reader(&self.consensus.log().intact_of(leader_id))
             }
             _ => self.reader(),
         };
         self.start(context, "serve", priority_for_peer(urgent), move |pace| {
-            let goods = read_goods(&reader, want);
-            let sequels = match &goods {
+            let response = read_response(&reader, request);
+            let sequels = match &response {
                 Ok(FetchResponse::Entries(batch)) => read_sequels(&log, batch.range.last, until),
                 _ => Vec::new(),
             };
-            spend_by_slices(pace, goods.as_ref().map_or(0, size_of_goods) + size_of_batches(&sequels), slice);
-            Outcome::Served(peer, goods, sequels)
+            spend_by_units(
+                pace,
+                response.as_ref().map_or(0, size_of_response) + size_of_batches(&sequels),
+                io_unit,
+            );
+            Outcome::Served(peer, response, sequels)
         });
     }
 
-    fn start_store(&self, context: &mut Context, peer: Member, at: EntryId, first: u32, pieces: Vec<Bytes>) {
-        context.counters.bytes_fetched += pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
+    fn start_store(&self, context: &mut Context, peer: Member, at: EntryId, first: u32, chunks: Vec<Bytes>) {
+        context.counters.bytes_fetched += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
         let (checkpoints, donors) = (self.storage.checkpoints().clone(), self.donors());
         if first == 0 {
             self.reserve_checkpoint(at);
         }
         self.start(context, "store", self.repair_priority(), move |pace| {
-            let stored = checkpoints.store(at, first, &pieces, &donors, &mut |bytes| pace.spend(bytes));
+            let stored = checkpoints.store(at, first, &chunks, &donors, &mut |bytes| pace.spend(bytes));
             Outcome::Stored { peer, at, stored }
         });
     }
@@ -119,22 +121,22 @@ fn priority_for_peer(urgent: bool) -> Priority {
 }
 
 /// A long stride waits for the budget slice by slice, so that more urgent work can come in between.
-fn spend_by_slices(pace: &mut dyn Pace, bytes: u64, slice: u64) {
-    let draws = (bytes / slice).max(1);
+fn spend_by_units(pace: &mut dyn Pace, bytes: u64, io_unit: u64) {
+    let draws = (bytes / io_unit).max(1);
     (0..draws).for_each(|_| pace.spend(bytes.div_ceil(draws)));
 }
 
 /// Damage after the first piece only ends the goods early.
-fn read_goods(reader: &Reader, want: FetchRequest) -> Result<FetchResponse, ReadError> {
-    match want {
+fn read_response(reader: &Reader, request: FetchRequest) -> Result<FetchResponse, ReadError> {
+    match request {
         FetchRequest::Entries { span, .. } => reader.span(span).map(FetchResponse::Entries),
-        FetchRequest::Chunks { at, chunks: pieces } => {
-            let (first, mut read) = (pieces.start, reader.pieces(at, pieces));
-            let head = read.next().ok_or(ReadError::Absent)??;
+        FetchRequest::Chunks { at, chunks } => {
+            let (first, mut read) = (chunks.start, reader.chunks(at, chunks));
+            let first_chunk = read.next().ok_or(ReadError::Absent)??;
             Ok(FetchResponse::Chunks {
                 at,
                 first,
-                chunks: [head].into_iter().chain(read.map_while(Result::ok)).collect(),
+                chunks: [first_chunk].into_iter().chain(read.map_while(Result::ok)).collect(),
             })
         }
         FetchRequest::AnyCheckpoint => Err(ReadError::Absent),
