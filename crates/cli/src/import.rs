@@ -59,7 +59,7 @@ impl Copy {
         while let Some(key) = from {
             from = self.page(key, revision).await?;
         }
-        self.store.transplant(revision);
+        self.store.detach_from_log(revision);
         self.current_revision().await
     }
 

@@ -11,11 +11,11 @@
 
 use crate::api::{LeaseId, Revision};
 use crate::codec::{Malformed, Sink, Source};
-use crate::epochs::Epochs;
 use crate::leases::{Lease, MAX_TTL_SECONDS};
 use crate::record::Record;
 use crate::store::Store;
 use crate::tree::{Item, Tree};
+use crate::trim_units::TrimUnits;
 use xxhash_rust::xxh3::xxh3_64;
 
 const SUMMARY: u8 = 1;
@@ -32,7 +32,7 @@ impl Store {
         summary.number(self.clock);
         summary.number(self.lease_count());
         summary.number(self.key_count());
-        self.epochs.encode(&mut summary);
+        self.trim_units.encode(&mut summary);
 
         let leases = cut(self.leases.by_id.clone(), LEASES, chunk_bytes, |lease, out| {
             out.signed(lease.id.0);
@@ -93,7 +93,7 @@ impl Loader {
                 store.era = from.number()?.try_into().map_err(|_| Malformed)?;
                 store.clock = from.number()?;
                 self.expected = Some((from.number()?, from.number()?));
-                store.epochs = Epochs::decode(from)?;
+                store.trim_units = TrimUnits::decode(from)?;
             }
             (LEASES, Some(_)) if store.key_count() == 0 => {
                 while !from.is_empty() {

@@ -12,7 +12,7 @@
 use crate::api::{LeaseId, Revision};
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::MAX_TTL_SECONDS;
-use crate::record::{Place, Record};
+use crate::record::{LogOffset, Record};
 use bytes::Bytes;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,14 +21,14 @@ pub struct Effects {
     pub(crate) revision: Revision,
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
-    pub(crate) place: Place,
-    pub(crate) deed: Deed,
-    pub(crate) changes: Vec<(Record, Prior)>,
+    pub(crate) offset: LogOffset,
+    pub(crate) action: Action,
+    pub(crate) changes: Vec<(Record, PrevVersion)>,
 }
 
 /// What an entry does apart from changing keys.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Deed {
+pub enum Action {
     None,
     Grant {
         lease: LeaseId,
@@ -37,22 +37,22 @@ pub enum Deed {
     Renew(LeaseId),
     Revoke(LeaseId),
     Compact(Revision),
-    Epoch {
+    TrimUnit {
         checkpoint: bool,
         anchor: Bytes,
     },
-    Opaque(Bytes),
+    LogRecord(Bytes),
     /// An operator gave up whatever once followed the entry before. The revision jumps, and history ends.
     Era(u32),
 }
 
 /// How the log tells what a change replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Prior {
+pub enum PrevVersion {
     /// The key did not exist.
     None,
     /// The entry at this place put it, and is kept for as long as this change counts as history.
-    At(Place),
+    At(LogOffset),
     Inline(Record),
     /// There was too much to carry along. History before this change has ended.
     Forgotten,
@@ -63,44 +63,44 @@ impl Effects {
         self.revision
     }
 
-    pub fn deed(&self) -> &Deed {
-        &self.deed
+    pub fn action(&self) -> &Action {
+        &self.action
     }
 
-    pub fn changes(&self) -> &[(Record, Prior)] {
+    pub fn changes(&self) -> &[(Record, PrevVersion)] {
         &self.changes
     }
 
     /// The record, if the log service appended this entry.
-    pub fn opaque(&self) -> Option<&Bytes> {
-        if let Deed::Opaque(record) = &self.deed { Some(record) } else { None }
+    pub fn log_record(&self) -> Option<&Bytes> {
+        if let Action::LogRecord(record) = &self.action { Some(record) } else { None }
     }
 
     /// Whether this entry marks where a checkpoint is to be cut.
     pub fn calls_for_checkpoint(&self) -> bool {
-        matches!(self.deed, Deed::Epoch { checkpoint: true, .. })
+        matches!(self.action, Action::TrimUnit { checkpoint: true, .. })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.signed(self.revision.0);
         out.number(self.clock);
-        out.number(self.place);
-        self.deed.encode(out);
-        for (record, prior) in &self.changes {
+        out.number(self.offset);
+        self.action.encode(out);
+        for (record, prev) in &self.changes {
             record.encode_body(out);
-            prior.encode(out);
+            prev.encode(out);
         }
     }
 
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
-        let (revision, clock, place) = (Revision(from.natural()?), from.number()?, from.number()?);
-        let deed = Deed::decode(from)?;
+        let (revision, clock, offset) = (Revision(from.natural()?), from.number()?, from.number()?);
+        let action = Action::decode(from)?;
         let mut changes = Vec::new();
         while !from.is_empty() {
-            changes.push((Record::decode_body(from, revision, place)?, Prior::decode(from)?));
+            changes.push((Record::decode_body(from, revision, offset)?, PrevVersion::decode(from)?));
         }
-        Ok(Effects { revision, clock, place, deed, changes })
+        Ok(Effects { revision, clock, offset, action, changes })
     }
 
     /// A payload's revision, without the cost of decoding it.
@@ -109,69 +109,70 @@ impl Effects {
     }
 }
 
-impl Deed {
+impl Action {
     fn encode(&self, out: &mut Vec<u8>) {
         let mut numbers = |numbers: &[i64]| numbers.iter().for_each(|&number| out.signed(number));
         match self {
-            Deed::None => numbers(&[0]),
-            Deed::Grant { lease, ttl_seconds } => numbers(&[1, lease.0, *ttl_seconds]),
-            Deed::Renew(lease) => numbers(&[2, lease.0]),
-            Deed::Revoke(lease) => numbers(&[3, lease.0]),
-            Deed::Compact(revision) => numbers(&[4, revision.0]),
-            Deed::Epoch { checkpoint, anchor } => {
+            Action::None => numbers(&[0]),
+            Action::Grant { lease, ttl_seconds } => numbers(&[1, lease.0, *ttl_seconds]),
+            Action::Renew(lease) => numbers(&[2, lease.0]),
+            Action::Revoke(lease) => numbers(&[3, lease.0]),
+            Action::Compact(revision) => numbers(&[4, revision.0]),
+            Action::TrimUnit { checkpoint, anchor } => {
                 numbers(&[5, i64::from(*checkpoint)]);
                 out.bytes(anchor);
             }
-            Deed::Era(era) => numbers(&[7, i64::from(*era)]),
-            Deed::Opaque(record) => {
+            Action::Era(era) => numbers(&[7, i64::from(*era)]),
+            Action::LogRecord(record) => {
                 numbers(&[6]);
                 out.bytes(record);
             }
         }
     }
 
-    fn decode(from: &mut Source) -> Result<Deed, Malformed> {
+    fn decode(from: &mut Source) -> Result<Action, Malformed> {
         Ok(match from.number()? {
-            0 => Deed::None,
-            1 => Deed::Grant {
+            0 => Action::None,
+            1 => Action::Grant {
                 lease: LeaseId(from.signed()?),
                 ttl_seconds: from.natural()?.min(MAX_TTL_SECONDS),
             },
-            2 => Deed::Renew(LeaseId(from.signed()?)),
-            3 => Deed::Revoke(LeaseId(from.signed()?)),
-            4 => Deed::Compact(Revision(from.natural()?)),
-            5 => {
-                Deed::Epoch { checkpoint: from.number()? != 0, anchor: Bytes::copy_from_slice(from.bytes()?) }
-            }
-            6 => Deed::Opaque(Bytes::copy_from_slice(from.bytes()?)),
-            7 => Deed::Era(from.number()?.try_into().map_err(|_| Malformed)?),
+            2 => Action::Renew(LeaseId(from.signed()?)),
+            3 => Action::Revoke(LeaseId(from.signed()?)),
+            4 => Action::Compact(Revision(from.natural()?)),
+            5 => Action::TrimUnit {
+                checkpoint: from.number()? != 0,
+                anchor: Bytes::copy_from_slice(from.bytes()?),
+            },
+            6 => Action::LogRecord(Bytes::copy_from_slice(from.bytes()?)),
+            7 => Action::Era(from.number()?.try_into().map_err(|_| Malformed)?),
             _ => return Err(Malformed),
         })
     }
 }
 
-impl Prior {
+impl PrevVersion {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Prior::None => out.number(0),
-            Prior::At(place) => {
+            PrevVersion::None => out.number(0),
+            PrevVersion::At(offset) => {
                 out.number(1);
-                out.number(*place);
+                out.number(*offset);
             }
-            Prior::Inline(record) => {
+            PrevVersion::Inline(record) => {
                 out.number(2);
                 record.encode(out);
             }
-            Prior::Forgotten => out.number(3),
+            PrevVersion::Forgotten => out.number(3),
         }
     }
 
-    fn decode(from: &mut Source) -> Result<Prior, Malformed> {
+    fn decode(from: &mut Source) -> Result<PrevVersion, Malformed> {
         Ok(match from.number()? {
-            0 => Prior::None,
-            1 => Prior::At(from.number()?),
-            2 => Prior::Inline(Record::decode(from)?),
-            3 => Prior::Forgotten,
+            0 => PrevVersion::None,
+            1 => PrevVersion::At(from.number()?),
+            2 => PrevVersion::Inline(Record::decode(from)?),
+            3 => PrevVersion::Forgotten,
             _ => return Err(Malformed),
         })
     }

@@ -3,12 +3,12 @@
 //! Whatever could refuse a command is checked before its first change, so there is nothing to roll back.
 
 use crate::api::*;
-use crate::effects::{Deed, Effects, Prior};
+use crate::effects::{Action, Effects, PrevVersion};
 use crate::leases::{MAX_TTL_SECONDS, MIN_TTL_SECONDS};
-use crate::past::Past;
 use crate::read::{NotRun, Plan, nested};
-use crate::record::{Header, Place, Record};
+use crate::record::{Header, LogOffset, Record};
 use crate::store::Store;
+use crate::view::HistoricalView;
 use bytes::Bytes;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,9 +21,9 @@ const ERA_JUMP: i64 = 1_000_000_000;
 
 /// All that execution depends on, apart from the store and the command.
 #[derive(Clone, Copy, Debug)]
-pub struct Moment {
+pub struct ExecContext {
     /// Where the entry would be written.
-    pub place: Place,
+    pub offset: LogOffset,
     pub lease_clock: Duration,
     /// Makes the ids of leases differ between leaders and clusters.
     pub salt: u64,
@@ -34,53 +34,53 @@ impl Store {
     pub fn execute(
         &mut self,
         command: &Command,
-        pasts: &[Past],
-        moment: Moment,
+        views: &[HistoricalView],
+        context: ExecContext,
     ) -> Result<(Response, Option<Effects>), NotRun> {
-        let mut execution = Execution::new(self, moment);
+        let mut execution = Execution::new(self, context);
         let outcome = match *command {
-            Command::Op(ref op) => execution.op(op, pasts)?,
+            Command::Op(ref op) => execution.op(op, views)?,
             Command::Compact(revision) => execution.compact(revision)?,
-            Command::Grant { lease, ttl_seconds } => execution.grant(lease, ttl_seconds, moment.salt)?,
+            Command::Grant { lease, ttl_seconds } => execution.grant(lease, ttl_seconds, context.salt)?,
             Command::Revoke(lease) => execution.revoke(lease)?,
             Command::Renew(lease) => execution.renew(lease),
             Command::TimeToLive { lease, keys } => execution.time_to_live(lease, keys),
-            Command::Leases | Command::Hash(_) => return Ok((self.read(command, pasts)?, None)),
+            Command::Leases | Command::Hash(_) => return Ok((self.read(command, views)?, None)),
         };
-        let changed = !execution.effects.changes.is_empty() || execution.effects.deed != Deed::None;
+        let changed = !execution.effects.changes.is_empty() || execution.effects.action != Action::None;
         let effects = changed.then(|| execution.finish());
         Ok((Response { revision: self.revision, outcome }, effects))
     }
 
     /// An entry that only moves the lease clock on.
-    pub fn tick(&mut self, moment: Moment) -> Effects {
-        self.note(Deed::None, moment)
+    pub fn tick(&mut self, context: ExecContext) -> Effects {
+        self.note(Action::None, context)
     }
 
     /// An entry that carries a record of the log service.
-    pub fn append(&mut self, record: Bytes, moment: Moment) -> Effects {
-        self.note(Deed::Opaque(record), moment)
+    pub fn append(&mut self, record: Bytes, context: ExecContext) -> Effects {
+        self.note(Action::LogRecord(record), context)
     }
 
     /// An entry that begins an epoch. It calls for a checkpoint once the log since the last is as large as the
     /// state, so that checkpoints at most double what is written. One that would add over a quarter waits for a
     /// second epoch, but no longer: a restart replays all that it waits for.
-    pub fn begin_epoch(&mut self, anchor: Bytes, moment: Moment) -> Effects {
-        let states_of_log = if self.epochs.checkpointed == self.epochs.start() { 4 } else { 1 };
+    pub fn begin_trim_unit(&mut self, anchor: Bytes, context: ExecContext) -> Effects {
+        let states_of_log = if self.trim_units.checkpointed == self.trim_units.start() { 4 } else { 1 };
         let checkpoint =
-            moment.place.saturating_sub(self.epochs.checkpointed) >= states_of_log * self.bytes();
-        self.note(Deed::Epoch { checkpoint, anchor }, moment)
+            context.offset.saturating_sub(self.trim_units.checkpointed) >= states_of_log * self.bytes();
+        self.note(Action::TrimUnit { checkpoint, anchor }, context)
     }
 
     /// The entry that begins an era, at revision `first` or later. Watchers and caches notice the jump.
-    pub fn begin_era(&mut self, era: u32, first: Revision, moment: Moment) -> Effects {
+    pub fn begin_era(&mut self, era: u32, first: Revision, context: ExecContext) -> Effects {
         self.revision = first.max(Revision(self.revision.0 + ERA_JUMP));
-        self.note(Deed::Era(era), moment)
+        self.note(Action::Era(era), context)
     }
 
-    fn note(&mut self, deed: Deed, moment: Moment) -> Effects {
-        let mut execution = Execution::new(self, moment);
-        execution.effects.deed = deed;
+    fn note(&mut self, action: Action, context: ExecContext) -> Effects {
+        let mut execution = Execution::new(self, context);
+        execution.effects.action = action;
         execution.finish()
     }
 }
@@ -93,13 +93,13 @@ struct Execution<'a> {
 }
 
 impl<'a> Execution<'a> {
-    fn new(store: &'a mut Store, moment: Moment) -> Execution<'a> {
-        let clock = store.clock.max(moment.lease_clock.as_millis() as u64);
+    fn new(store: &'a mut Store, context: ExecContext) -> Execution<'a> {
+        let clock = store.clock.max(context.lease_clock.as_millis() as u64);
         let effects = Effects {
             revision: store.revision,
             clock,
-            place: moment.place,
-            deed: Deed::None,
+            offset: context.offset,
+            action: Action::None,
             changes: Vec::new(),
         };
         Execution { store, effects, inline_bytes: 0 }
@@ -107,20 +107,20 @@ impl<'a> Execution<'a> {
 
     fn finish(mut self) -> Effects {
         if self.inline_bytes > MAX_INLINE_BYTES {
-            self.effects.changes.iter_mut().for_each(|(_, prior)| *prior = Prior::Forgotten);
+            self.effects.changes.iter_mut().for_each(|(_, prev)| *prev = PrevVersion::Forgotten);
         }
         self.store.conclude(&self.effects);
         self.effects
     }
 
-    fn op(&mut self, op: &Op, pasts: &[Past]) -> Result<Outcome, NotRun> {
+    fn op(&mut self, op: &Op, views: &[HistoricalView]) -> Result<Outcome, NotRun> {
         let plan = self.store.plan(op);
         let in_txn = matches!(op, Op::Txn(_));
         plan.try_each(&mut |step| {
             if let Plan::Put(put) = step { self.check_put(put, in_txn) } else { Ok(()) }
         })?;
-        self.store.check_ranges(&plan, pasts)?;
-        Ok(self.run(&plan, pasts))
+        self.store.check_ranges(&plan, views)?;
+        Ok(self.run(&plan, views))
     }
 
     fn check_put(&self, put: &Put, in_txn: bool) -> Result<(), Error> {
@@ -134,9 +134,9 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn run(&mut self, plan: &Plan, pasts: &[Past]) -> Outcome {
+    fn run(&mut self, plan: &Plan, views: &[HistoricalView]) -> Outcome {
         match plan {
-            Plan::Range(range) => self.store.run_range(range, self.effects.revision, pasts),
+            Plan::Range(range) => self.store.run_range(range, self.effects.revision, views),
             Plan::Put(put) => self.put(put),
             Plan::Delete(delete) => {
                 let doomed: Vec<Record> = delete.keys.select(&self.store.keys).cloned().collect();
@@ -146,7 +146,7 @@ impl<'a> Execution<'a> {
             }
             Plan::Txn { succeeded, steps } => {
                 let responses = steps.iter().map(|step| {
-                    let outcome = self.run(step, pasts);
+                    let outcome = self.run(step, views);
                     nested(self.effects.revision, outcome)
                 });
                 Outcome::Txn { succeeded: *succeeded, responses: responses.collect() }
@@ -158,7 +158,7 @@ impl<'a> Execution<'a> {
     fn header(&self) -> Header {
         Header {
             modified: Revision(self.store.revision.0 + 1),
-            place: self.effects.place,
+            offset: self.effects.offset,
             ..Header::default()
         }
     }
@@ -179,16 +179,18 @@ impl<'a> Execution<'a> {
     }
 
     fn change(&mut self, record: Record) {
-        let prior = match self.store.set(record.clone()) {
-            None => Prior::None,
-            Some(old) if old.revision() > self.store.epochs.horizon() => Prior::At(old.header().place),
+        let prev = match self.store.set(record.clone()) {
+            None => PrevVersion::None,
+            Some(old) if old.revision() > self.store.trim_units.horizon() => {
+                PrevVersion::At(old.header().offset)
+            }
             Some(old) => {
                 self.inline_bytes += old.bytes();
-                Prior::Inline(old)
+                PrevVersion::Inline(old)
             }
         };
         self.effects.revision = record.revision();
-        self.effects.changes.push((record, prior));
+        self.effects.changes.push((record, prev));
     }
 
     fn compact(&mut self, revision: Revision) -> Result<Outcome, Error> {
@@ -198,7 +200,7 @@ impl<'a> Execution<'a> {
         if revision > self.store.revision {
             return Err(Error::FutureRevision);
         }
-        self.effects.deed = Deed::Compact(revision);
+        self.effects.action = Action::Compact(revision);
         Ok(Outcome::Compacted)
     }
 
@@ -209,26 +211,26 @@ impl<'a> Execution<'a> {
         if self.store.leases.get(lease).is_some() {
             return Err(Error::LeaseExists);
         }
-        let mut draw = self.effects.place;
+        let mut draw = self.effects.offset;
         while lease.0 == 0 || self.store.leases.get(lease).is_some() {
             draw = xxh3_64_with_seed(&draw.to_le_bytes(), salt);
             lease = LeaseId((draw >> 1).cast_signed());
         }
         let ttl_seconds = ttl_seconds.max(MIN_TTL_SECONDS);
-        self.effects.deed = Deed::Grant { lease, ttl_seconds };
+        self.effects.action = Action::Grant { lease, ttl_seconds };
         Ok(Outcome::Granted { lease, ttl_seconds })
     }
 
     fn revoke(&mut self, lease: LeaseId) -> Result<Outcome, Error> {
         let keys = self.store.leases.get(lease).ok_or(Error::LeaseNotFound)?.keys.clone();
         keys.iter().for_each(|key| self.delete(key));
-        self.effects.deed = Deed::Revoke(lease);
+        self.effects.action = Action::Revoke(lease);
         Ok(Outcome::Revoked)
     }
 
     fn renew(&mut self, lease: LeaseId) -> Outcome {
         let Some(found) = self.store.leases.get(lease) else { return Outcome::Renewed { ttl_seconds: 0 } };
-        self.effects.deed = Deed::Renew(lease);
+        self.effects.action = Action::Renew(lease);
         Outcome::Renewed { ttl_seconds: found.ttl_seconds }
     }
 

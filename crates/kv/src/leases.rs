@@ -96,43 +96,43 @@ fn deadline(clock: u64, ttl_seconds: i64) -> u64 {
 
 impl Item for Lease {
     type Key = LeaseId;
-    type Fence = LeaseId;
+    type Separator = LeaseId;
 
     fn key(&self) -> &LeaseId {
         &self.id
     }
 
-    fn fence(&self) -> LeaseId {
+    fn separator(&self) -> LeaseId {
         self.id
     }
 }
 
 impl Item for (u64, LeaseId) {
     type Key = Self;
-    type Fence = Self;
+    type Separator = Self;
 
     fn key(&self) -> &Self {
         self
     }
 
-    fn fence(&self) -> Self {
+    fn separator(&self) -> Self {
         *self
     }
 }
 
 impl Item for Arc<[u8]> {
     type Key = [u8];
-    type Fence = Self;
+    type Separator = Self;
 
     fn key(&self) -> &[u8] {
         self
     }
 
-    fn fence(&self) -> Self {
+    fn separator(&self) -> Self {
         self.clone()
     }
 
-    fn spelling(key: &[u8]) -> &[u8] {
+    fn sort_bytes(key: &[u8]) -> &[u8] {
         key
     }
 }

@@ -1,10 +1,10 @@
 //! Ranges, compares, and the commands that change nothing.
 
 use crate::api::*;
-use crate::past::Past;
 use crate::record::{Header, Record};
 use crate::store::Store;
 use crate::tree::Tree;
+use crate::view::HistoricalView;
 use std::cmp::Ordering;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NotRun {
     Refused(Error),
-    /// Try again, with a [`Past`] that covers this.
+    /// Try again, with a [`HistoricalView`] that covers this.
     Needs(Keys, Revision),
 }
 
@@ -42,18 +42,18 @@ impl<'a> Plan<'a> {
 
 impl Store {
     /// Answers a command for which [`Command::is_read`] holds.
-    pub fn read(&self, command: &Command, pasts: &[Past]) -> Result<Response, NotRun> {
+    pub fn read(&self, command: &Command, views: &[HistoricalView]) -> Result<Response, NotRun> {
         let outcome = match command {
             Command::Op(op) => {
                 let plan = self.plan(op);
-                self.check_ranges(&plan, pasts)?;
-                self.run_read(&plan, pasts)
+                self.check_ranges(&plan, views)?;
+                self.run_read(&plan, views)
             }
             Command::Leases => Outcome::Leases(self.leases.deadlines().map(|(_, lease)| lease).collect()),
             Command::Hash(revision) => {
                 let at = if revision.0 > 0 { *revision } else { self.revision };
                 self.check_readable(at)?;
-                let tree = self.tree_at(&Keys::all(), at, self.revision, pasts)?;
+                let tree = self.tree_at(&Keys::all(), at, self.revision, views)?;
                 Outcome::Hash { hash: hash(tree), at, compacted: self.compacted }
             }
             _ => unreachable!("{command:?} is not a read"),
@@ -99,7 +99,7 @@ impl Store {
     }
 
     /// Makes sure that every range of the plan can run.
-    pub(crate) fn check_ranges(&self, plan: &Plan, pasts: &[Past]) -> Result<(), NotRun> {
+    pub(crate) fn check_ranges(&self, plan: &Plan, views: &[HistoricalView]) -> Result<(), NotRun> {
         let in_txn = matches!(plan, Plan::Txn { .. });
         plan.try_each(&mut |step| match step {
             // Outside a transaction etcd takes a negative revision for the latest; inside, for an old one.
@@ -113,9 +113,9 @@ impl Store {
         plan.try_each(&mut |step| {
             match step {
                 Plan::Range(range) if range.revision.0 > 0 && written => {
-                    find(pasts, &range.keys, range.revision)?;
+                    find(views, &range.keys, range.revision)?;
                 }
-                Plan::Range(range) => _ = self.tree_at(&range.keys, range.revision, self.revision, pasts)?,
+                Plan::Range(range) => _ = self.tree_at(&range.keys, range.revision, self.revision, views)?,
                 _ => written = true,
             }
             Ok(())
@@ -128,7 +128,7 @@ impl Store {
         keys: &Keys,
         revision: Revision,
         present: Revision,
-        pasts: &'a [Past],
+        views: &'a [HistoricalView],
     ) -> Result<&'a Tree<Record>, NotRun> {
         let unchanged = || {
             keys.is_single() && self.keys.get(&keys.key).is_some_and(|record| record.revision() <= revision)
@@ -136,20 +136,20 @@ impl Store {
         if revision.0 <= 0 || revision == present || unchanged() {
             Ok(&self.keys)
         } else {
-            find(pasts, keys, revision)
+            find(views, keys, revision)
         }
     }
 
     /// Only for a range that `check_ranges` has passed.
-    pub(crate) fn run_range(&self, range: &Range, present: Revision, pasts: &[Past]) -> Outcome {
-        range.run(self.tree_at(&range.keys, range.revision, present, pasts).expect("checked beforehand"))
+    pub(crate) fn run_range(&self, range: &Range, present: Revision, views: &[HistoricalView]) -> Outcome {
+        range.run(self.tree_at(&range.keys, range.revision, present, views).expect("checked beforehand"))
     }
 
-    fn run_read(&self, plan: &Plan, pasts: &[Past]) -> Outcome {
+    fn run_read(&self, plan: &Plan, views: &[HistoricalView]) -> Outcome {
         match plan {
-            Plan::Range(range) => self.run_range(range, self.revision, pasts),
+            Plan::Range(range) => self.run_range(range, self.revision, views),
             Plan::Txn { succeeded, steps } => {
-                let responses = steps.iter().map(|step| nested(self.revision, self.run_read(step, pasts)));
+                let responses = steps.iter().map(|step| nested(self.revision, self.run_read(step, views)));
                 Outcome::Txn { succeeded: *succeeded, responses: responses.collect() }
             }
             Plan::Put(_) | Plan::Delete(_) => unreachable!("not a read"),
@@ -165,9 +165,13 @@ pub(crate) fn nested(revision: Revision, outcome: Outcome) -> Response {
     }
 }
 
-fn find<'a>(pasts: &'a [Past], keys: &Keys, revision: Revision) -> Result<&'a Tree<Record>, NotRun> {
-    let past = pasts.iter().find(|past| past.covers(keys, revision));
-    past.map(|past| &past.tree).ok_or_else(|| NotRun::Needs(keys.clone(), revision))
+fn find<'a>(
+    views: &'a [HistoricalView],
+    keys: &Keys,
+    revision: Revision,
+) -> Result<&'a Tree<Record>, NotRun> {
+    let view = views.iter().find(|view| view.covers(keys, revision));
+    view.map(|view| &view.tree).ok_or_else(|| NotRun::Needs(keys.clone(), revision))
 }
 
 fn hash(tree: &Tree<Record>) -> u32 {

@@ -1,9 +1,9 @@
 //! The newest changes, kept in memory so that a watch or a read from a moment ago needs no disk.
 
 use crate::api::{Keys, Revision};
-use crate::past::{Past, Rewind};
 use crate::record::Change;
 use crate::store::Store;
+use crate::view::{HistoricalView, Rewind};
 use std::collections::VecDeque;
 
 /// How many changes are looked at from the end, before a search bisects them all.
@@ -56,7 +56,7 @@ impl Recent {
     }
 
     /// `store` must be the state after the last change pushed.
-    pub fn rewind(&self, store: &Store, keys: &Keys, revision: Revision) -> Option<Past> {
+    pub fn rewind(&self, store: &Store, keys: &Keys, revision: Revision) -> Option<HistoricalView> {
         let mut rewind = Rewind::new(store, keys, revision);
         for change in self.from(Revision(revision.0 + 1))? {
             if rewind.wants(change.record.key()) {

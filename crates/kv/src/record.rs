@@ -13,7 +13,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 
 /// Where in the log an entry was written.
-pub type Place = u64;
+pub type LogOffset = u64;
 
 /// A [`Header`], the key's length, the key, the value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,14 +41,14 @@ impl AsRef<[u8]> for ValueOf {
     }
 }
 
-/// A deletion has only `modified` and `place`.
+/// A deletion has only `modified` and `offset`.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Header {
     pub created: Revision,
     pub modified: Revision,
     pub version: i64,
     pub lease: LeaseId,
-    pub place: Place,
+    pub offset: LogOffset,
 }
 
 const KEY_AT: usize = 6 * 8;
@@ -71,8 +71,8 @@ fn is_better_parted(front_bytes: usize, value_bytes: usize) -> bool {
 
 impl Record {
     pub(crate) fn new(header: Header, key: &[u8], value: &[u8]) -> Record {
-        let Header { created, modified, version, lease, place } = header;
-        let words = [created.0, modified.0, version, lease.0, place.cast_signed(), key.len() as i64];
+        let Header { created, modified, version, lease, offset } = header;
+        let words = [created.0, modified.0, version, lease.0, offset.cast_signed(), key.len() as i64];
         let words = words.map(i64::to_ne_bytes);
         if is_better_parted(KEY_AT + key.len(), value.len()) {
             let front = [words.as_flattened(), key].concat().into();
@@ -108,7 +108,7 @@ impl Record {
             modified: Revision(self.word(1)),
             version: self.word(2),
             lease: LeaseId(self.word(3)),
-            place: self.word(4).cast_unsigned(),
+            offset: self.word(4).cast_unsigned(),
         }
     }
 
@@ -127,8 +127,8 @@ impl Record {
         self.header().modified
     }
 
-    pub fn place(&self) -> Place {
-        self.header().place
+    pub fn offset(&self) -> LogOffset {
+        self.header().offset
     }
 
     pub fn is_deletion(&self) -> bool {
@@ -174,10 +174,10 @@ impl Record {
     pub(crate) fn decode_body(
         from: &mut Source,
         modified: Revision,
-        place: Place,
+        offset: LogOffset,
     ) -> Result<Record, Malformed> {
         let key = from.bytes()?;
-        let header = Header { modified, place, version: from.natural()?, ..Header::default() };
+        let header = Header { modified, offset, version: from.natural()?, ..Header::default() };
         if header.version == 0 {
             return Ok(Record::new(header, key, &[]));
         }
@@ -187,29 +187,29 @@ impl Record {
 
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.signed(self.revision().0);
-        out.number(self.header().place);
+        out.number(self.header().offset);
         self.encode_body(out);
     }
 
     pub(crate) fn decode(from: &mut Source) -> Result<Record, Malformed> {
-        let (modified, place) = (Revision(from.natural()?), from.number()?);
-        Record::decode_body(from, modified, place)
+        let (modified, offset) = (Revision(from.natural()?), from.number()?);
+        Record::decode_body(from, modified, offset)
     }
 }
 
 impl Item for Record {
     type Key = [u8];
-    type Fence = Arc<[u8]>;
+    type Separator = Arc<[u8]>;
 
     fn key(&self) -> &[u8] {
         Record::key(self)
     }
 
-    fn fence(&self) -> Arc<[u8]> {
+    fn separator(&self) -> Arc<[u8]> {
         Record::key(self).into()
     }
 
-    fn spelling(key: &[u8]) -> &[u8] {
+    fn sort_bytes(key: &[u8]) -> &[u8] {
         key
     }
 }

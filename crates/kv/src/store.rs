@@ -2,11 +2,11 @@
 
 use crate::api::{Error, LeaseId, Revision};
 use crate::codec::Malformed;
-use crate::effects::{Deed, Effects, Prior};
-use crate::epochs::{Epoch, Epochs};
+use crate::effects::{Action, Effects, PrevVersion};
 use crate::leases::Leases;
-use crate::record::{Change, Place, Record};
+use crate::record::{Change, LogOffset, Record};
 use crate::tree::Tree;
+use crate::trim_units::{TrimUnit, TrimUnits};
 use std::time::Duration;
 
 /// A clone is a snapshot, and costs O(1).
@@ -20,9 +20,9 @@ pub struct Store {
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
     pub(crate) revision: Revision,
-    /// What clients have compacted: -1 at first, as in etcd. The log's own limit is `epochs.floor`.
+    /// What clients have compacted: -1 at first, as in etcd. The log's own limit is `trim_units.floor`.
     pub(crate) compacted: Revision,
-    pub(crate) epochs: Epochs,
+    pub(crate) trim_units: TrimUnits,
     /// The last that was begun, or zero.
     pub(crate) era: u32,
 }
@@ -37,7 +37,7 @@ impl Default for Store {
             clock: 0,
             revision: Revision(1),
             compacted: Revision(-1),
-            epochs: Epochs::default(),
+            trim_units: TrimUnits::default(),
             era: 0,
         }
     }
@@ -82,24 +82,24 @@ impl Store {
         self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
     }
 
-    pub fn epoch_start(&self) -> Place {
-        self.epochs.start()
+    pub fn trim_unit_start(&self) -> LogOffset {
+        self.trim_units.start()
     }
 
     /// The epochs to whose start the log may be trimmed, oldest first.
-    pub fn trim_points(&self) -> &[Epoch] {
-        self.epochs.trim_points()
+    pub fn trim_points(&self) -> &[TrimUnit] {
+        self.trim_units.trim_points()
     }
 
     /// The oldest revision that a watch can start from.
     pub(crate) fn oldest_event(&self) -> Revision {
-        self.compacted.max(Revision(self.epochs.floor.0 + 1))
+        self.compacted.max(Revision(self.trim_units.floor.0 + 1))
     }
 
     pub(crate) fn check_readable(&self, revision: Revision) -> Result<(), Error> {
         if revision > self.revision {
             Err(Error::FutureRevision)
-        } else if revision.0 > 0 && revision < self.compacted.max(self.epochs.floor) {
+        } else if revision.0 > 0 && revision < self.compacted.max(self.trim_units.floor) {
             Err(Error::Compacted)
         } else {
             Ok(())
@@ -116,8 +116,8 @@ impl Store {
     /// Does what the copy that executed the command did. Effects that do not follow on from this state
     /// change nothing.
     pub fn apply(&mut self, effects: &Effects, mut observe: impl FnMut(Change)) -> Result<(), Malformed> {
-        let follows = match effects.deed {
-            Deed::Era(_) => effects.revision > self.revision && effects.changes.is_empty(),
+        let follows = match effects.action {
+            Action::Era(_) => effects.revision > self.revision && effects.changes.is_empty(),
             _ => effects.revision.0 == self.revision.0 + i64::from(!effects.changes.is_empty()),
         };
         if !follows {
@@ -137,14 +137,14 @@ impl Store {
     }
 
     /// The log before `to` is no longer kept.
-    pub fn apply_trim(&mut self, to: Place) {
-        self.epochs.trim(to, self.revision);
+    pub fn apply_trim(&mut self, to: LogOffset) {
+        self.trim_units.trim(to, self.revision);
     }
 
     /// Compacts all, and forgets the log: no later entry will point at one before.
     pub(crate) fn end_history(&mut self) {
         self.compacted = self.revision;
-        self.epochs = Epochs::after(self.revision);
+        self.trim_units = TrimUnits::after(self.revision);
     }
 
     /// Puts or deletes one key, and returns the version that it had.
@@ -167,22 +167,23 @@ impl Store {
     pub(crate) fn conclude(&mut self, effects: &Effects) {
         self.revision = effects.revision;
         self.clock = effects.clock;
-        if effects.changes.iter().any(|(_, prior)| matches!(prior, Prior::Forgotten)) {
-            self.epochs.floor = self.revision;
+        if effects.changes.iter().any(|(_, prev)| matches!(prev, PrevVersion::Forgotten)) {
+            self.trim_units.floor = self.revision;
         }
-        match &effects.deed {
-            Deed::None | Deed::Opaque(_) => {}
-            Deed::Grant { lease, ttl_seconds } => self.leases.grant(*lease, *ttl_seconds, self.clock),
-            Deed::Renew(lease) => self.leases.renew(*lease, self.clock),
-            Deed::Revoke(lease) => self.leases.revoke(*lease),
-            Deed::Compact(revision) => self.compacted = *revision,
-            Deed::Era(era) => {
+        match &effects.action {
+            Action::None | Action::LogRecord(_) => {}
+            Action::Grant { lease, ttl_seconds } => self.leases.grant(*lease, *ttl_seconds, self.clock),
+            Action::Renew(lease) => self.leases.renew(*lease, self.clock),
+            Action::Revoke(lease) => self.leases.revoke(*lease),
+            Action::Compact(revision) => self.compacted = *revision,
+            Action::Era(era) => {
                 self.era = *era;
                 self.end_history();
             }
-            Deed::Epoch { checkpoint, anchor } => {
-                let epoch = Epoch { start: effects.place, anchor: anchor.clone(), revision: self.revision };
-                self.epochs.begin(epoch, *checkpoint);
+            Action::TrimUnit { checkpoint, anchor } => {
+                let unit =
+                    TrimUnit { start: effects.offset, anchor: anchor.clone(), revision: self.revision };
+                self.trim_units.begin(unit, *checkpoint);
             }
         }
     }

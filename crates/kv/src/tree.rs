@@ -19,13 +19,13 @@ const WIDTH: usize = 32;
 pub(crate) trait Item: Clone {
     type Key: Ord + ?Sized;
     /// A key on its own, so that a branch does not keep a replaced item alive.
-    type Fence: Borrow<Self::Key> + Clone;
+    type Separator: Borrow<Self::Key> + Clone;
 
     fn key(&self) -> &Self::Key;
-    fn fence(&self) -> Self::Fence;
+    fn separator(&self) -> Self::Separator;
 
     /// Bytes that sort as the key does. A key that is cheap to compare need give none.
-    fn spelling(_: &Self::Key) -> &[u8] {
+    fn sort_bytes(_: &Self::Key) -> &[u8] {
         &[]
     }
 }
@@ -55,7 +55,7 @@ struct Branch<T: Item> {
 #[derive(Clone)]
 struct Child<T: Item> {
     /// No key under this child is lower, unless it is the first of its whole level.
-    fence: T::Fence,
+    separator: T::Separator,
     /// The fence's [`head`] after the shared bytes.
     head: u64,
     len: usize,
@@ -226,11 +226,11 @@ impl<T: Item> Node<T> {
     }
 
     fn into_child(self) -> Child<T> {
-        let (fence, len) = match &self {
-            Node::Leaf(items) => (items[0].1.fence(), items.len()),
-            Node::Branch(Branch { children, .. }) => (children[0].fence.clone(), count(children)),
+        let (separator, len) = match &self {
+            Node::Leaf(items) => (items[0].1.separator(), items.len()),
+            Node::Branch(Branch { children, .. }) => (children[0].separator.clone(), count(children)),
         };
-        Child { fence, head: 0, len, node: Arc::new(self) }
+        Child { separator, head: 0, len, node: Arc::new(self) }
     }
 
     /// Returns the item replaced, and a new right sibling if this node had to split.
@@ -303,21 +303,21 @@ impl<T: Item> Branch<T> {
     fn note_heads(&mut self) {
         let fenced = &mut self.children[1..];
         let Some((first, last)) = fenced.first().zip(fenced.last()) else { return };
-        self.shared = first.spelling().iter().zip(last.spelling()).take_while(|(a, b)| a == b).count();
+        self.shared = first.sort_bytes().iter().zip(last.sort_bytes()).take_while(|(a, b)| a == b).count();
         for child in fenced {
-            child.head = head(&child.spelling()[self.shared..]);
+            child.head = head(&child.sort_bytes()[self.shared..]);
         }
     }
 
     /// The child under which `key` belongs.
     fn route(&self, key: &T::Key) -> usize {
         let fenced = &self.children[1..];
-        let (spelling, shared) = (T::spelling(key), &fenced[0].spelling()[..self.shared]);
-        match spelling.strip_prefix(shared).map(head) {
+        let (sort_bytes, shared) = (T::sort_bytes(key), &fenced[0].sort_bytes()[..self.shared]);
+        match sort_bytes.strip_prefix(shared).map(head) {
             Some(head) => fenced.partition_point(|child| {
-                if child.head == head { child.fence.borrow() <= key } else { child.head < head }
+                if child.head == head { child.separator.borrow() <= key } else { child.head < head }
             }),
-            None if spelling < shared => 0,
+            None if sort_bytes < shared => 0,
             None => fenced.len(),
         }
     }
@@ -345,8 +345,8 @@ impl<T: Item> Branch<T> {
 }
 
 impl<T: Item> Child<T> {
-    fn spelling(&self) -> &[u8] {
-        T::spelling(self.fence.borrow())
+    fn sort_bytes(&self) -> &[u8] {
+        T::sort_bytes(self.separator.borrow())
     }
 }
 
@@ -356,7 +356,7 @@ fn head(bytes: &[u8]) -> u64 {
 }
 
 fn tag<T: Item>(key: &T::Key) -> u32 {
-    xxh3_64(T::spelling(key)) as u32
+    xxh3_64(T::sort_bytes(key)) as u32
 }
 
 /// A key that is present is found by its tag, with one comparison.

@@ -22,7 +22,7 @@ pub struct Config {
     /// A busy leader starts at most one batch in this time, on average.
     pub batch_interval: Duration,
     /// A batch of this many commands is made by a job.
-    pub commands_aside: usize,
+    pub background_batch_commands: usize,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
     pub retain_bytes: u64,
@@ -56,7 +56,7 @@ impl Config {
             election_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(7),
             batch_interval: Duration::from_millis(1),
-            commands_aside: 256,
+            background_batch_commands: 256,
             segment_bytes: 16 << 20,
             retain_bytes: 2_000_000_000,
             pin_bytes: 1 << 30,

@@ -25,8 +25,8 @@ impl Node {
 
     /// Takes any bytes: what is not a message of this cluster changes nothing.
     pub fn handle_message(&mut self, from: Member, message: Bytes) {
-        if let Some(parcel) = self.replica.handle_message(from, message) {
-            self.service.handle_parcel(from, parcel, &mut self.replica);
+        if let Some(forwarded) = self.replica.handle_message(from, message) {
+            self.service.handle_forward_batch(from, forwarded, &mut self.replica);
         }
     }
 

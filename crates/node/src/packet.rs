@@ -20,13 +20,13 @@ pub enum Packet {
         cluster: u64,
         message: Box<Message>,
     },
-    Parcel {
+    ForwardBatch {
         cluster: u64,
         /// An index or a revision means nothing in another era.
         era: LeaderId,
         /// The rest of the message, which is not copied out of it.
         #[serde(skip)]
-        parcel: Bytes,
+        forwarded: Bytes,
     },
 }
 
@@ -35,7 +35,7 @@ pub struct Outgoing(Form);
 
 enum Form {
     Encoded(Bytes),
-    Parcel(Bytes),
+    ForwardBatch(Bytes),
     Laden(Packet),
 }
 
@@ -43,28 +43,28 @@ impl Outgoing {
     pub(crate) fn new(packet: Packet) -> Outgoing {
         Outgoing(match &packet {
             Packet::Consensus { message, .. } if message.batch().is_some() => Form::Laden(packet),
-            Packet::Parcel { .. } => Form::Parcel(packet.encode()),
+            Packet::ForwardBatch { .. } => Form::ForwardBatch(packet.encode()),
             _ => Form::Encoded(packet.encode()),
         })
     }
 
     /// Whether it carries clients' requests or their answers. There can be any amount of those, so they must not
     /// keep the log from moving.
-    pub fn is_parcel(&self) -> bool {
-        matches!(self.0, Form::Parcel(_))
+    pub fn is_forward_batch(&self) -> bool {
+        matches!(self.0, Form::ForwardBatch(_))
     }
 
     /// About how long it will be.
     pub fn size(&self) -> usize {
         match &self.0 {
-            Form::Encoded(bytes) | Form::Parcel(bytes) => bytes.len(),
+            Form::Encoded(bytes) | Form::ForwardBatch(bytes) => bytes.len(),
             Form::Laden(packet) => packet.size(),
         }
     }
 
     pub fn into_bytes(self) -> Bytes {
         match self.0 {
-            Form::Encoded(bytes) | Form::Parcel(bytes) => bytes,
+            Form::Encoded(bytes) | Form::ForwardBatch(bytes) => bytes,
             Form::Laden(packet) => packet.encode(),
         }
     }
@@ -80,7 +80,7 @@ impl From<Bytes> for Outgoing {
 pub fn describe_message(message: &[u8]) -> String {
     match Packet::decode(&Bytes::copy_from_slice(message)) {
         Some(Packet::Consensus { message, .. }) => format!("{message:?}"),
-        Some(Packet::Parcel { parcel, .. }) => format!("Parcel of {} bytes", parcel.len()),
+        Some(Packet::ForwardBatch { forwarded, .. }) => format!("ForwardBatch of {} bytes", forwarded.len()),
         Some(packet) => format!("{packet:?}"),
         None => "garbage".into(),
     }
@@ -95,7 +95,7 @@ impl Packet {
     fn size(&self) -> usize {
         let cargo = match self {
             Packet::Consensus { message, .. } => message.batch().map_or(0, |batch| batch.bytes.len()),
-            Packet::Parcel { parcel, .. } => parcel.len(),
+            Packet::ForwardBatch { forwarded, .. } => forwarded.len(),
             Packet::Hello { .. } | Packet::Welcome(_) => 0,
         };
         cargo + 320
@@ -105,8 +105,8 @@ impl Packet {
     fn encode(&self) -> Bytes {
         let mut bytes =
             postcard::to_extend(self, Vec::with_capacity(self.size())).expect("our own types encode");
-        if let Packet::Parcel { parcel, .. } = self {
-            bytes.extend_from_slice(parcel);
+        if let Packet::ForwardBatch { forwarded, .. } = self {
+            bytes.extend_from_slice(forwarded);
         }
         bytes.extend_from_slice(&message_checksum(&bytes));
         bytes.into()
@@ -116,8 +116,8 @@ impl Packet {
         let (body, checksum) = bytes.split_last_chunk()?;
         let body = (message_checksum(body) == *checksum).then_some(body)?;
         let (mut packet, rest) = postcard::take_from_bytes(body).ok()?;
-        if let Packet::Parcel { parcel, .. } = &mut packet {
-            *parcel = bytes.slice_ref(rest);
+        if let Packet::ForwardBatch { forwarded, .. } = &mut packet {
+            *forwarded = bytes.slice_ref(rest);
         }
         Some(packet)
     }

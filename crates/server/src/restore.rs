@@ -61,7 +61,7 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     };
     let (mut store, digest) =
         read().with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
-    store.transplant(Revision(store.revision().0.saturating_add(args.bump_revision)));
+    store.detach_from_log(Revision(store.revision().0.saturating_add(args.bump_revision)));
 
     // Members that were restored differently must not take each other for peers.
     let recipe = format!("{members:?} {:?} {}", args.initial_cluster_token, args.bump_revision);

@@ -199,8 +199,9 @@ fn draw_config(rng: &mut Rng) -> Config {
         ..small_config(size)
     };
     // Bursts are small here. With the smaller slices, they are made aside as a saturated leader's are.
-    let commands_aside = if config.io_unit_bytes <= 2 << 10 { 2 } else { config.commands_aside };
-    Config { commands_aside, ..config }
+    let background_batch_commands =
+        if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
+    Config { background_batch_commands, ..config }
 }
 
 fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {

@@ -9,12 +9,12 @@ use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct Index {
-    singles: Shelf,
+    singles: Bucket,
     /// By the length of the prefix.
-    ranges: BTreeMap<usize, Shelf>,
+    ranges: BTreeMap<usize, Bucket>,
 }
 
-type Shelf = BTreeMap<Bytes, BTreeMap<u64, Keys>>;
+type Bucket = BTreeMap<Bytes, BTreeMap<u64, Keys>>;
 
 impl Index {
     pub fn is_empty(&self) -> bool {
@@ -23,28 +23,28 @@ impl Index {
 
     pub fn insert(&mut self, keys: &Keys, watcher: u64) {
         let prefix = prefix(keys);
-        let shelf =
+        let bucket =
             if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
-        shelf.entry(prefix).or_default().insert(watcher, keys.clone());
+        bucket.entry(prefix).or_default().insert(watcher, keys.clone());
     }
 
     pub fn remove(&mut self, keys: &Keys, watcher: u64) {
         let prefix = prefix(keys);
-        let shelf =
+        let bucket =
             if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
-        if let Some(watchers) = shelf.get_mut(&prefix) {
+        if let Some(watchers) = bucket.get_mut(&prefix) {
             watchers.remove(&watcher);
             if watchers.is_empty() {
-                shelf.remove(&prefix);
+                bucket.remove(&prefix);
             }
         }
-        if shelf.is_empty() && !keys.is_single() {
+        if bucket.is_empty() && !keys.is_single() {
             self.ranges.remove(&prefix.len());
         }
     }
 
     pub fn watchers_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
-        let ranges = self.ranges.range(..=key.len()).filter_map(|(&len, shelf)| shelf.get(&key[..len]));
+        let ranges = self.ranges.range(..=key.len()).filter_map(|(&len, bucket)| bucket.get(&key[..len]));
         let near = self.singles.get(key).into_iter().chain(ranges).flatten();
         near.filter(|(_, keys)| keys.contains(key)).map(|(&watcher, _)| watcher)
     }

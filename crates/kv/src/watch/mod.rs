@@ -42,7 +42,7 @@ pub struct Watchers {
     watchers: BTreeMap<u64, Watcher>,
     numbered: u64,
     index: Index,
-    /// The watchers that are `Behind` and whose streams have room, or had it when last looked at.
+    /// The watchers that are `Unsynced` and whose streams have room, or had it when last looked at.
     ready: BTreeSet<u64>,
     /// The watcher that the last catch-up from the log began with.
     turn: u64,
@@ -56,7 +56,7 @@ struct Stream {
     watchers: BTreeMap<WatchId, u64>,
     next_id: i64,
     unsent: u64,
-    /// The watchers that are `Behind` and wait for room.
+    /// The watchers that are `Unsynced` and wait for room.
     blocked: BTreeSet<u64>,
 }
 
@@ -74,8 +74,8 @@ struct Watcher {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
-    Live,
-    Behind,
+    Synced,
+    Unsynced,
     /// Part of a `CatchUp`.
     CatchingUp,
 }
@@ -123,10 +123,10 @@ impl Watchers {
                 _ if self.index.is_empty() => {}
                 Some(changes) => {
                     let index = std::mem::take(&mut self.index);
-                    self.show(changes, &index, State::Live);
+                    self.show(changes, &index, State::Synced);
                     self.index = index;
                 }
-                None => self.leave_live_behind(first),
+                None => self.unsync_all(first),
             }
         }
         self.compacted = store.compacted;
@@ -177,7 +177,7 @@ impl Watchers {
         let mut due = Vec::new();
         for watcher in self.watchers.values_mut() {
             let quiet = std::mem::replace(&mut watcher.quiet, true);
-            let current = watcher.state == State::Live && watcher.watch.start <= self.revision;
+            let current = watcher.state == State::Synced && watcher.watch.start <= self.revision;
             let room = self.streams[&watcher.stream].unsent < self.window;
             if watcher.watch.progress_notify && quiet && current && room {
                 due.push((watcher.stream, watcher.watch.id));
@@ -218,7 +218,7 @@ impl Watchers {
         let watcher = Watcher {
             stream: stream_id,
             watch,
-            state: State::Live,
+            state: State::Synced,
             next,
             gathered: (Vec::new(), 0),
             quiet: true,
@@ -242,15 +242,15 @@ impl Watchers {
     fn resume(&mut self, number: u64, next: Revision) {
         let watcher = self.watchers.get_mut(&number).expect("the caller has just seen it");
         watcher.next = watcher.next.max(next);
-        watcher.state = if watcher.next > self.revision { State::Live } else { State::Behind };
-        if watcher.state == State::Behind {
+        watcher.state = if watcher.next > self.revision { State::Synced } else { State::Unsynced };
+        if watcher.state == State::Unsynced {
             self.ready.insert(number);
         }
     }
 
     /// The store has jumped ahead: the changes from `first` on are to be had only from the log.
-    fn leave_live_behind(&mut self, first: Revision) {
-        let live = self.watchers.iter().filter(|(_, watcher)| watcher.state == State::Live);
+    fn unsync_all(&mut self, first: Revision) {
+        let live = self.watchers.iter().filter(|(_, watcher)| watcher.state == State::Synced);
         for number in live.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.resume(number, first);
         }
@@ -274,7 +274,7 @@ impl Watchers {
                 let stream = self.streams.get_mut(&watcher.stream).expect("a watcher ends with its stream");
                 if watcher.gathered.0.last().is_none_or(|last| last.kv.mod_revision < revision) {
                     if stream.unsent >= self.window {
-                        (watcher.state, watcher.next) = (State::Behind, revision);
+                        (watcher.state, watcher.next) = (State::Unsynced, revision);
                         stream.blocked.insert(number);
                         continue;
                     }
@@ -308,7 +308,7 @@ impl Watchers {
             if watchers.clone().any(|watcher| watcher.watch.start > self.revision) {
                 continue;
             }
-            if stream.unsent < self.window && watchers.all(|watcher| watcher.state == State::Live) {
+            if stream.unsent < self.window && watchers.all(|watcher| watcher.state == State::Synced) {
                 self.send(id, WatchNews::Progress(None));
             } else {
                 self.asking.insert(id);

@@ -10,8 +10,8 @@ pub struct Cluster {
     pub follower: Store,
     /// The follower's.
     pub recent: Recent,
-    pub log: BTreeMap<Place, Vec<u8>>,
-    pub end: Place,
+    pub log: BTreeMap<LogOffset, Vec<u8>>,
+    pub end: LogOffset,
     pub lease_clock: Duration,
 }
 
@@ -27,8 +27,8 @@ impl Cluster {
         Cluster { leader, follower, recent, log: BTreeMap::new(), end: 0, lease_clock: Duration::ZERO }
     }
 
-    fn moment(&self) -> Moment {
-        Moment { place: self.end, lease_clock: self.lease_clock, salt: 7 }
+    fn exec_context(&self) -> ExecContext {
+        ExecContext { offset: self.end, lease_clock: self.lease_clock, salt: 7 }
     }
 
     pub fn op(&mut self, op: Op) -> Result<Response, Error> {
@@ -38,11 +38,11 @@ impl Cluster {
     /// Reads run on the follower.
     pub fn run(&mut self, command: &Command) -> Result<Response, Error> {
         command.validate(128)?;
-        let mut pasts = Vec::new();
+        let mut views = Vec::new();
         loop {
             let result = match command.is_read() {
-                true => self.follower.read(command, &pasts).map(|response| (response, None)),
-                false => self.leader.execute(command, &pasts, self.moment()),
+                true => self.follower.read(command, &views).map(|response| (response, None)),
+                false => self.leader.execute(command, &views, self.exec_context()),
             };
             match result {
                 Ok((response, effects)) => {
@@ -50,25 +50,25 @@ impl Cluster {
                     return Ok(response);
                 }
                 Err(NotRun::Refused(error)) => return Err(error),
-                Err(NotRun::Needs(keys, revision)) => pasts.push(self.past(&keys, revision)),
+                Err(NotRun::Needs(keys, revision)) => views.push(self.view(&keys, revision)),
             }
         }
     }
 
     pub fn tick(&mut self, seconds: u64) {
         self.lease_clock += Duration::from_secs(seconds);
-        let effects = self.leader.tick(self.moment());
+        let effects = self.leader.tick(self.exec_context());
         self.commit(effects);
     }
 
-    pub fn begin_epoch(&mut self) {
-        let effects = self.leader.begin_epoch(Bytes::from_static(b"anchor"), self.moment());
+    pub fn begin_trim_unit(&mut self) {
+        let effects = self.leader.begin_trim_unit(Bytes::from_static(b"anchor"), self.exec_context());
         self.commit(effects);
     }
 
     /// As far as is allowed.
     pub fn trim(&mut self) {
-        if let Some(to) = self.leader.trim_points().last().map(|epoch| epoch.start).filter(|&to| to > 0) {
+        if let Some(to) = self.leader.trim_points().last().map(|unit| unit.start).filter(|&to| to > 0) {
             self.both(|store| store.apply_trim(to));
             self.log = self.log.split_off(&to);
         }
@@ -85,21 +85,21 @@ impl Cluster {
         let decoded = Effects::decode(&payload).unwrap();
         assert!(decoded == effects);
         self.follower.apply(&decoded, |change| self.recent.push(change)).unwrap();
-        let place = self.end;
+        let offset = self.end;
         self.end += payload.len() as u64;
-        self.log.insert(place, payload);
+        self.log.insert(offset, payload);
     }
 
     /// From the log alone.
     pub fn changes_from(&self, first: Revision) -> Vec<Change> {
         let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
         let entries = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() >= first);
-        let changes = entries.flat_map(|payload| read(payload).changes().to_vec()).map(|(record, prior)| {
-            let previous = match prior {
-                Prior::None | Prior::Forgotten => None,
-                Prior::Inline(previous) => Some(previous),
-                Prior::At(place) => {
-                    let older = read(&self.log[&place]).changes().to_vec().into_iter().map(|(put, _)| put);
+        let changes = entries.flat_map(|payload| read(payload).changes().to_vec()).map(|(record, prev)| {
+            let previous = match prev {
+                PrevVersion::None | PrevVersion::Forgotten => None,
+                PrevVersion::Inline(previous) => Some(previous),
+                PrevVersion::At(offset) => {
+                    let older = read(&self.log[&offset]).changes().to_vec().into_iter().map(|(put, _)| put);
                     older.filter(|put| put.key() == record.key()).find(|put| !put.is_deletion())
                 }
             };
@@ -108,7 +108,7 @@ impl Cluster {
         changes.collect()
     }
 
-    fn past(&self, keys: &Keys, revision: Revision) -> Past {
+    fn view(&self, keys: &Keys, revision: Revision) -> HistoricalView {
         self.recent.rewind(&self.follower, keys, revision).unwrap_or_else(|| {
             let mut rewind = Rewind::new(&self.follower, keys, revision);
             for change in self.changes_from(Revision(revision.0 + 1)) {

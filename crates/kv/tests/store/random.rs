@@ -22,7 +22,7 @@ impl Run {
     pub fn step(&mut self) {
         let (cluster, command) = (&mut self.cluster, self.random.command());
         match self.random.rng.u8(..100) {
-            0..4 => cluster.begin_epoch(),
+            0..4 => cluster.begin_trim_unit(),
             4 => cluster.trim(),
             5 => cluster.both(Store::apply_leader_change),
             6 => cluster.tick(1),
@@ -48,7 +48,8 @@ impl Run {
         }
         let (Command::Op(op), false) = (command, self.cluster.log.contains_key(&0)) else { return false };
         let entries = self.cluster.log.values().map(|payload| Effects::decode(payload).unwrap());
-        let third = entries.filter(|effects| matches!(effects.deed(), Deed::Epoch { .. })).nth(2).unwrap();
+        let third =
+            entries.filter(|effects| matches!(effects.action(), Action::TrimUnit { .. })).nth(2).unwrap();
         oldest(op).is_some_and(|oldest| oldest < third.revision())
     }
 }

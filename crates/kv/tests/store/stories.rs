@@ -64,7 +64,7 @@ fn a_checkpoint_that_lacks_a_chunk_is_refused() {
 fn a_deletion_too_large_to_carry_its_old_values_ends_history() {
     let mut cluster = Cluster::new();
     (0..70).for_each(|key| _ = cluster.op(put(&format!("k{key}"), vec![0; 1 << 20])));
-    (0..3).for_each(|_| cluster.begin_epoch());
+    (0..3).for_each(|_| cluster.begin_trim_unit());
     let (end, revision) = (cluster.end, cluster.leader.revision());
     cluster.op(delete("k", "l")).unwrap();
     assert!(cluster.end - end < 1000);

@@ -28,14 +28,18 @@ impl Replica {
     }
 
     /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.
-    pub fn send_parcel(&mut self, to: Member, parcel: Bytes) {
+    pub fn send_forward_batch(&mut self, to: Member, forwarded: Bytes) {
         let Life::Open(open) = &mut self.life else { return };
         if let Some(news) = open.consensus.commit_news(to) {
             open.send(&mut self.context, to, news);
         }
         self.context.send(
             to,
-            Packet::Parcel { cluster: open.storage.cluster().public(), era: open.consensus.era(), parcel },
+            Packet::ForwardBatch {
+                cluster: open.storage.cluster().public(),
+                era: open.consensus.era(),
+                forwarded,
+            },
         );
     }
 

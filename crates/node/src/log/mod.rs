@@ -143,7 +143,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Returns the message's parcel, if it is one for the service.
+    /// Returns the message's forward batch, if it is one for the service.
     pub fn handle_message(&mut self, from: Member, message: Bytes) -> Option<Bytes> {
         let is_peer = from != self.context.config.me && from.position() < self.context.config.names.len();
         match Packet::decode(&message).filter(|_| is_peer)? {
@@ -152,10 +152,12 @@ impl Replica {
             Packet::Consensus { cluster, message } if self.is_of(cluster) => {
                 self.with_open(|open, context| open.on_message(context, from, *message));
             }
-            Packet::Parcel { cluster, era, parcel } if self.is_of(cluster) && era == self.era().leader_id => {
-                return Some(parcel);
+            Packet::ForwardBatch { cluster, era, forwarded }
+                if self.is_of(cluster) && era == self.era().leader_id =>
+            {
+                return Some(forwarded);
             }
-            Packet::Consensus { .. } | Packet::Parcel { .. } => {}
+            Packet::Consensus { .. } | Packet::ForwardBatch { .. } => {}
         }
         None
     }

@@ -13,7 +13,7 @@
 
 use super::Finished;
 use super::outbox::Outbox;
-use super::state::{Duties, State};
+use super::state::{LogTasks, State};
 use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::job::{Pace, Priority};
@@ -24,13 +24,13 @@ use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
 use caulk_storage::{ReadError, Reader, entries};
 
 /// The most that is applied in one step on the node's thread, and in one job.
-const SLICES_PER_STEP: u64 = 4;
-const SLICES_PER_JOB: u64 = 32;
+const IO_UNITS_PER_STEP: u64 = 4;
+const IO_UNITS_PER_JOB: u64 = 32;
 /// About a second of changes at the usual rate.
-const SLICES_OF_RECENT_CHANGES: u64 = 8;
+const IO_UNITS_OF_RECENT_CHANGES: u64 = 8;
 /// Enough for a leader to answer one batch and send the next.
-const MOST_STEPS_PUT_OFF: u32 = 3;
-const MOST_BYTES_PUT_OFF: u64 = 64 << 10;
+const MAX_STEPS_DEFERRED: u32 = 3;
+const MAX_BYTES_DEFERRED: u64 = 64 << 10;
 
 pub(super) struct Applier {
     state: Option<State>,
@@ -47,9 +47,9 @@ pub(super) struct Applier {
     /// When a fresh checkpoint may next be offered to a replica that wants one.
     offer_at: Time,
     complained: bool,
-    steps_put_off: u32,
+    steps_deferred: u32,
     /// How many marks have been passed since the state was last `loaded`.
-    marks_replayed: u32,
+    checkpoint_points_passed: u32,
 }
 
 pub(super) struct Loading {
@@ -63,7 +63,7 @@ pub(super) struct Loading {
 pub(super) struct Progress {
     loading: Option<Box<Loading>>,
     state: Option<Box<State>>,
-    duties: Box<Duties>,
+    tasks: Box<LogTasks>,
     failure: Option<Failure>,
 }
 
@@ -84,8 +84,8 @@ impl Applier {
             wake: Time::ZERO,
             offer_at: Time::ZERO,
             complained: false,
-            steps_put_off: 0,
-            marks_replayed: 0,
+            steps_deferred: 0,
+            checkpoint_points_passed: 0,
         }
     }
 
@@ -106,17 +106,17 @@ impl Applier {
     }
 
     pub fn shrink_recent(&mut self, config: &Config) {
-        self.recent.shrink_to(SLICES_OF_RECENT_CHANGES * config.io_unit_bytes);
+        self.recent.shrink_to(IO_UNITS_OF_RECENT_CHANGES * config.io_unit_bytes);
     }
 
     /// Returns true if `step` may be left out this time. Another is then due at once.
-    pub fn put_off(&mut self, replica: &Replica) -> bool {
+    pub fn defer(&mut self, replica: &Replica) -> bool {
         let behind = self.state.as_ref().map_or(0, |state| replica.commit().end.saturating_sub(state.at.end));
         let can_wait = self.loaded
-            && (1..MOST_BYTES_PUT_OFF).contains(&behind)
-            && self.steps_put_off < MOST_STEPS_PUT_OFF;
+            && (1..MAX_BYTES_DEFERRED).contains(&behind)
+            && self.steps_deferred < MAX_STEPS_DEFERRED;
         if can_wait {
-            (self.wake, self.steps_put_off) = (Time::ZERO, self.steps_put_off + 1);
+            (self.wake, self.steps_deferred) = (Time::ZERO, self.steps_deferred + 1);
         }
         can_wait
     }
@@ -129,7 +129,7 @@ impl Applier {
         out: &mut Outbox,
         known: impl FnMut(EntryId) -> Option<Effects>,
     ) {
-        (self.wake, self.steps_put_off) = (Time::MAX, 0);
+        (self.wake, self.steps_deferred) = (Time::MAX, 0);
         if self.working {
             return;
         }
@@ -144,7 +144,7 @@ impl Applier {
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
-            self.marks_replayed = 0;
+            self.checkpoint_points_passed = 0;
         } else {
             self.start_job(config, replica, out);
         }
@@ -172,8 +172,8 @@ impl Applier {
         mut known: impl FnMut(EntryId) -> Option<Effects>,
     ) -> bool {
         let Some(state) = &mut self.state else { return false };
-        let (commit, mut duties) = (replica.commit(), Duties::default());
-        let enough = state.at.end + SLICES_PER_STEP * config.io_unit_bytes;
+        let (commit, mut tasks) = (replica.commit(), LogTasks::default());
+        let enough = state.at.end + IO_UNITS_PER_STEP * config.io_unit_bytes;
         let (mut follows, mut failure) = (true, None);
         while follows && state.at.index < commit.index && state.at.end < enough {
             let Some(batch) = replica.recent(state.at) else {
@@ -182,7 +182,7 @@ impl Applier {
             };
             let committed = entries(&batch).take_while(|entry| entry.identity.index <= commit.index);
             if let Err(at) =
-                state.apply_all(committed, &mut known, &mut duties, |change| self.recent.push(change))
+                state.apply_all(committed, &mut known, &mut tasks, |change| self.recent.push(change))
             {
                 (follows, failure) = (false, Some(Failure::Malformed(at)));
             }
@@ -190,7 +190,7 @@ impl Applier {
         if follows && state.at.end >= enough {
             self.wake = Time::ZERO;
         }
-        self.conclude(duties, failure, config, replica, out);
+        self.conclude(tasks, failure, config, replica, out);
         follows
     }
 
@@ -198,7 +198,7 @@ impl Applier {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
         if !leads(config, replica)
-            && self.marks_replayed <= 1
+            && self.checkpoint_points_passed <= 1
             && replica.is_writing_checkpoint()
             && self.state.as_ref().is_some_and(is_far_behind)
         {
@@ -216,16 +216,16 @@ impl Applier {
             // This node may be elected, but no election happens before the repairs that make a quorum.
             None => Priority::Quorum { lacking_bytes: u64::MAX },
         };
-        let slice = config.io_unit_bytes;
+        let io_unit = config.io_unit_bytes;
         if let Some(state) = self.state.clone().filter(|state| replica.holds_after(state.at)) {
             let commit = replica.commit();
             out.spawn("replay", priority, move |pace| {
-                Finished::Applying(replay(state, &reader, commit, slice, pace))
+                Finished::Applying(replay(state, &reader, commit, io_unit, pace))
             });
         } else if let Some(loading) =
             self.loading.take().or_else(|| self.begin_loading(&reader, replica, out))
         {
-            out.spawn("load", priority, move |pace| Finished::Applying(loading.go_on(slice, pace)));
+            out.spawn("load", priority, move |pace| Finished::Applying(loading.go_on(io_unit, pace)));
         } else {
             return;
         }
@@ -254,7 +254,7 @@ impl Applier {
         if let Some(old) = progress.state.and_then(|state| self.adopt(*state)) {
             out.discard(old);
         }
-        self.conclude(*progress.duties, progress.failure, config, replica, out);
+        self.conclude(*progress.tasks, progress.failure, config, replica, out);
     }
 
     fn adopt(&mut self, state: State) -> Option<State> {
@@ -264,21 +264,21 @@ impl Applier {
 
     fn conclude(
         &mut self,
-        duties: Duties,
+        tasks: LogTasks,
         failure: Option<Failure>,
         config: &Config,
         replica: &mut Replica,
         out: &mut Outbox,
     ) {
-        if let Some((at, store)) = duties.checkpoint {
-            self.marks_replayed = self.marks_replayed.saturating_add(1);
+        if let Some((at, store)) = tasks.checkpoint {
+            self.checkpoint_points_passed = self.checkpoint_points_passed.saturating_add(1);
             if leads(config, replica) && would_keep_too_much(&store, at, config, replica) {
                 out.discard(store);
             } else {
                 write_checkpoint(&store, at, config, replica);
             }
         }
-        if let Some(to) = duties.trim {
+        if let Some(to) = tasks.trim {
             replica.handle_trim(to);
         }
         let Some(failure) = failure else { return };
@@ -312,10 +312,10 @@ fn would_keep_too_much(store: &Store, at: EntryId, config: &Config, replica: &Re
 }
 
 impl Loading {
-    fn go_on(mut self: Box<Self>, slice: u64, pace: &mut dyn Pace) -> Progress {
+    fn go_on(mut self: Box<Self>, io_unit: u64, pace: &mut dyn Pace) -> Progress {
         let (at, mut bytes) = (self.at, 0u64);
         let failed = |failure| Progress { failure: Some(failure), ..Progress::default() };
-        while bytes < SLICES_PER_JOB * slice {
+        while bytes < IO_UNITS_PER_JOB * io_unit {
             let chunk = match self.chunks.next() {
                 Some(Ok(chunk)) => chunk,
                 Some(Err(error)) => return failed(Failure::Unreadable(error)),
@@ -325,10 +325,10 @@ impl Loading {
                 }
             };
             // A slice at a time: between small turns, less urgent work would take most of the budget.
-            let slices_paid = bytes.div_ceil(slice);
+            let units_paid = bytes.div_ceil(io_unit);
             bytes += chunk.len() as u64;
-            if bytes > slices_paid * slice {
-                pace.spend((bytes.div_ceil(slice) - slices_paid) * slice);
+            if bytes > units_paid * io_unit {
+                pace.spend((bytes.div_ceil(io_unit) - units_paid) * io_unit);
             }
             if self.loader.push(&chunk).is_err() {
                 return failed(Failure::Malformed(at));
@@ -338,21 +338,21 @@ impl Loading {
     }
 }
 
-fn replay(mut state: State, reader: &Reader, commit: EntryId, slice: u64, pace: &mut dyn Pace) -> Progress {
-    let (start, mut duties) = (state.at.end, Box::<Duties>::default());
+fn replay(mut state: State, reader: &Reader, commit: EntryId, io_unit: u64, pace: &mut dyn Pace) -> Progress {
+    let (start, mut tasks) = (state.at.end, Box::<LogTasks>::default());
     let mut run = || {
-        while state.at.end < commit.end.min(start + SLICES_PER_JOB * slice) {
-            pace.spend(slice.min(commit.end - state.at.end));
-            let batch = match reader.batch(state.at, commit.end, slice) {
+        while state.at.end < commit.end.min(start + IO_UNITS_PER_JOB * io_unit) {
+            pace.spend(io_unit.min(commit.end - state.at.end));
+            let batch = match reader.batch(state.at, commit.end, io_unit) {
                 Ok(batch) => batch,
                 // More may have been fetched since this reader was made.
                 Err(ReadError::Absent) if state.at.end > start => break,
                 Err(error) => return Err(Failure::Unreadable(error)),
             };
-            state.apply_all(entries(&batch), |_| None, &mut duties, drop).map_err(Failure::Malformed)?;
+            state.apply_all(entries(&batch), |_| None, &mut tasks, drop).map_err(Failure::Malformed)?;
         }
         Ok(())
     };
     let failure = run().err();
-    Progress { loading: None, state: Some(Box::new(state)), duties, failure }
+    Progress { loading: None, state: Some(Box::new(state)), tasks, failure }
 }

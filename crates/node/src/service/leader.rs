@@ -5,78 +5,78 @@
 //! damage or handing over costs no client an error.
 
 use super::Context;
-use super::office::{Drafting, Office, Owed};
-use super::order::Order;
-use super::post::{Answer, Ticket};
+use super::forwarder::{CallId, ForwardResponse};
+use super::proposer::{BatchBuilder, PendingReply, Proposer};
 use super::state::Fate;
+use super::write_request::WriteRequest;
 use crate::api::Error;
 use caulk_consensus::{EntryId, LeaderId, Time};
 use caulk_kv::Effects;
 use std::collections::VecDeque;
 
 /// How many of its own past reigns a node still answers for.
-const REIGNS_KEPT: usize = 16;
+const LEADERSHIPS_KEPT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Leader {
-    office: Option<Office>,
+    proposer: Option<Proposer>,
     /// The last reigns of this process, newest first.
-    former: VecDeque<Former>,
+    former: VecDeque<PastLeadership>,
 }
 
-struct Former {
+struct PastLeadership {
     leader_id: LeaderId,
-    owed: VecDeque<Owed>,
+    pending: VecDeque<PendingReply>,
     /// By then, whoever asked has given up.
     until: Time,
 }
 
 impl Leader {
-    pub fn handle_write(&mut self, ticket: Ticket, leader_id: LeaderId, order: Order, cx: &mut Context) {
-        self.follow_reign(cx);
-        match &mut self.office {
-            Some(office) if office.leader_id == leader_id => office.admit(ticket, order, cx),
+    pub fn handle_write(&mut self, id: CallId, leader_id: LeaderId, write: WriteRequest, cx: &mut Context) {
+        self.follow_leadership(cx);
+        match &mut self.proposer {
+            Some(proposer) if proposer.leader_id == leader_id => proposer.admit(id, write, cx),
             _ if self.former.iter().any(|former| former.leader_id == leader_id) => {
-                cx.post.answer(ticket, Answer::NotExecuted)
+                cx.forwarder.respond(id, ForwardResponse::NotExecuted)
             }
             // An earlier process may have had another copy of this question.
-            _ => cx.post.answer(ticket, Answer::Done(Err(Error::LeaderChanged))),
+            _ => cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::LeaderChanged))),
         }
     }
 
-    pub fn handle_commit_question(&mut self, ticket: Ticket, cx: &mut Context) {
-        self.follow_reign(cx);
-        if let Some(office) = &mut self.office {
-            office.admit_commit_question(ticket);
+    pub fn handle_read_index_request(&mut self, id: CallId, cx: &mut Context) {
+        self.follow_leadership(cx);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.admit_read_index_request(id);
         }
     }
 
-    pub fn finish_batch(&mut self, drafting: Drafting, cx: &mut Context) {
-        self.follow_reign(cx);
-        match &mut self.office {
-            Some(office) if office.leader_id == drafting.leader_id() => office.finish_batch(drafting, cx),
-            _ => drafting.abandon(cx),
+    pub fn finish_batch(&mut self, builder: BatchBuilder, cx: &mut Context) {
+        self.follow_leadership(cx);
+        match &mut self.proposer {
+            Some(proposer) if proposer.leader_id == builder.leader_id() => proposer.finish_batch(builder, cx),
+            _ => builder.abandon(cx),
         }
     }
 
     pub fn take_effects(&mut self, entry: EntryId) -> Option<Effects> {
-        self.office.as_mut()?.take_effects(entry)
+        self.proposer.as_mut()?.take_effects(entry)
     }
 
     pub fn unblock(&mut self) {
-        if let Some(office) = &mut self.office {
-            office.unblock();
+        if let Some(proposer) = &mut self.proposer {
+            proposer.unblock();
         }
     }
 
-    pub fn is_pressed(&self, cx: &Context) -> bool {
-        self.office.as_ref().is_some_and(|office| office.is_pressed(cx))
+    pub fn has_urgent_work(&self, cx: &Context) -> bool {
+        self.proposer.as_ref().is_some_and(|proposer| proposer.has_urgent_work(cx))
     }
 
     pub fn step(&mut self, cx: &mut Context) {
-        self.follow_reign(cx);
-        if let Some(office) = &mut self.office {
-            office.step(cx);
+        self.follow_leadership(cx);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.step(cx);
         }
         for former in &mut self.former {
             former.settle(cx);
@@ -84,44 +84,44 @@ impl Leader {
     }
 
     pub fn deadline(&self) -> Time {
-        self.office.as_ref().map_or(Time::MAX, Office::deadline)
+        self.proposer.as_ref().map_or(Time::MAX, Proposer::deadline)
     }
 
     /// The history has been replaced, so the fate of what was proposed can no longer be read from it.
-    pub fn start_over(&mut self, cx: &mut Context) {
+    pub fn reset(&mut self, cx: &mut Context) {
         self.step_down(cx);
-        self.former.iter_mut().for_each(|former| former.owed.clear());
+        self.former.iter_mut().for_each(|former| former.pending.clear());
     }
 
-    fn follow_reign(&mut self, cx: &mut Context) {
+    fn follow_leadership(&mut self, cx: &mut Context) {
         let leader_id =
             cx.replica.leader().filter(|&(leader, _)| leader == cx.config.me).map(|(_, leader_id)| leader_id);
-        if leader_id != self.office.as_ref().map(|office| office.leader_id) {
+        if leader_id != self.proposer.as_ref().map(|proposer| proposer.leader_id) {
             self.step_down(cx);
-            self.office = leader_id.map(|leader_id| Office::new(leader_id, cx));
+            self.proposer = leader_id.map(|leader_id| Proposer::new(leader_id, cx));
         }
     }
 
     fn step_down(&mut self, cx: &mut Context) {
-        if let Some(office) = self.office.take() {
-            let (leader_id, until) = (office.leader_id, cx.now + cx.config.request_timeout);
-            self.former.truncate(REIGNS_KEPT - 1);
-            self.former.push_front(Former { leader_id, owed: office.close(cx), until });
+        if let Some(proposer) = self.proposer.take() {
+            let (leader_id, until) = (proposer.leader_id, cx.now + cx.config.request_timeout);
+            self.former.truncate(LEADERSHIPS_KEPT - 1);
+            self.former.push_front(PastLeadership { leader_id, pending: proposer.close(cx), until });
         }
     }
 }
 
-impl Former {
+impl PastLeadership {
     fn settle(&mut self, cx: &mut Context) {
         if cx.now >= self.until {
-            self.owed = VecDeque::new();
+            self.pending = VecDeque::new();
         }
         let Some(state) = cx.applier.state() else { return };
-        while let Some(owed) = self.owed.pop_front() {
-            match state.fate(self.leader_id, owed.index) {
-                Fate::Committed => cx.post.answer(owed.ticket, Answer::Done(owed.result)),
-                Fate::Replaced => cx.post.answer(owed.ticket, Answer::NotExecuted),
-                Fate::Undecided => return self.owed.push_front(owed),
+        while let Some(pending) = self.pending.pop_front() {
+            match state.fate(self.leader_id, pending.index) {
+                Fate::Committed => cx.forwarder.respond(pending.id, ForwardResponse::Done(pending.result)),
+                Fate::Replaced => cx.forwarder.respond(pending.id, ForwardResponse::NotExecuted),
+                Fate::Undecided => return self.pending.push_front(pending),
             }
         }
     }

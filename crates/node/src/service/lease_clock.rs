@@ -42,19 +42,22 @@ impl LeaseClock {
     }
 
     /// A lease whose time is up. A little grace covers the renewal's answer having taken time to arrive.
-    pub fn expired(&self, tip: &Store) -> Option<LeaseId> {
-        tip.next_expiry()
+    pub fn expired(&self, speculative: &Store) -> Option<LeaseId> {
+        speculative
+            .next_expiry()
             .filter(|&(deadline, _)| self.reading >= deadline + self.grace())
             .map(|(_, lease)| lease)
     }
 
-    pub fn wants_tick(&self, tip: &Store) -> bool {
-        tip.lease_count() > 0 && self.reading >= self.tick_after(tip)
+    pub fn wants_tick(&self, speculative: &Store) -> bool {
+        speculative.lease_count() > 0 && self.reading >= self.tick_after(speculative)
     }
 
     /// When there is next a lease to end or a reading to log.
-    pub fn due(&self, tip: &Store) -> Time {
-        let due = tip.next_expiry().map(|(deadline, _)| self.tick_after(tip).min(deadline + self.grace()));
+    pub fn due(&self, speculative: &Store) -> Time {
+        let due = speculative
+            .next_expiry()
+            .map(|(deadline, _)| self.tick_after(speculative).min(deadline + self.grace()));
         due.filter(|&due| due <= self.limit)
             .map_or(Time::MAX, |due| self.read_at + due.saturating_sub(self.reading))
     }

@@ -1,23 +1,23 @@
 //! The upper half of a node: requests become entries, and entries become state.
 //!
-//! Any node takes any request, and keeps it in [`calls`] until it is answered. A write goes by [`post`] to the
-//! [`leader`], whose [`office`] executes it ahead of the log, proposes its effects, and sends back the response
+//! Any node takes any request, and keeps it in [`calls`] until it is answered. A write goes by [`forwarder`] to the
+//! [`leader`], whose [`proposer`] executes it ahead of the log, proposes its effects, and sends back the response
 //! once they are committed. Every node's [`applier`] applies committed effects to its [`state`]. A read asks
 //! the leader only how far the log is committed, and runs here; a node that cannot run it forwards that too.
 //! [`watches`] follow the state, and whatever is older than memory holds is read from [`history`].
 
 mod applier;
 mod calls;
+mod forwarder;
 mod history;
 mod leader;
 mod lease_clock;
-mod office;
-mod order;
 mod outbox;
-mod pasts;
-mod post;
+mod proposer;
 mod state;
+mod views;
 mod watches;
+mod write_request;
 
 use crate::api::{Error, Output, Request, RequestId, StreamId};
 use crate::config::Config;
@@ -28,14 +28,14 @@ use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult};
 use caulk_consensus::{EntryId, Member, Time};
-use caulk_kv::{Past, WatchRequest};
+use caulk_kv::{HistoricalView, WatchRequest};
 use caulk_storage::ReadError;
+use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
-use office::Drafting;
 use outbox::Outbox;
-use pasts::Pasts;
-use post::{Letter, Post, Question};
+use proposer::BatchBuilder;
 use state::State;
+use views::ViewCache;
 use watches::{CaughtUp, Watches};
 
 pub struct Service {
@@ -46,8 +46,8 @@ pub struct Service {
     calls: Calls,
     leader: Leader,
     watches: Watches,
-    pasts: Pasts,
-    post: Post,
+    views: ViewCache,
+    forwarder: Forwarder,
     out: Outbox,
 }
 
@@ -57,22 +57,22 @@ struct Context<'a> {
     now: Time,
     replica: &'a mut Replica,
     applier: &'a Applier,
-    pasts: &'a mut Pasts,
-    post: &'a mut Post,
+    views: &'a mut ViewCache,
+    forwarder: &'a mut Forwarder,
     out: &'a mut Outbox,
 }
 
 /// The result of one of the service's jobs.
 enum Finished {
     Applying(Progress),
-    Batch(Box<Drafting>),
+    Batch(Box<BatchBuilder>),
     Read { call: u64, result: ReadResult },
-    Past(Result<Past, ReadError>),
+    HistoricalView(Result<HistoricalView, ReadError>),
     CatchUp(CaughtUp),
 }
 
 /// The parts that act on requests.
-struct Actors<'a> {
+struct Handlers<'a> {
     calls: &'a mut Calls,
     leader: &'a mut Leader,
     watches: &'a mut Watches,
@@ -86,34 +86,34 @@ impl Service {
             calls: Calls::default(),
             leader: Leader::default(),
             watches: Watches::new(&config),
-            pasts: Pasts::default(),
-            post: Post::new(config.me, seed),
+            views: ViewCache::default(),
+            forwarder: Forwarder::new(config.me, seed),
             out: Outbox::default(),
             config,
         }
     }
 
-    pub fn handle_parcel(&mut self, from: Member, parcel: Bytes, replica: &mut Replica) {
-        let (mut actors, mut cx) = self.enter(replica);
-        actors.calls.handle_heard(from);
-        for letter in cx.post.open(from, &parcel, cx.now) {
-            actors.deliver(letter, &mut cx);
+    pub fn handle_forward_batch(&mut self, from: Member, batch: Bytes, replica: &mut Replica) {
+        let (mut handlers, mut cx) = self.enter(replica);
+        handlers.calls.handle_heard(from);
+        for message in cx.forwarder.open(from, &batch, cx.now) {
+            handlers.deliver(message, &mut cx);
         }
     }
 
     pub fn handle_link(&mut self, peer: Member, up: bool, replica: &mut Replica) {
-        let (actors, mut cx) = self.enter(replica);
-        if up { actors.calls.handle_heard(peer) } else { actors.calls.handle_link_down(peer, &mut cx) }
+        let (handlers, mut cx) = self.enter(replica);
+        if up { handlers.calls.handle_heard(peer) } else { handlers.calls.handle_link_down(peer, &mut cx) }
     }
 
     pub fn handle_request(&mut self, id: RequestId, request: Request, replica: &mut Replica) {
-        let (actors, mut cx) = self.enter(replica);
-        actors.calls.admit(Caller::Client(id), request.into(), &mut cx);
+        let (handlers, mut cx) = self.enter(replica);
+        handlers.calls.admit(Caller::Client(id), request.into(), &mut cx);
     }
 
     pub fn handle_watch(&mut self, stream: StreamId, request: WatchRequest, replica: &mut Replica) {
-        let (actors, mut cx) = self.enter(replica);
-        actors.watches.handle_request(stream, request, &mut cx);
+        let (handlers, mut cx) = self.enter(replica);
+        handlers.watches.handle_request(stream, request, &mut cx);
     }
 
     pub fn handle_watch_sent(&mut self, stream: StreamId, weight: u64) {
@@ -131,50 +131,50 @@ impl Service {
             Some(Finished::Applying(progress)) => {
                 self.applier.finish(progress, &self.config, replica, &mut self.out)
             }
-            Some(Finished::Batch(drafting)) => {
-                let (actors, mut cx) = self.enter(replica);
-                actors.leader.finish_batch(*drafting, &mut cx);
+            Some(Finished::Batch(builder)) => {
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.leader.finish_batch(*builder, &mut cx);
             }
             Some(Finished::Read { call, result }) => {
-                let (actors, mut cx) = self.enter(replica);
-                actors.calls.finish_read(call, result, &mut cx);
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.calls.finish_read(call, result, &mut cx);
             }
-            Some(Finished::Past(result)) => {
-                self.pasts.finish(result, &self.config, replica);
+            Some(Finished::HistoricalView(result)) => {
+                self.views.finish(result, &self.config, replica);
                 self.calls.unblock();
                 self.leader.unblock();
             }
             Some(Finished::CatchUp(caught_up)) => {
-                let (actors, mut cx) = self.enter(replica);
-                actors.watches.finish_catch_up(caught_up, &mut cx);
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.watches.finish_catch_up(caught_up, &mut cx);
             }
         }
     }
 
     pub fn step(&mut self, replica: &mut Replica) {
         self.follow_era(replica);
-        if !(self.is_pressed(replica) && self.applier.put_off(replica)) {
+        if !(self.has_urgent_work(replica) && self.applier.defer(replica)) {
             self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
         }
 
-        let (mut actors, mut cx) = self.enter(replica);
-        actors.calls.step(&mut cx);
-        actors.deliver_own_letters(&mut cx);
-        actors.leader.step(&mut cx);
-        actors.deliver_own_letters(&mut cx);
-        actors.calls.serve_reads(&mut cx);
-        actors.watches.step(&mut cx);
-        cx.pasts.forget_unused(cx.out, cx.now);
+        let (mut handlers, mut cx) = self.enter(replica);
+        handlers.calls.step(&mut cx);
+        handlers.deliver_own_messages(&mut cx);
+        handlers.leader.step(&mut cx);
+        handlers.deliver_own_messages(&mut cx);
+        handlers.calls.serve_reads(&mut cx);
+        handlers.watches.step(&mut cx);
+        cx.views.forget_unused(cx.out, cx.now);
 
-        self.post.flush(&self.config, replica);
+        self.forwarder.flush(&self.config, replica);
         self.applier.shrink_recent(&self.config);
         self.out.has_replied = false;
     }
 
     /// Whether writes wait for this step to end: for an answer, an acknowledgement or a batch to go out.
-    fn is_pressed(&mut self, replica: &mut Replica) -> bool {
-        let (actors, cx) = self.enter(replica);
-        cx.replica.has_output() || cx.out.has_replied || actors.leader.is_pressed(&cx)
+    fn has_urgent_work(&mut self, replica: &mut Replica) -> bool {
+        let (handlers, cx) = self.enter(replica);
+        cx.replica.has_output() || cx.out.has_replied || handlers.leader.has_urgent_work(&cx)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -184,7 +184,7 @@ impl Service {
     pub fn deadline(&self) -> Time {
         let parts =
             [self.applier.deadline(), self.calls.deadline(), self.leader.deadline(), self.watches.deadline()];
-        parts.into_iter().fold(self.pasts.deadline(), Time::min)
+        parts.into_iter().fold(self.views.deadline(), Time::min)
     }
 
     /// The last entry applied to the state in memory.
@@ -210,11 +210,11 @@ impl Service {
         }
     }
 
-    fn enter<'a>(&'a mut self, replica: &'a mut Replica) -> (Actors<'a>, Context<'a>) {
-        let Service { config, applier, calls, leader, watches, pasts, post, out, .. } = self;
+    fn enter<'a>(&'a mut self, replica: &'a mut Replica) -> (Handlers<'a>, Context<'a>) {
+        let Service { config, applier, calls, leader, watches, views, forwarder, out, .. } = self;
         (
-            Actors { calls, leader, watches },
-            Context { config, now: replica.now(), replica, applier, pasts, post, out },
+            Handlers { calls, leader, watches },
+            Context { config, now: replica.now(), replica, applier, views, forwarder, out },
         )
     }
 
@@ -224,13 +224,13 @@ impl Service {
         if self.era.replace(era).is_none_or(|old| old == era) {
             return;
         }
-        let (actors, mut cx) = self.enter(replica);
-        actors.calls.start_over(&mut cx);
-        actors.leader.start_over(&mut cx);
-        actors.watches.start_over(Error::LeaderChanged, &mut cx);
-        self.out.start_over();
+        let (handlers, mut cx) = self.enter(replica);
+        handlers.calls.reset(&mut cx);
+        handlers.leader.reset(&mut cx);
+        handlers.watches.reset(Error::LeaderChanged, &mut cx);
+        self.out.reset();
         self.applier = Applier::new();
-        self.pasts = Pasts::default();
+        self.views = ViewCache::default();
         replica.set_loaded(false);
     }
 }
@@ -243,25 +243,25 @@ impl<'a> Context<'a> {
     }
 }
 
-impl Actors<'_> {
-    fn deliver(&mut self, letter: Letter, cx: &mut Context) {
-        match letter {
-            Letter::Question { ticket, question: Question::Read(request), .. } => {
-                self.calls.admit(Caller::Peer(ticket), request, cx);
+impl Handlers<'_> {
+    fn deliver(&mut self, message: ForwardMessage, cx: &mut Context) {
+        match message {
+            ForwardMessage::Request { id, request: ForwardRequest::Read(read), .. } => {
+                self.calls.admit(Caller::Peer(id), read, cx);
             }
-            Letter::Question { ticket, leader_id, question: Question::Write(order) } => {
-                self.leader.handle_write(ticket, leader_id, order, cx);
+            ForwardMessage::Request { id, leader_id, request: ForwardRequest::Write(write) } => {
+                self.leader.handle_write(id, leader_id, write, cx);
             }
-            Letter::Question { ticket, question: Question::Commit, .. } => {
-                self.leader.handle_commit_question(ticket, cx)
+            ForwardMessage::Request { id, request: ForwardRequest::ReadIndex, .. } => {
+                self.leader.handle_read_index_request(id, cx)
             }
-            Letter::Answer { ticket, answer } => self.calls.handle_answer(ticket, answer, cx),
+            ForwardMessage::Response { id, response } => self.calls.handle_response(id, response, cx),
         }
     }
 
-    fn deliver_own_letters(&mut self, cx: &mut Context) {
-        while let Some(letter) = cx.post.poll_own() {
-            self.deliver(letter, cx);
+    fn deliver_own_messages(&mut self, cx: &mut Context) {
+        while let Some(message) = cx.forwarder.poll_own() {
+            self.deliver(message, cx);
         }
     }
 }

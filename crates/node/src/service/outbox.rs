@@ -57,7 +57,7 @@ impl Outbox {
         (generation == self.generation).then_some(finished)
     }
 
-    pub fn start_over(&mut self) {
+    pub fn reset(&mut self) {
         self.generation += 1;
         self.shown = Revision::default();
     }

@@ -6,7 +6,7 @@ use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
 
 /// How many past reigns a deposed leader may look back over.
-const REIGNS_KEPT: usize = 16;
+const LEADERSHIPS_KEPT: usize = 16;
 
 #[derive(Clone)]
 pub(super) struct State {
@@ -16,12 +16,12 @@ pub(super) struct State {
     /// No record of the log service lies after this entry.
     pub last_record: Index,
     /// The last committed entry of each recent reign.
-    reign_ends: VecDeque<EntryId>,
+    leadership_ends: VecDeque<EntryId>,
 }
 
 /// What applying some entries leaves for the replica to do. Only the newest of each matters.
 #[derive(Default)]
-pub(super) struct Duties {
+pub(super) struct LogTasks {
     pub checkpoint: Option<(EntryId, Store)>,
     pub trim: Option<EntryId>,
 }
@@ -37,7 +37,7 @@ pub(super) enum Fate {
 
 impl State {
     pub fn new(store: Store, at: EntryId) -> State {
-        State { store, at, last_record: at.index, reign_ends: VecDeque::new() }
+        State { store, at, last_record: at.index, leadership_ends: VecDeque::new() }
     }
 
     /// Stops before the first entry that cannot be applied, and names it. `known` spares the leader decoding its
@@ -46,7 +46,7 @@ impl State {
         &mut self,
         entries: impl Iterator<Item = Entry>,
         mut known: impl FnMut(EntryId) -> Option<Effects>,
-        duties: &mut Duties,
+        tasks: &mut LogTasks,
         mut observe: impl FnMut(Change),
     ) -> Result<(), EntryId> {
         let mut decoded = entries.map(|entry| {
@@ -65,7 +65,7 @@ impl State {
             let changes = group.iter().flat_map(|(_, effects)| effects).flat_map(Effects::changes);
             self.store.prefetch(changes.map(|(record, _)| record.key()));
             for (entry, effects) in group.drain(..) {
-                self.apply(&entry, effects, duties, &mut observe).map_err(|Malformed| entry.identity)?;
+                self.apply(&entry, effects, tasks, &mut observe).map_err(|Malformed| entry.identity)?;
             }
         }
     }
@@ -74,7 +74,7 @@ impl State {
         &mut self,
         entry: &Entry,
         effects: Option<Effects>,
-        duties: &mut Duties,
+        tasks: &mut LogTasks,
         observe: impl FnMut(Change),
     ) -> Result<(), Malformed> {
         assert_eq!(entry.parent, self.at, "the log does not lead on from what was applied");
@@ -83,22 +83,22 @@ impl State {
             Content::Seal => {}
             Content::Trim(to) => {
                 self.store.apply_trim(to.end);
-                duties.trim = Some(*to);
+                tasks.trim = Some(*to);
             }
             Content::Data(_) => {
                 let effects = effects.ok_or(Malformed)?;
                 self.store.apply(&effects, observe)?;
                 if effects.calls_for_checkpoint() {
-                    duties.checkpoint = Some((entry.identity, self.store.clone()));
+                    tasks.checkpoint = Some((entry.identity, self.store.clone()));
                 }
-                if effects.opaque().is_some() {
+                if effects.log_record().is_some() {
                     self.last_record = entry.identity.index;
                 }
             }
         }
         if entry.identity.leader_id != self.at.leader_id {
-            self.reign_ends.truncate(REIGNS_KEPT - 1);
-            self.reign_ends.push_front(self.at);
+            self.leadership_ends.truncate(LEADERSHIPS_KEPT - 1);
+            self.leadership_ends.push_front(self.at);
         }
         self.at = entry.identity;
         Ok(())
@@ -106,7 +106,7 @@ impl State {
 
     /// Stays `Undecided` for ever if the state has jumped over the end of that reign.
     pub fn fate(&self, leader_id: LeaderId, index: Index) -> Fate {
-        match self.reign_ends.iter().find(|end| end.leader_id == leader_id) {
+        match self.leadership_ends.iter().find(|end| end.leader_id == leader_id) {
             Some(end) if index <= end.index => Fate::Committed,
             Some(_) => Fate::Replaced,
             None if self.at.leader_id == leader_id && index <= self.at.index => Fate::Committed,

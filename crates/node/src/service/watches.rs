@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How much a stream may have unsent before its watchers are left behind.
-const SLICES_PER_STREAM: u64 = 4;
+const IO_UNITS_PER_STREAM: u64 = 4;
 const MAX_DEFERRED: usize = 1 << 16;
 const KEEP_VERSIONS: Duration = Duration::from_secs(3);
 
@@ -44,7 +44,7 @@ pub(super) struct CaughtUp {
 impl Watches {
     pub fn new(config: &Config) -> Watches {
         Watches {
-            watchers: Watchers::new(SLICES_PER_STREAM * config.io_unit_bytes),
+            watchers: Watchers::new(IO_UNITS_PER_STREAM * config.io_unit_bytes),
             deferred: VecDeque::new(),
             reading: false,
             versions: None,
@@ -86,7 +86,7 @@ impl Watches {
         self.deferred.retain(|(other, ..)| *other != stream);
     }
 
-    pub fn start_over(&mut self, error: Error, cx: &mut Context) {
+    pub fn reset(&mut self, error: Error, cx: &mut Context) {
         self.close_all(error, cx);
         *self = Watches::new(cx.config);
     }

@@ -93,7 +93,7 @@ impl Links {
         links
     }
 
-    /// What is sent before this thread's tasks next run leaves in one write, but for a backlog of parcels.
+    /// What is sent before this thread's tasks next run leaves in one write, but for a backlog of forwarded requests.
     pub fn send(&self, to: Member, message: Outgoing, bulk: bool) {
         if !self.peer(to).lane(if bulk { Lane::Bulk } else { Lane::Prompt }).push(message) {
             self.metrics(to).sent_failures.add(1);

@@ -35,9 +35,9 @@ pub(super) struct Outbound {
 impl Outbound {
     /// Messages wait for the next attempt to connect, so that the answer to a peer's first words is not lost.
     pub fn push(&self, message: Outgoing) -> bool {
-        let (size, is_parcel) = (message.size(), message.is_parcel());
+        let (size, is_forward_batch) = (message.size(), message.is_forward_batch());
         self.queued.notify_one();
-        self.queue.borrow_mut().push(message, size, is_parcel)
+        self.queue.borrow_mut().push(message, size, is_forward_batch)
     }
 
     pub fn is_connected(&self) -> bool {

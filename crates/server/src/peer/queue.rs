@@ -1,6 +1,6 @@
 //! What waits for one connection.
 //!
-//! Parcels share it with the log. If they could fill it, a follower on a narrow link would get no entries, send
+//! Forwarded requests and their responses share it with the log. If they could fill it, a follower on a narrow link would get no entries, send
 //! its reads to the leader, and have their answers fill it further. So only a few of them go in each turn.
 
 use std::collections::VecDeque;
@@ -9,14 +9,14 @@ use std::collections::VecDeque;
 const MAX_BYTES: usize = 32 << 20;
 /// What a queued message costs beyond its bytes.
 const OVERHEAD_BYTES: usize = 64;
-const PARCEL_BYTES_PER_TURN: usize = 1 << 20;
+const FORWARDED_BYTES_PER_TURN: usize = 1 << 20;
 
 pub(super) struct Queue<M> {
     /// The next turn, in the order in which it was sent.
     turn: Vec<M>,
     turn_bytes: usize,
-    turn_parcel_bytes: usize,
-    /// The parcels that have no room in it, each with its cost.
+    turn_forwarded_bytes: usize,
+    /// The forward batches that have no room in it, each with its cost.
     backlog: VecDeque<(M, usize)>,
     backlog_bytes: usize,
 }
@@ -26,7 +26,7 @@ impl<M> Default for Queue<M> {
         Queue {
             turn: Vec::new(),
             turn_bytes: 0,
-            turn_parcel_bytes: 0,
+            turn_forwarded_bytes: 0,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
         }
@@ -35,14 +35,14 @@ impl<M> Default for Queue<M> {
 
 impl<M> Queue<M> {
     /// Returns false if the message is dropped.
-    pub fn push(&mut self, message: M, size: usize, is_parcel: bool) -> bool {
+    pub fn push(&mut self, message: M, size: usize, is_forward_batch: bool) -> bool {
         let cost = size + OVERHEAD_BYTES;
-        let must_wait = is_parcel && self.turn_parcel_bytes >= PARCEL_BYTES_PER_TURN;
+        let must_wait = is_forward_batch && self.turn_forwarded_bytes >= FORWARDED_BYTES_PER_TURN;
         if must_wait && self.backlog_bytes < MAX_BYTES {
             self.backlog_bytes += cost;
             self.backlog.push_back((message, cost));
         } else if !must_wait && self.turn_bytes < MAX_BYTES {
-            self.add_to_turn(message, cost, is_parcel);
+            self.add_to_turn(message, cost, is_forward_batch);
         } else {
             return false;
         }
@@ -51,12 +51,12 @@ impl<M> Queue<M> {
 
     pub fn take_turn(&mut self) -> Vec<M> {
         let turn = std::mem::take(&mut self.turn);
-        (self.turn_bytes, self.turn_parcel_bytes) = (0, 0);
-        while self.turn_parcel_bytes < PARCEL_BYTES_PER_TURN
-            && let Some((parcel, cost)) = self.backlog.pop_front()
+        (self.turn_bytes, self.turn_forwarded_bytes) = (0, 0);
+        while self.turn_forwarded_bytes < FORWARDED_BYTES_PER_TURN
+            && let Some((forwarded, cost)) = self.backlog.pop_front()
         {
             self.backlog_bytes -= cost;
-            self.add_to_turn(parcel, cost, true);
+            self.add_to_turn(forwarded, cost, true);
         }
         turn
     }
@@ -69,17 +69,17 @@ impl<M> Queue<M> {
         self.turn.is_empty()
     }
 
-    fn add_to_turn(&mut self, message: M, cost: usize, is_parcel: bool) {
+    fn add_to_turn(&mut self, message: M, cost: usize, is_forward_batch: bool) {
         self.turn_bytes += cost;
-        self.turn_parcel_bytes += if is_parcel { cost } else { 0 };
+        self.turn_forwarded_bytes += if is_forward_batch { cost } else { 0 };
         self.turn.push(message);
     }
 }
 
 #[test]
-fn parcels_keep_their_order_and_neither_delay_nor_crowd_out_an_acknowledgement() {
+fn forward_batches_keep_their_order_and_neither_delay_nor_crowd_out_an_acknowledgement() {
     let (mut queue, acknowledgement) = (Queue::default(), 100);
-    assert_eq!((0..40).filter(|&parcel| queue.push(parcel, 1 << 20, true)).count(), 33);
+    assert_eq!((0..40).filter(|&forwarded| queue.push(forwarded, 1 << 20, true)).count(), 33);
     assert!(queue.push(acknowledgement, 10, false));
     assert_eq!(queue.take_turn(), [0, acknowledgement]);
     assert!(queue.push(40, 10, true));

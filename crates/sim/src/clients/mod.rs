@@ -19,7 +19,7 @@ use super::setup::{Load, Setup};
 use crate::disk::Rng;
 use bytes::Bytes;
 use caulk_consensus::{Member, Members};
-use caulk_node::kv::{Command, Deed, Effects, LeaseId, Op, Prior, Put, Response, Revision};
+use caulk_node::kv::{Action, Command, Effects, LeaseId, Op, PrevVersion, Put, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId};
 use caulk_storage::Content;
 use leases::Leases;
@@ -56,7 +56,7 @@ pub struct Clients {
     records: Vec<(Receipt, Bytes)>,
     committed: Index,
     /// Where each began, and at which revision.
-    epochs: Vec<(Index, Revision)>,
+    trim_units: Vec<(Index, Revision)>,
     /// By a client's request, or by trimming.
     compacted: Revision,
     pub trimmed: Index,
@@ -100,7 +100,7 @@ impl Clients {
             leases: Leases::new(setup.timing.drift_percent),
             records: Vec::new(),
             committed: Index(0),
-            epochs: Vec::new(),
+            trim_units: Vec::new(),
             compacted: Revision(0),
             trimmed: Index(0),
         }
@@ -216,21 +216,21 @@ impl Clients {
             Effects::decode(payload).map_err(|_| Stop::Violation(format!("{receipt:?} is malformed")))?;
         let changes: Vec<_> = effects.changes().iter().map(|(record, _)| record.to_key_value()).collect();
         let mut next = None;
-        match effects.deed() {
-            Deed::None => {
+        match effects.action() {
+            Action::None => {
                 next =
                     changes.iter().find(|kv| kv.version > 0).map(|kv| self.execute(&kv.value)).transpose()?
             }
-            Deed::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
-            Deed::Renew(_) | Deed::Era(_) => {}
-            Deed::Revoke(lease) => {
+            Action::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
+            Action::Renew(_) | Action::Era(_) => {}
+            Action::Revoke(lease) => {
                 self.tally.add("leases ended", 1);
                 self.leases.handle_ended(*lease, now)?;
                 next = Some(self.model.latest().without_lease(*lease));
             }
-            Deed::Compact(revision) => self.compacted = self.compacted.max(*revision),
-            Deed::Epoch { .. } => self.epochs.push((receipt.index, effects.revision())),
-            Deed::Opaque(record) => {
+            Action::Compact(revision) => self.compacted = self.compacted.max(*revision),
+            Action::TrimUnit { .. } => self.trim_units.push((receipt.index, effects.revision())),
+            Action::LogRecord(record) => {
                 self.claim(record)?.effect = Some(Effect::Appended(receipt));
                 self.records.push((receipt, record.clone()));
             }
@@ -248,7 +248,7 @@ impl Clients {
             "{receipt:?} is of {:?}, and not {revision:?}",
             effects.revision()
         );
-        if effects.changes().iter().any(|(_, prior)| *prior == Prior::Forgotten) {
+        if effects.changes().iter().any(|(_, prev)| *prev == PrevVersion::Forgotten) {
             self.compacted = revision;
         }
         Ok(())
@@ -257,8 +257,8 @@ impl Clients {
     /// History begins two epochs into what is left.
     fn handle_trim(&mut self, to: Index) {
         self.tally.add("trims", 1);
-        self.epochs.retain(|&(index, _)| index > to);
-        let floor = self.epochs.get(2).map_or(self.model.latest().revision, |&(_, revision)| revision);
+        self.trim_units.retain(|&(index, _)| index > to);
+        let floor = self.trim_units.get(2).map_or(self.model.latest().revision, |&(_, revision)| revision);
         self.compacted = self.compacted.max(floor);
     }
 

@@ -34,8 +34,8 @@ impl Story {
             config.verify_on_start = VerifyOnStart::Tail;
         }
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
-        config.commands_aside =
-            args.number("aside")?.map_or(config.commands_aside, |count: u64| count as usize);
+        config.background_batch_commands =
+            args.number("aside")?.map_or(config.background_batch_commands, |count: u64| count as usize);
         config.io_unit_bytes = args.number("slice")?.unwrap_or(config.io_unit_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);

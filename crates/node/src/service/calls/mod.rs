@@ -8,12 +8,12 @@ mod reads;
 pub(super) use reads::ReadResult;
 
 use super::Context;
-use super::order::Order;
-use super::post::{Answer, Question, Served, Ticket};
+use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
+use super::write_request::WriteRequest;
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
 use caulk_consensus::{Index, LeaderId, Member, PerMember, Time};
-use caulk_kv::{Command, Past, Revision};
+use caulk_kv::{Command, HistoricalView, Revision};
 use reads::Reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ pub(super) struct Calls {
 pub(super) enum Caller {
     Client(RequestId),
     /// A read that its own node could not run.
-    Peer(Ticket),
+    Peer(CallId),
 }
 
 struct Call {
@@ -62,7 +62,7 @@ struct Call {
     stage: Stage,
     stage_since: Time,
     attempt: u32,
-    pasts: Vec<Past>,
+    views: Vec<HistoricalView>,
     /// This node has tried the read and failed, so the leader should.
     failed_here: bool,
     /// The leader has run the read and could not send the answer, so this node should.
@@ -75,7 +75,7 @@ enum Stage {
     Held,
     Sent(Member, LeaderId),
     /// A read that waits to hear how far the log is committed,
-    AskingCommit,
+    AwaitingReadIndex,
     /// then for the state to get there,
     Applying(Index),
     /// then perhaps for an old revision, a new record, or its turn for a job.
@@ -129,7 +129,7 @@ impl Calls {
         };
         let overloaded = self.calls.len() >= MAX_CALLS || self.bytes >= MAX_BYTES;
         if let Some(error) = invalid.or(overloaded.then_some(Error::Overloaded)) {
-            return caller.answer(Err(error), cx);
+            return caller.respond(Err(error), cx);
         }
         let bytes = request.weight();
         let (request, then_append) = match &*request {
@@ -151,7 +151,7 @@ impl Calls {
             stage: Stage::Held,
             stage_since: cx.now,
             attempt: 0,
-            pasts: Vec::new(),
+            views: Vec::new(),
             failed_here: false,
             too_large: false,
         };
@@ -173,10 +173,10 @@ impl Calls {
         self.give_up_on(|call| matches!(call.stage, Stage::Sent(to, _) if to == peer), cx);
     }
 
-    pub fn start_over(&mut self, cx: &mut Context) {
-        self.reads.start_over();
+    pub fn reset(&mut self, cx: &mut Context) {
+        self.reads.reset();
         for call in self.calls.values_mut() {
-            (call.pasts, call.shown) = Default::default();
+            (call.views, call.shown) = Default::default();
         }
         self.give_up_on(|_| true, cx);
     }
@@ -194,33 +194,33 @@ impl Calls {
         }
     }
 
-    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer, cx: &mut Context) {
-        if let Answer::Commit(index) = answer {
-            return self.handle_commit(ticket.number, index, cx);
+    pub fn handle_response(&mut self, id: CallId, response: ForwardResponse, cx: &mut Context) {
+        if let ForwardResponse::ReadIndex(index) = response {
+            return self.handle_read_index(id.number, index, cx);
         }
-        let Some(call) = self.calls.get_mut(&ticket.number) else { return };
-        let awaited = ticket.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
-        match answer {
+        let Some(call) = self.calls.get_mut(&id.number) else { return };
+        let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
+        match response {
             // A slow answer to a read is as good as the answer to its latest attempt.
-            Answer::Done(Ok(served)) if awaited || call.is_repeatable() => {
-                self.finish(ticket.number, Ok(served), cx)
+            ForwardResponse::Done(Ok(reply)) if awaited || call.is_repeatable() => {
+                self.finish(id.number, Ok(reply), cx)
             }
-            Answer::Done(Err(Error::TooLargeToForward)) if !call.is_write() => {
+            ForwardResponse::Done(Err(Error::TooLargeToForward)) if !call.is_write() => {
                 call.too_large = true;
                 if matches!(call.stage, Stage::Sent(..)) {
-                    self.try_again(ticket.number, cx);
+                    self.try_again(id.number, cx);
                 }
             }
             _ if !awaited => {}
-            Answer::Done(Err(error))
+            ForwardResponse::Done(Err(error))
                 if !call.is_repeatable() || !matches!(error, Error::TimedOut | Error::LeaderChanged) =>
             {
-                self.finish(ticket.number, Err(error), cx);
+                self.finish(id.number, Err(error), cx);
             }
             _ if self.leader.is_some_and(|(to, leader_id)| call.stage != Stage::Sent(to, leader_id)) => {
-                self.try_again(ticket.number, cx);
+                self.try_again(id.number, cx);
             }
-            _ => self.enter(ticket.number, Stage::Held, cx),
+            _ => self.enter(id.number, Stage::Held, cx),
         }
     }
 
@@ -242,7 +242,7 @@ impl Calls {
                 self.route(number, cx);
             }
         }
-        self.ask_commit(cx);
+        self.request_read_index(cx);
     }
 
     /// Deals with the passing of time, and with changes of leader.
@@ -271,7 +271,7 @@ impl Calls {
             }
             Stage::Sent(to, leader_id) if self.leader != Some((to, leader_id)) => self.try_again(number, cx),
             Stage::Sent(..) if waited >= config.election_timeout * call.attempt => self.try_again(number, cx),
-            Stage::AskingCommit if self.leader.is_none() => self.try_again(number, cx),
+            Stage::AwaitingReadIndex if self.leader.is_none() => self.try_again(number, cx),
             Stage::Applying(index) if waited >= 2 * config.heartbeat_interval => {
                 self.handle_lag(number, index, cx)
             }
@@ -290,9 +290,9 @@ impl Calls {
             return self.finish(number, Err(Error::Lost), cx);
         }
         match (call.caller, &*call.request) {
-            (Caller::Peer(ticket), _) if !leading || call.is_write() => {
+            (Caller::Peer(id), _) if !leading || call.is_write() => {
                 self.remove(number);
-                cx.post.answer(ticket, Answer::NotExecuted);
+                cx.forwarder.respond(id, ForwardResponse::NotExecuted);
             }
             (_, Request::MoveLeader(_)) if !leading => self.finish(number, Err(Error::NotLeader), cx),
             (_, &Request::MoveLeader(to)) if to == cx.config.me => self.reply(number, Reply::LeaderMoved, cx),
@@ -300,17 +300,19 @@ impl Calls {
                 cx.replica.hand_over(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
             }
-            _ if call.is_write() => self.forward(number, |request| Question::Write(Order::new(request)), cx),
+            _ if call.is_write() => {
+                self.forward(number, |request| ForwardRequest::Write(WriteRequest::new(request)), cx)
+            }
             _ => self.route_read(number, leading, cx),
         }
     }
 
-    fn forward(&mut self, number: u64, question: fn(Arc<Request>) -> Question, cx: &mut Context) {
+    fn forward(&mut self, number: u64, wrap: fn(Arc<Request>) -> ForwardRequest, cx: &mut Context) {
         let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
-        cx.post.ask((to, leader_id), number, call.attempt, question(call.request.clone()));
+        cx.forwarder.ask((to, leader_id), number, call.attempt, wrap(call.request.clone()));
     }
 
     /// Leaves a call to wait for a leader, unless there has been none for too long to expect one.
@@ -352,8 +354,8 @@ impl Calls {
         }
     }
 
-    fn finish(&mut self, number: u64, mut result: Result<Served, Error>, cx: &mut Context) {
-        if let Ok(Served::Checked(verdict)) = result
+    fn finish(&mut self, number: u64, mut result: Result<WireReply, Error>, cx: &mut Context) {
+        if let Ok(WireReply::Checked(verdict)) = result
             && let Some(call) = self.calls.get_mut(&number)
             && let Some(record) = call.then_append.take()
         {
@@ -363,15 +365,15 @@ impl Calls {
             }
             result = Err(Error::Contradicted);
         }
-        self.remove(number).caller.answer(result, cx);
+        self.remove(number).caller.respond(result, cx);
     }
 }
 
 impl Caller {
-    fn answer(self, result: Result<Served, Error>, cx: &mut Context) {
+    fn respond(self, result: Result<WireReply, Error>, cx: &mut Context) {
         match self {
             Caller::Client(id) => cx.out.reply(id, result.map(Reply::from)),
-            Caller::Peer(ticket) => cx.post.answer(ticket, Answer::Done(result)),
+            Caller::Peer(id) => cx.forwarder.respond(id, ForwardResponse::Done(result)),
         }
     }
 }

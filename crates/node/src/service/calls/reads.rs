@@ -3,10 +3,10 @@
 //! A read is linearizable if the state has reached the commit that the leader named, in answer to a question
 //! asked after the read arrived. One question is out at a time, and serves every read that came before it.
 
+use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::History;
-use super::super::pasts::{self, Found};
-use super::super::post::{Question, Served};
 use super::super::state::State;
+use super::super::views::{self, Found};
 use super::super::{Context, Finished};
 use super::{Call, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
@@ -25,13 +25,13 @@ const MAX_JOBS: usize = 8;
 pub(super) struct Reads {
     /// With the number of the first question that will do for each.
     asking: VecDeque<(u64, u64)>,
-    questions: u64,
+    last_seq: u64,
     /// When the last question was asked, while it is unanswered.
     asked_at: Option<Time>,
     applying: Vec<u64>,
     blocked: Vec<u64>,
     /// Something that blocked reads wait for may have happened.
-    stirred: bool,
+    woken: bool,
     /// The state's `last_record`, as the blocked reads last saw it.
     last_record: Index,
     /// The state was too slow in reaching this entry. Until it has, reads go straight to the leader.
@@ -42,7 +42,7 @@ pub(super) struct Reads {
 }
 
 pub(in crate::service) enum ReadResult {
-    Done(Result<Served, Error>),
+    Done(Result<WireReply, Error>),
     Needs(Keys, Revision),
     Unreadable(ReadError),
 }
@@ -50,7 +50,7 @@ pub(in crate::service) enum ReadResult {
 impl From<Result<Response, NotRun>> for ReadResult {
     fn from(result: Result<Response, NotRun>) -> ReadResult {
         match result {
-            Ok(response) => ReadResult::Done(Ok(Served::Kv(response))),
+            Ok(response) => ReadResult::Done(Ok(WireReply::Kv(response))),
             Err(NotRun::Refused(error)) => ReadResult::Done(Err(error.into())),
             Err(NotRun::Needs(keys, revision)) => ReadResult::Needs(keys, revision),
         }
@@ -59,7 +59,7 @@ impl From<Result<Response, NotRun>> for ReadResult {
 
 impl Reads {
     pub fn is_due(&self) -> bool {
-        self.due || self.stirred
+        self.due || self.woken
     }
 
     /// The question that is out may never be answered.
@@ -68,13 +68,14 @@ impl Reads {
     }
 
     /// Questions keep their numbers, lest an old answer be taken for a new one.
-    pub fn start_over(&mut self) {
-        *self = Reads { questions: self.questions, ..Reads::default() };
+    pub fn reset(&mut self) {
+        *self = Reads { last_seq: self.last_seq, ..Reads::default() };
     }
 
     pub fn tidy(&mut self, calls: &BTreeMap<u64, Call>) {
-        self.asking
-            .retain(|(_, number)| calls.get(number).is_some_and(|call| call.stage == Stage::AskingCommit));
+        self.asking.retain(|(_, number)| {
+            calls.get(number).is_some_and(|call| call.stage == Stage::AwaitingReadIndex)
+        });
     }
 }
 
@@ -94,35 +95,35 @@ impl Calls {
         } else if call.too_large && !leading && (state.is_none() || !cx.applier.is_loaded()) {
             self.finish(number, Err(Error::TooLargeToForward), cx);
         } else if !(keeping_up || leading || only_here || call.too_large) {
-            self.forward(number, Question::Read, cx);
+            self.forward(number, ForwardRequest::Read, cx);
         } else if self.leader.is_some() {
-            self.enter(number, Stage::AskingCommit, cx);
-            self.reads.asking.push_back((self.reads.questions + 1, number));
+            self.enter(number, Stage::AwaitingReadIndex, cx);
+            self.reads.asking.push_back((self.reads.last_seq + 1, number));
         } else {
             self.hold(number, cx);
         }
     }
 
-    pub(super) fn ask_commit(&mut self, cx: &mut Context) {
+    pub(super) fn request_read_index(&mut self, cx: &mut Context) {
         self.reads.due = false;
         let awaited =
             self.reads.asked_at.is_some_and(|asked_at| cx.now < asked_at + cx.config.heartbeat_interval);
         if let Some(leader) = self.reachable_leader(cx).filter(|_| !awaited && !self.reads.asking.is_empty())
         {
-            self.reads.questions += 1;
+            self.reads.last_seq += 1;
             self.reads.asked_at = Some(cx.now);
-            cx.post.ask(leader, self.reads.questions, 0, Question::Commit);
+            cx.forwarder.ask(leader, self.reads.last_seq, 0, ForwardRequest::ReadIndex);
         }
     }
 
-    pub(super) fn handle_commit(&mut self, question: u64, index: Index, cx: &mut Context) {
-        while let Some((_, number)) = self.reads.asking.pop_front_if(|(first, _)| *first <= question) {
-            if self.calls.get(&number).is_some_and(|call| call.stage == Stage::AskingCommit) {
+    pub(super) fn handle_read_index(&mut self, read_seq: u64, index: Index, cx: &mut Context) {
+        while let Some((_, number)) = self.reads.asking.pop_front_if(|(first, _)| *first <= read_seq) {
+            if self.calls.get(&number).is_some_and(|call| call.stage == Stage::AwaitingReadIndex) {
                 self.enter(number, Stage::Applying(index), cx);
                 self.reads.applying.push(number);
             }
         }
-        if question == self.reads.questions {
+        if read_seq == self.reads.last_seq {
             self.reads.asked_at = None;
             self.reads.due = !self.reads.asking.is_empty();
         }
@@ -136,14 +137,14 @@ impl Calls {
     }
 
     pub fn unblock(&mut self) {
-        self.reads.stirred = true;
+        self.reads.woken = true;
     }
 
     pub fn serve_reads(&mut self, cx: &mut Context) {
-        let (state, stirred) = (cx.visible_state(), std::mem::take(&mut self.reads.stirred));
+        let (state, woken) = (cx.visible_state(), std::mem::take(&mut self.reads.woken));
         let last_record = state.map_or(Index(0), |state| state.last_record);
         let mut numbers = std::mem::take(&mut self.reads.applying);
-        if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || stirred {
+        if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || woken {
             numbers.splice(..0, std::mem::take(&mut self.reads.blocked));
         }
         for number in numbers {
@@ -165,12 +166,12 @@ impl Calls {
         let call = &self.calls[&number];
         match *call.request {
             Request::Kv { ref command, .. } if state.store.cost(command) <= MAX_INLINE_COST => {
-                let result = state.store.read(command, &call.pasts).into();
+                let result = state.store.read(command, &call.views).into();
                 self.conclude(number, result, cx);
             }
             Request::Kv { ref command, .. } => {
-                let (command, store, pasts) = (command.clone(), state.store.clone(), call.pasts.clone());
-                self.start_job(number, move || store.read(&command, &pasts).into(), cx);
+                let (command, store, views) = (command.clone(), state.store.clone(), call.views.clone());
+                self.start_job(number, move || store.read(&command, &views).into(), cx);
             }
             Request::Snapshot => {
                 let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
@@ -185,13 +186,13 @@ impl Calls {
                     return self.block(number, cx);
                 }
                 let next = from.max(Index(state.at.index.0 + 1));
-                self.finish(number, Ok(Served::Records { records: Vec::new(), next, more: false }), cx);
+                self.finish(number, Ok(WireReply::Records { records: Vec::new(), next, more: false }), cx);
             }
             Request::ReadLog { from, limit, .. } => {
                 self.read_history(number, move |log| log.records(from, limit), cx)
             }
             Request::Check(receipt) => {
-                self.read_history(number, move |log| Ok(Ok(Served::Checked(log.check(receipt)?))), cx);
+                self.read_history(number, move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))), cx);
             }
             Request::Append { .. } | Request::MoveLeader(_) => unreachable!("not routed as reads"),
         }
@@ -200,7 +201,7 @@ impl Calls {
     fn read_history(
         &mut self,
         number: u64,
-        read: impl FnOnce(History) -> Result<Result<Served, Error>, ReadError> + Send + 'static,
+        read: impl FnOnce(History) -> Result<Result<WireReply, Error>, ReadError> + Send + 'static,
         cx: &mut Context,
     ) {
         let Some(history) = History::of(cx) else { return self.fail_here(number, cx) };
@@ -235,9 +236,9 @@ impl Calls {
         match result {
             ReadResult::Done(result) => self.finish(number, result, cx),
             ReadResult::Unreadable(_) => self.fail_here(number, cx),
-            ReadResult::Needs(keys, revision) => match pasts::find(&keys, revision, cx) {
-                Found::Ready(past) => {
-                    self.calls.get_mut(&number).expect("it is being served").pasts.push(past);
+            ReadResult::Needs(keys, revision) => match views::find(&keys, revision, cx) {
+                Found::Ready(view) => {
+                    self.calls.get_mut(&number).expect("it is being served").views.push(view);
                     self.block(number, cx);
                     self.unblock();
                 }

@@ -5,12 +5,12 @@
 
 use super::{History, effects};
 use caulk_consensus::Offset;
-use caulk_kv::{CatchUp, Change, Effects, Past, Place, Prior, Record, Revision, Rewind};
+use caulk_kv::{CatchUp, Change, Effects, HistoricalView, LogOffset, PrevVersion, Record, Revision, Rewind};
 use caulk_storage::{Content, Entry, ReadError};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Enough for the whole of the usual state.
-const SLICES_OF_VERSIONS: u64 = 64;
+const IO_UNITS_OF_VERSIONS: u64 = 64;
 
 /// The version of each key that catching up came across last: most likely what the key's next change points at.
 #[derive(Default)]
@@ -27,18 +27,18 @@ impl Versions {
 }
 
 /// Versions still to be read: for each key, its place and whatever its reader needs to know.
-type Missing<T> = BTreeMap<Box<[u8]>, (Place, T)>;
+type Missing<T> = BTreeMap<Box<[u8]>, (LogOffset, T)>;
 
 impl History {
     /// Undoes every change after `revision`.
-    pub fn rewind(&self, mut rewind: Rewind, revision: Revision) -> Result<Past, ReadError> {
+    pub fn rewind(&self, mut rewind: Rewind, revision: Revision) -> Result<HistoricalView, ReadError> {
         let mut missing = Missing::new();
         for found in self.revisions_from(Revision(revision.0 + 1))? {
-            for (record, prior) in found?.1.changes() {
+            for (record, prev) in found?.1.changes() {
                 if rewind.wants(record.key()) {
-                    rewind.undo(record.key(), inline(prior)?);
-                    if let Prior::At(place) = *prior {
-                        missing.insert(record.key().into(), (place, ()));
+                    rewind.undo(record.key(), inline(prev)?);
+                    if let PrevVersion::At(offset) = *prev {
+                        missing.insert(record.key().into(), (offset, ()));
                     }
                 }
             }
@@ -46,7 +46,7 @@ impl History {
                 break;
             }
         }
-        self.fetch(missing, self.slice / 8, |record, wanted| {
+        self.fetch(missing, self.io_unit / 8, |record, wanted| {
             if wanted.is_some() {
                 rewind.undo(record.key(), Some(record.clone()));
             }
@@ -60,7 +60,7 @@ impl History {
         catch_up: &CatchUp,
         seen: &mut Versions,
     ) -> Result<(Vec<Change>, Revision), ReadError> {
-        let room = SLICES_OF_VERSIONS * self.slice;
+        let room = IO_UNITS_OF_VERSIONS * self.io_unit;
         if seen.bytes > 2 * room {
             *seen = Versions::default();
         }
@@ -69,16 +69,16 @@ impl History {
         for found in self.revisions_from(next)? {
             let effects;
             (end, effects) = found?;
-            for (record, prior) in effects.changes().iter().filter(|(record, _)| catch_up.wants(record.key()))
+            for (record, prev) in effects.changes().iter().filter(|(record, _)| catch_up.wants(record.key()))
             {
                 let mut previous = None;
                 if catch_up.wants_previous(record.key()) {
-                    previous = inline(prior)?;
-                    if let Prior::At(place) = *prior {
+                    previous = inline(prev)?;
+                    if let PrevVersion::At(offset) = *prev {
                         previous =
-                            seen.by_key.get(record.key()).filter(|seen| seen.place() == place).cloned();
+                            seen.by_key.get(record.key()).filter(|seen| seen.offset() == offset).cloned();
                         if previous.is_none() {
-                            missing.insert(record.key().into(), (place, changes.len()));
+                            missing.insert(record.key().into(), (offset, changes.len()));
                         }
                     }
                     seen.insert(record);
@@ -93,12 +93,12 @@ impl History {
             }
         }
         // A sweep also serves the reads that follow this one, so it pays off much sooner than in a rewind.
-        let gap = if seen.bytes < room && next <= self.revision { self.slice } else { self.slice / 8 };
+        let gap = if seen.bytes < room && next <= self.revision { self.io_unit } else { self.io_unit / 8 };
         self.fetch(missing, gap, |record, wanted| {
             if let Some(at) = wanted {
                 changes[at].previous = Some(record.clone());
             }
-            let replaced = |seen: &Record| (record.place()..end).contains(&seen.place());
+            let replaced = |seen: &Record| (record.offset()..end).contains(&seen.offset());
             if seen.bytes < room
                 && catch_up.wants_previous(record.key())
                 && !seen.by_key.get(record.key()).is_some_and(replaced)
@@ -117,17 +117,17 @@ impl History {
         gap: u64,
         mut visit: impl FnMut(&Record, Option<T>),
     ) -> Result<(), ReadError> {
-        let places: BTreeSet<Place> = missing.values().map(|&(place, _)| place).collect();
-        let (Some(&first), Some(&last)) = (places.first(), places.last()) else { return Ok(()) };
-        let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (places.len() as u64 - 1) {
+        let offsets: BTreeSet<LogOffset> = missing.values().map(|&(offset, _)| offset).collect();
+        let (Some(&first), Some(&last)) = (offsets.first(), offsets.last()) else { return Ok(()) };
+        let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (offsets.len() as u64 - 1) {
             Box::new(self.entries_after(self.reader.entry_at(first)?.parent))
         } else {
-            Box::new(places.iter().map(|&place| self.entry_written_at(place)))
+            Box::new(offsets.iter().map(|&offset| self.entry_written_at(offset)))
         };
         for entry in entries {
             let Some(effects) = effects(&entry?.content)? else { continue };
             for (record, _) in effects.changes().iter().filter(|(record, _)| !record.is_deletion()) {
-                let wanted = missing.get(record.key()).is_some_and(|&(place, _)| place == record.place());
+                let wanted = missing.get(record.key()).is_some_and(|&(offset, _)| offset == record.offset());
                 visit(
                     record,
                     wanted.then(|| missing.remove(record.key())).flatten().map(|(_, wanted)| wanted),
@@ -141,8 +141,8 @@ impl History {
     }
 
     /// An entry that did not fit into its segment lies after the seal that took its place.
-    fn entry_written_at(&self, place: Place) -> Result<Entry, ReadError> {
-        let entry = self.reader.entry_at(place)?;
+    fn entry_written_at(&self, offset: LogOffset) -> Result<Entry, ReadError> {
+        let entry = self.reader.entry_at(offset)?;
         if matches!(entry.content, Content::Seal) {
             self.reader.entry_at(entry.identity.end)
         } else {
@@ -170,11 +170,11 @@ impl History {
     }
 }
 
-fn inline(prior: &Prior) -> Result<Option<Record>, ReadError> {
-    match prior {
-        Prior::None | Prior::At(_) => Ok(None),
-        Prior::Inline(record) => Ok(Some(record.clone())),
-        Prior::Forgotten => Err(ReadError::Absent),
+fn inline(prev: &PrevVersion) -> Result<Option<Record>, ReadError> {
+    match prev {
+        PrevVersion::None | PrevVersion::At(_) => Ok(None),
+        PrevVersion::Inline(record) => Ok(Some(record.clone())),
+        PrevVersion::Forgotten => Err(ReadError::Absent),
     }
 }
 

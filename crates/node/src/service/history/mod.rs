@@ -7,15 +7,15 @@ mod changes;
 pub(super) use changes::Versions;
 
 use super::Context;
-use super::post::Served;
+use super::forwarder::WireReply;
 use crate::api::{Error, Receipt, Verdict};
 use caulk_consensus::{EntryId, Index};
 use caulk_kv::{Effects, Revision};
 use caulk_storage::{Content, Entry, ReadError, Reader, entries};
 
 /// A job that can stop early does so after looking at this much log, or keeping this much of it.
-const SLICES_SCANNED: u64 = 32;
-const SLICES_KEPT: u64 = 2;
+const IO_UNITS_SCANNED: u64 = 32;
+const IO_UNITS_KEPT: u64 = 2;
 
 /// The retained log, up to the last entry applied.
 pub(super) struct History {
@@ -24,7 +24,7 @@ pub(super) struct History {
     end: EntryId,
     /// The revision at `end`.
     revision: Revision,
-    slice: u64,
+    io_unit: u64,
 }
 
 impl History {
@@ -36,12 +36,12 @@ impl History {
             trim,
             end: state.at,
             revision: state.store.revision(),
-            slice: cx.config.io_unit_bytes,
+            io_unit: cx.config.io_unit_bytes,
         })
     }
 
     /// The log service's records from entry `from` on.
-    pub fn records(&self, from: Index, limit: usize) -> Result<Result<Served, Error>, ReadError> {
+    pub fn records(&self, from: Index, limit: usize) -> Result<Result<WireReply, Error>, ReadError> {
         let oldest = Index(self.trim.index.0 + 1);
         if from.0 != 0 && from < oldest {
             return Ok(Err(Error::Trimmed { oldest }));
@@ -54,7 +54,7 @@ impl History {
                 continue;
             }
             next = Index(identity.index.0 + 1);
-            if let Some(record) = effects(&content)?.as_ref().and_then(Effects::opaque) {
+            if let Some(record) = effects(&content)?.as_ref().and_then(Effects::log_record) {
                 kept += record.len() as u64 + 32;
                 records.push((Receipt { index: identity.index, hash: identity.hash }, record.clone()));
             }
@@ -62,7 +62,7 @@ impl History {
                 break;
             }
         }
-        Ok(Ok(Served::Records { records, next, more: next <= self.end.index }))
+        Ok(Ok(WireReply::Records { records, next, more: next <= self.end.index }))
     }
 
     pub fn check(&self, receipt: Receipt) -> Result<Verdict, ReadError> {
@@ -82,7 +82,7 @@ impl History {
     }
 
     fn is_enough(&self, scanned: u64, kept: u64) -> bool {
-        scanned >= SLICES_SCANNED * self.slice || kept >= SLICES_KEPT * self.slice
+        scanned >= IO_UNITS_SCANNED * self.io_unit || kept >= IO_UNITS_KEPT * self.io_unit
     }
 
     /// A point shortly before the first entry that is not `before`. That gives `None` where it cannot tell.
@@ -100,7 +100,7 @@ impl History {
     }
 
     fn short_read(&self) -> u64 {
-        (self.slice / 16).max(1)
+        (self.io_unit / 16).max(1)
     }
 
     /// Reads grow as it goes on, since many callers want only the first few entries.
@@ -109,7 +109,7 @@ impl History {
         let batches = std::iter::from_fn(move || {
             let batch = (after.end < self.end.end).then(|| self.reader.batch(after, self.end.end, bytes))?;
             after = batch.as_ref().map_or(self.end, |batch| batch.range.last);
-            bytes = self.slice.min(2 * bytes);
+            bytes = self.io_unit.min(2 * bytes);
             Some(batch)
         });
         batches.flat_map(|batch| {

@@ -4,43 +4,43 @@
 //! has been proposed. Nothing that came from the tip is told to anyone until the entries behind it are committed.
 
 mod batch;
-mod cadence;
+mod builder;
 mod distance;
-mod drafting;
+mod timer;
 
-pub(super) use drafting::Drafting;
+pub(super) use builder::BatchBuilder;
 
 use super::Context;
 use super::calls::{MAX_BYTES, MAX_CALLS};
+use super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::lease_clock::LeaseClock;
-use super::order::Order;
-use super::post::{Answer, Served, Ticket};
+use super::write_request::WriteRequest;
 use crate::api::Error;
-use cadence::{Cadence, SMALL_BYTES, log_bytes};
 use caulk_consensus::{EntryId, Index, LeaderId, Time};
-use caulk_kv::{Effects, Past, Store};
+use caulk_kv::{Effects, HistoricalView, Store};
 use caulk_storage::MAX_PAYLOAD_BYTES;
-use distance::Distance;
+use distance::FollowerDistance;
 use std::collections::VecDeque;
+use timer::{BatchTimer, SMALL_BYTES, log_bytes};
 
-const SLICES_PER_BATCH: u64 = 2;
+const IO_UNITS_PER_BATCH: u64 = 2;
 
-pub(super) struct Office {
+pub(super) struct Proposer {
     pub leader_id: LeaderId,
     /// Missing until the committed state has reached `proposed`, from which it is cloned, and while it is aside.
-    tip: Option<Store>,
+    speculative: Option<Store>,
     clock: Option<LeaseClock>,
     /// The last entry that the tip takes account of.
     proposed: Index,
     queue: Queue,
     /// In the order of execution.
-    owed: VecDeque<Owed>,
+    pending: VecDeque<PendingReply>,
     /// What the entries proposed and not yet applied do.
     effects: VecDeque<(Index, Effects)>,
     /// Questions about the commit, with the confirmation that each waits for once that has been requested.
-    commit_questions: VecDeque<(Ticket, Option<u64>)>,
-    cadence: Cadence,
-    distance: Distance,
+    read_index_requests: VecDeque<(CallId, Option<u64>)>,
+    timer: BatchTimer,
+    distance: FollowerDistance,
     /// The last batch was for one request, and none came while it was under way. That is a client that waits
     /// for each answer, and holding its next request back would gain nothing.
     lone_client: bool,
@@ -49,19 +49,19 @@ pub(super) struct Office {
 
 #[derive(Default)]
 struct Queue {
-    ready: VecDeque<Work>,
+    ready: VecDeque<QueuedWrite>,
     /// Transactions that wait for an old revision to be read.
-    parked: Vec<Work>,
+    parked: Vec<QueuedWrite>,
     /// When they are next tried, if no job finishes before.
     retry_at: Time,
     /// How many commands a job has, and their weight, which is still part of `bytes`.
-    aside: Option<(usize, usize)>,
+    in_background: Option<(usize, usize)>,
     bytes: usize,
 }
 
 impl Queue {
     fn len(&self) -> usize {
-        self.ready.len() + self.parked.len() + self.aside.map_or(0, |(count, _)| count)
+        self.ready.len() + self.parked.len() + self.in_background.map_or(0, |(count, _)| count)
     }
 
     fn log_bytes(&self) -> usize {
@@ -69,17 +69,17 @@ impl Queue {
     }
 }
 
-struct Work {
-    ticket: Ticket,
-    order: Order,
-    pasts: Vec<Past>,
+struct QueuedWrite {
+    id: CallId,
+    write: WriteRequest,
+    views: Vec<HistoricalView>,
     arrived: Time,
 }
 
 /// An answer that may not be given yet.
-pub(super) struct Owed {
-    pub ticket: Ticket,
-    pub result: Result<Served, Error>,
+pub(super) struct PendingReply {
+    pub id: CallId,
+    pub result: Result<WireReply, Error>,
     /// It may be given once this entry, which was proposed after the request came, is committed.
     pub index: Index,
     /// Whether that entry is the request's own.
@@ -88,45 +88,45 @@ pub(super) struct Owed {
     confirmation: Option<u64>,
 }
 
-impl Office {
+impl Proposer {
     /// As the reign is first noticed.
-    pub fn new(leader_id: LeaderId, cx: &Context) -> Office {
-        Office {
+    pub fn new(leader_id: LeaderId, cx: &Context) -> Proposer {
+        Proposer {
             leader_id,
-            tip: None,
+            speculative: None,
             clock: None,
             proposed: cx.replica.end().index,
             queue: Queue::default(),
-            owed: VecDeque::new(),
+            pending: VecDeque::new(),
             effects: VecDeque::new(),
-            commit_questions: VecDeque::new(),
-            cadence: Cadence::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
-            distance: Distance::new(cx.config.batch_interval),
+            read_index_requests: VecDeque::new(),
+            timer: BatchTimer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
+            distance: FollowerDistance::new(cx.config.batch_interval),
             lone_client: true,
             wake: Time::ZERO,
         }
     }
 
-    pub fn admit(&mut self, ticket: Ticket, order: Order, cx: &mut Context) {
+    pub fn admit(&mut self, id: CallId, write: WriteRequest, cx: &mut Context) {
         // Deleting every key, as one request or one lease's end may, must fit into an entry.
-        let store = self.tip.as_ref().or(cx.applier.state().map(|state| &state.store));
+        let store = self.speculative.as_ref().or(cx.applier.state().map(|state| &state.store));
         let too_many_keys = store.is_some_and(|store| store.deletion_bytes() > MAX_PAYLOAD_BYTES as u64 / 2);
-        if order.may_grow && (cx.replica.is_full() || too_many_keys) {
-            return cx.post.answer(ticket, Answer::Done(Err(Error::NoSpace)));
+        if write.may_grow && (cx.replica.is_full() || too_many_keys) {
+            return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::NoSpace)));
         }
-        if self.queue.len() + self.owed.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES {
-            return cx.post.answer(ticket, Answer::Done(Err(Error::Overloaded)));
+        if self.queue.len() + self.pending.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES {
+            return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::Overloaded)));
         }
-        self.lone_client &= self.owed.is_empty() && self.queue.ready.is_empty();
+        self.lone_client &= self.pending.is_empty() && self.queue.ready.is_empty();
         let queued = self.queue.log_bytes();
-        self.queue.bytes += order.weight();
-        self.queue.ready.push_back(Work { ticket, order, pasts: Vec::new(), arrived: cx.now });
-        self.cadence.queue_grew(cx.now, queued, self.queue.log_bytes());
+        self.queue.bytes += write.weight();
+        self.queue.ready.push_back(QueuedWrite { id, write, views: Vec::new(), arrived: cx.now });
+        self.timer.queue_grew(cx.now, queued, self.queue.log_bytes());
     }
 
-    pub fn admit_commit_question(&mut self, ticket: Ticket) {
-        if self.commit_questions.len() < MAX_CALLS {
-            self.commit_questions.push_back((ticket, None));
+    pub fn admit_read_index_request(&mut self, id: CallId) {
+        if self.read_index_requests.len() < MAX_CALLS {
+            self.read_index_requests.push_back((id, None));
         }
     }
 
@@ -146,9 +146,9 @@ impl Office {
     }
 
     /// Whether this step will give answers, or make a batch.
-    pub fn is_pressed(&self, cx: &Context) -> bool {
+    pub fn has_urgent_work(&self, cx: &Context) -> bool {
         let commit = cx.replica.commit().index;
-        self.owed.front().is_some_and(|owed| owed.index <= commit) || cx.now >= self.batch_due(cx)
+        self.pending.front().is_some_and(|pending| pending.index <= commit) || cx.now >= self.batch_due(cx)
     }
 
     pub fn step(&mut self, cx: &mut Context) {
@@ -162,7 +162,7 @@ impl Office {
         }
         let timeout = cx.config.request_timeout;
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.arrived + timeout <= cx.now) {
-            self.queue.bytes -= work.order.weight();
+            self.queue.bytes -= work.write.weight();
         }
         let starts = !gives_way && cx.now >= self.batch_due(cx);
         let held_back = !starts && !self.queue.ready.is_empty();
@@ -176,23 +176,24 @@ impl Office {
             self.wake = self.wake.min(self.queue.retry_at);
         }
         // A batch that is about to go out carries the confirmation for nothing.
-        if !(held_back && self.wake <= cx.now + self.cadence.longest_wait()) {
-            let unasked = self.commit_questions.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
+        if !(held_back && self.wake <= cx.now + self.timer.longest_wait()) {
+            let unasked = self.read_index_requests.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
     }
 
     /// Returns the answers that depend on what becomes of entries. All else can be asked of the next leader.
-    pub fn close(self, cx: &mut Context) -> VecDeque<Owed> {
-        let (owed, harmless): (VecDeque<Owed>, _) = self.owed.into_iter().partition(|owed| owed.wrote);
-        let queued = self.queue.ready.into_iter().chain(self.queue.parked).map(|work| work.ticket);
-        for ticket in harmless.into_iter().map(|owed| owed.ticket).chain(queued) {
-            cx.post.answer(ticket, Answer::NotExecuted);
+    pub fn close(self, cx: &mut Context) -> VecDeque<PendingReply> {
+        let (pending, harmless): (VecDeque<PendingReply>, _) =
+            self.pending.into_iter().partition(|pending| pending.wrote);
+        let queued = self.queue.ready.into_iter().chain(self.queue.parked).map(|work| work.id);
+        for id in harmless.into_iter().map(|pending| pending.id).chain(queued) {
+            cx.forwarder.respond(id, ForwardResponse::NotExecuted);
         }
-        if let Some(tip) = self.tip {
-            cx.out.discard(tip);
+        if let Some(speculative) = self.speculative {
+            cx.out.discard(speculative);
         }
-        owed
+        pending
     }
 
     /// Returns whether any write was answered.
@@ -201,51 +202,53 @@ impl Office {
         if commit.leader_id != self.leader_id {
             return false;
         }
-        let owed_before = self.owed.len();
+        let pending_before = self.pending.len();
         let is_confirmed = |asked: Option<u64>| asked.is_some_and(|asked| asked <= confirmed);
-        while let Some(owed) = self.owed.pop_front_if(|owed| {
-            owed.index <= commit.index
-                || owed.index.0 == commit.index.0 + 1 && is_confirmed(owed.confirmation)
+        while let Some(pending) = self.pending.pop_front_if(|pending| {
+            pending.index <= commit.index
+                || pending.index.0 == commit.index.0 + 1 && is_confirmed(pending.confirmation)
         }) {
-            cx.post.answer(owed.ticket, Answer::Done(owed.result));
+            cx.forwarder.respond(pending.id, ForwardResponse::Done(pending.result));
         }
-        while let Some((ticket, _)) = self.commit_questions.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
-            cx.post.answer(ticket, Answer::Commit(commit.index));
+        while let Some((id, _)) = self.read_index_requests.pop_front_if(|(_, asked)| is_confirmed(*asked)) {
+            cx.forwarder.respond(id, ForwardResponse::ReadIndex(commit.index));
         }
-        self.owed.len() < owed_before
+        self.pending.len() < pending_before
     }
 
     fn follow_state(&mut self, cx: &mut Context) {
         let Some(state) = cx.applier.state().filter(|state| state.at.leader_id == self.leader_id) else {
-            self.tip = None;
+            self.speculative = None;
             return;
         };
         while self.effects.pop_front_if(|(index, _)| *index <= state.at.index).is_some() {}
-        if self.tip.is_none() && self.queue.aside.is_none() && state.at.index >= self.proposed {
-            self.tip = Some(state.store.clone());
+        if self.speculative.is_none() && self.queue.in_background.is_none() && state.at.index >= self.proposed
+        {
+            self.speculative = Some(state.store.clone());
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
         clock.advance(&state.store, cx.now);
     }
 
     fn batch_due(&self, cx: &Context) -> Time {
-        let (Some(tip), Some(clock)) = (&self.tip, &self.clock) else { return Time::MAX };
+        let (Some(speculative), Some(clock)) = (&self.speculative, &self.clock) else { return Time::MAX };
         let has_writes = !self.queue.ready.is_empty();
-        if has_writes && self.queue.bytes as u64 >= SLICES_PER_BATCH * cx.config.io_unit_bytes {
+        if has_writes && self.queue.bytes as u64 >= IO_UNITS_PER_BATCH * cx.config.io_unit_bytes {
             return Time::ZERO;
         }
         let (congestion, longest) = (cx.replica.congestion(), cx.config.election_timeout / 2);
-        let spared_until = self.cadence.spares_disk_until(self.queue.ready.len(), congestion, longest);
+        let spared_until = self.timer.spares_disk_until(self.queue.ready.len(), congestion, longest);
         if has_writes && (self.lone_client || cx.now < spared_until) {
             return spared_until;
         }
-        let has_chores = cx.replica.era().is_news_to(tip) || drafting::trim_point(tip, cx).is_some();
-        let wanted = if has_writes || has_chores { Time::ZERO } else { clock.due(tip) };
+        let has_housekeeping =
+            cx.replica.era().is_news_to(speculative) || builder::trim_point(speculative, cx).is_some();
+        let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
         let under_way = self.proposed > cx.replica.commit().index;
         wanted.max(if under_way {
-            self.cadence.due_behind_another(self.queue.log_bytes(), self.distance.is_far())
+            self.timer.due_behind_another(self.queue.log_bytes(), self.distance.is_far())
         } else {
-            self.cadence.due()
+            self.timer.due()
         })
     }
 }

@@ -9,7 +9,7 @@ use crate::store::Store;
 impl Store {
     /// Cuts the store loose from the log that made it, so that a new cluster can begin with it at `revision`,
     /// or where it stands if that is higher. Nothing before that can be read or watched.
-    pub fn transplant(&mut self, revision: Revision) {
+    pub fn detach_from_log(&mut self, revision: Revision) {
         self.revision = self.revision.max(revision);
         self.era = 0;
         self.end_history();
@@ -24,7 +24,7 @@ impl Store {
         self.leases.get(lease).is_some()
     }
 
-    /// Takes a key as it is. Its lease must have come first, and [`Store::transplant`] must follow.
+    /// Takes a key as it is. Its lease must have come first, and [`Store::detach_from_log`] must follow.
     pub fn import_key(&mut self, kv: &KeyValue) -> Result<(), Malformed> {
         let (created, modified, version, lease) = (kv.create_revision, kv.mod_revision, kv.version, kv.lease);
         let in_order = Revision(0) < created && created <= modified && version > 0;
@@ -32,7 +32,7 @@ impl Store {
             return Err(Malformed);
         }
         self.revision = self.revision.max(modified);
-        self.set(Record::new(Header { created, modified, version, lease, place: 0 }, &kv.key, &kv.value));
+        self.set(Record::new(Header { created, modified, version, lease, offset: 0 }, &kv.key, &kv.value));
         Ok(())
     }
 }

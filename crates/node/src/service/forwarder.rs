@@ -5,7 +5,7 @@
 //! is not executed by *another* process follows from its being addressed to a reign. A node writes to itself by
 //! the same route, less the encoding.
 
-use super::order::Order;
+use super::write_request::WriteRequest;
 use crate::api::{Error, Receipt, Reply, Request, Verdict};
 use crate::config::Config;
 use crate::log::Replica;
@@ -25,7 +25,7 @@ const MAX_ANSWER_BYTES: usize = 32 << 20;
 
 /// Names one asking of one question.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Ticket {
+pub(super) struct CallId {
     pub member: Member,
     process: u64,
     pub number: u64,
@@ -33,74 +33,74 @@ pub(super) struct Ticket {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Question {
+pub(super) enum ForwardRequest {
     /// How far is the log committed? Raft's read index.
-    Commit,
+    ReadIndex,
     Read(Arc<Request>),
-    Write(Order),
+    Write(WriteRequest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Answer {
-    Commit(Index),
-    Done(Result<Served, Error>),
+pub(super) enum ForwardResponse {
+    ReadIndex(Index),
+    Done(Result<WireReply, Error>),
     /// The request has had no effect and never will, so it may be asked again.
     NotExecuted,
 }
 
 /// The replies that can travel.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Served {
+pub(super) enum WireReply {
     Kv(kv::Response),
     Appended(Receipt),
     Records { records: Vec<(Receipt, Bytes)>, next: Index, more: bool },
     Checked(Verdict),
 }
 
-impl From<Served> for Reply {
-    fn from(served: Served) -> Reply {
-        match served {
-            Served::Kv(response) => Reply::Kv(response),
-            Served::Appended(receipt) => Reply::Appended(receipt),
-            Served::Records { records, next, more } => Reply::Records { records, next, more },
-            Served::Checked(verdict) => Reply::Checked(verdict),
+impl From<WireReply> for Reply {
+    fn from(reply: WireReply) -> Reply {
+        match reply {
+            WireReply::Kv(response) => Reply::Kv(response),
+            WireReply::Appended(receipt) => Reply::Appended(receipt),
+            WireReply::Records { records, next, more } => Reply::Records { records, next, more },
+            WireReply::Checked(verdict) => Reply::Checked(verdict),
         }
     }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Letter {
-    Question { ticket: Ticket, leader_id: LeaderId, question: Question },
-    Answer { ticket: Ticket, answer: Answer },
+pub(super) enum ForwardMessage {
+    Request { id: CallId, leader_id: LeaderId, request: ForwardRequest },
+    Response { id: CallId, response: ForwardResponse },
 }
 
 /// A parcel is this, then letters.
 #[derive(Serialize, Deserialize)]
-struct Label {
+struct BatchHeader {
     process: u64,
     number: u64,
 }
 
-pub(super) struct Post {
+pub(super) struct Forwarder {
     me: Member,
     process: u64,
-    own: VecDeque<Letter>,
+    own: VecDeque<ForwardMessage>,
     /// Emptied at every step.
-    outgoing: PerMember<Vec<Letter>>,
-    parcels_sent: PerMember<u64>,
-    seen: BTreeMap<(Member, u64), Seen>,
+    outgoing: PerMember<Vec<ForwardMessage>>,
+    batches_sent: PerMember<u64>,
+    seen: BTreeMap<(Member, u64), ReplayWindow>,
 }
 
 /// The newest parcels of one process.
 #[derive(Default)]
-struct Seen {
+struct ReplayWindow {
     newest: u64,
     /// Bit i stands for parcel `newest - i`.
     window: u128,
     at: Time,
 }
 
-impl Seen {
+impl ReplayWindow {
     /// Whether this parcel is surely new.
     fn admit(&mut self, number: u64) -> bool {
         let shifted = |bits: u128, by: u64| bits.unbounded_shl(by.min(128) as u32);
@@ -114,10 +114,10 @@ impl Seen {
     }
 }
 
-impl Post {
-    pub fn new(me: Member, process: u64) -> Post {
-        let (outgoing, parcels_sent) = Default::default();
-        Post { me, process, own: VecDeque::new(), outgoing, parcels_sent, seen: BTreeMap::new() }
+impl Forwarder {
+    pub fn new(me: Member, process: u64) -> Forwarder {
+        let (outgoing, batches_sent) = Default::default();
+        Forwarder { me, process, own: VecDeque::new(), outgoing, batches_sent, seen: BTreeMap::new() }
     }
 
     pub fn ask(
@@ -125,27 +125,27 @@ impl Post {
         (leader, leader_id): (Member, LeaderId),
         number: u64,
         attempt: u32,
-        question: Question,
+        request: ForwardRequest,
     ) {
-        let ticket = Ticket { member: self.me, process: self.process, number, attempt };
-        self.send(leader, Letter::Question { ticket, leader_id, question });
+        let id = CallId { member: self.me, process: self.process, number, attempt };
+        self.send(leader, ForwardMessage::Request { id, leader_id, request });
     }
 
-    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
-        self.send(ticket.member, Letter::Answer { ticket, answer });
+    pub fn respond(&mut self, id: CallId, response: ForwardResponse) {
+        self.send(id.member, ForwardMessage::Response { id, response });
     }
 
-    fn send(&mut self, to: Member, letter: Letter) {
-        if to == self.me { self.own.push_back(letter) } else { self.outgoing[to].push(letter) }
+    fn send(&mut self, to: Member, message: ForwardMessage) {
+        if to == self.me { self.own.push_back(message) } else { self.outgoing[to].push(message) }
     }
 
-    pub fn poll_own(&mut self) -> Option<Letter> {
+    pub fn poll_own(&mut self) -> Option<ForwardMessage> {
         self.own.pop_front()
     }
 
     /// The letters of a parcel that are new, and meant for this process.
-    pub fn open(&mut self, from: Member, parcel: &Bytes, now: Time) -> Vec<Letter> {
-        let Ok((Label { process, number }, mut rest)) = postcard::take_from_bytes(parcel) else {
+    pub fn open(&mut self, from: Member, batch: &Bytes, now: Time) -> Vec<ForwardMessage> {
+        let Ok((BatchHeader { process, number }, mut rest)) = postcard::take_from_bytes(batch) else {
             return Vec::new();
         };
         if !self.seen.contains_key(&(from, process)) {
@@ -156,46 +156,46 @@ impl Post {
         if !seen.admit(number) {
             return Vec::new();
         }
-        let letters = std::iter::from_fn(|| {
-            let mut letter;
-            (letter, rest) = postcard::take_from_bytes(rest).ok()?;
-            if let Letter::Question { question: Question::Write(order), .. } = &mut letter {
-                rest = order.unpack(parcel, rest)?;
+        let messages = std::iter::from_fn(|| {
+            let mut message;
+            (message, rest) = postcard::take_from_bytes(rest).ok()?;
+            if let ForwardMessage::Request { request: ForwardRequest::Write(write), .. } = &mut message {
+                rest = write.unpack(batch, rest)?;
             }
-            Some(letter)
+            Some(message)
         });
-        let is_ours = |letter: &Letter| match letter {
-            Letter::Question { ticket, .. } => ticket.member == from,
-            Letter::Answer { ticket, .. } => ticket.process == self.process,
+        let is_ours = |message: &ForwardMessage| match message {
+            ForwardMessage::Request { id, .. } => id.member == from,
+            ForwardMessage::Response { id, .. } => id.process == self.process,
         };
-        letters.filter(is_ours).collect()
+        messages.filter(is_ours).collect()
     }
 
     pub fn flush(&mut self, config: &Config, replica: &mut Replica) {
         for to in Members::all(config.names.len()).iter() {
-            let mut letters = self.outgoing[to].drain(..).peekable();
-            while letters.peek().is_some() {
-                self.parcels_sent[to] += 1;
-                let mut parcel = Vec::with_capacity(1024);
-                encode(&Label { process: self.process, number: self.parcels_sent[to] }, &mut parcel);
-                for letter in letters.by_ref() {
-                    let before = parcel.len();
-                    encode(&letter, &mut parcel);
-                    if let Letter::Question { question: Question::Write(order), .. } = &letter {
-                        order.pack(&mut parcel);
+            let mut messages = self.outgoing[to].drain(..).peekable();
+            while messages.peek().is_some() {
+                self.batches_sent[to] += 1;
+                let mut batch = Vec::with_capacity(1024);
+                encode(&BatchHeader { process: self.process, number: self.batches_sent[to] }, &mut batch);
+                for message in messages.by_ref() {
+                    let before = batch.len();
+                    encode(&message, &mut batch);
+                    if let ForwardMessage::Request { request: ForwardRequest::Write(write), .. } = &message {
+                        write.pack(&mut batch);
                     }
-                    if let Letter::Answer { ticket, .. } = letter
-                        && parcel.len() - before > MAX_ANSWER_BYTES
+                    if let ForwardMessage::Response { id, .. } = message
+                        && batch.len() - before > MAX_ANSWER_BYTES
                     {
-                        parcel.truncate(before);
-                        let answer = Answer::Done(Err(Error::TooLargeToForward));
-                        encode(&Letter::Answer { ticket, answer }, &mut parcel);
+                        batch.truncate(before);
+                        let response = ForwardResponse::Done(Err(Error::TooLargeToForward));
+                        encode(&ForwardMessage::Response { id, response }, &mut batch);
                     }
-                    if parcel.len() as u64 >= config.io_unit_bytes {
+                    if batch.len() as u64 >= config.io_unit_bytes {
                         break;
                     }
                 }
-                replica.send_parcel(to, parcel.into());
+                replica.send_forward_batch(to, batch.into());
             }
         }
     }
@@ -207,11 +207,11 @@ fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use super::Seen;
+    use super::ReplayWindow;
 
     #[test]
-    fn a_parcel_is_admitted_once_in_any_order_unless_it_is_too_old_to_tell() {
-        let mut seen = Seen::default();
+    fn a_batch_is_admitted_once_in_any_order_unless_it_is_too_old_to_tell() {
+        let mut seen = ReplayWindow::default();
         let admitted = [3, 1, 3, 2, 1, 200, 73, 72, 73, u64::MAX, 201].map(|number| seen.admit(number));
         assert_eq!(admitted, [true, true, false, true, false, true, true, false, false, true, false]);
     }

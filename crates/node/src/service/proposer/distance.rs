@@ -13,7 +13,7 @@ const FAR_SYNCS: u32 = 4;
 /// and than this many batch intervals. Below that, overlapping was measured to gain nothing.
 const FAR_INTERVALS: u32 = 2;
 
-pub(super) struct Distance {
+pub(super) struct FollowerDistance {
     interval: Duration,
     /// The last entry of the batch that is being timed, and when that was proposed.
     timed: Option<(Index, Time)>,
@@ -24,10 +24,10 @@ pub(super) struct Distance {
     is_far: bool,
 }
 
-impl Distance {
-    pub fn new(interval: Duration) -> Distance {
+impl FollowerDistance {
+    pub fn new(interval: Duration) -> FollowerDistance {
         let (quickest_commit, quickest_sync) = (Duration::MAX, Duration::MAX);
-        Distance { interval, timed: None, commits: 0, quickest_commit, quickest_sync, is_far: false }
+        FollowerDistance { interval, timed: None, commits: 0, quickest_commit, quickest_sync, is_far: false }
     }
 
     pub fn is_far(&self) -> bool {
@@ -46,7 +46,10 @@ impl Distance {
         self.commits += 1;
         if self.commits == COMMITS {
             let near = (self.quickest_sync * FAR_SYNCS).max(self.interval * FAR_INTERVALS);
-            *self = Distance { is_far: self.quickest_commit > near, ..Distance::new(self.interval) };
+            *self = FollowerDistance {
+                is_far: self.quickest_commit > near,
+                ..FollowerDistance::new(self.interval)
+            };
         }
     }
 }
@@ -57,7 +60,7 @@ mod tests {
 
     /// The verdict after each of `phases`, whose commits take its two times by turns. All are in µs.
     fn verdicts<const N: usize>(sync: u64, phases: [[u64; 2]; N]) -> [bool; N] {
-        let (mut distance, mut now) = (Distance::new(Duration::from_millis(1)), Time::ZERO);
+        let (mut distance, mut now) = (FollowerDistance::new(Duration::from_millis(1)), Time::ZERO);
         phases.map(|times| {
             for (index, &micros) in (1..=COMMITS.into()).map(Index).zip(times.iter().cycle()) {
                 distance.proposed(now, index);

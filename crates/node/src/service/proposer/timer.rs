@@ -20,7 +20,7 @@ const PATIENCE: u32 = 8;
 const WORTH_A_SYNC: usize = 16;
 const GAP_PER_WAIT: u32 = 5;
 
-pub(super) struct Cadence {
+pub(super) struct BatchTimer {
     interval: Duration,
     block_bytes: usize,
     last: Time,
@@ -35,10 +35,10 @@ pub(super) fn log_bytes(requests: usize, weight: usize) -> usize {
     requests * ENTRY_OVERHEAD + weight
 }
 
-impl Cadence {
-    pub fn new(interval: Duration, block_bytes: usize) -> Cadence {
+impl BatchTimer {
+    pub fn new(interval: Duration, block_bytes: usize) -> BatchTimer {
         let (last, earliest, latest) = Default::default();
-        Cadence { interval, block_bytes, last, earliest, latest, has_spilled: false }
+        BatchTimer { interval, block_bytes, last, earliest, latest, has_spilled: false }
     }
 
     pub fn due(&self) -> Time {
@@ -101,29 +101,29 @@ mod tests {
         Time::ZERO + Duration::from_micros(micros)
     }
 
-    fn after_a_batch() -> Cadence {
-        let mut cadence = Cadence::new(Duration::from_millis(1), 4096);
-        cadence.proposed(at(10_000));
-        cadence
+    fn after_a_batch() -> BatchTimer {
+        let mut timer = BatchTimer::new(Duration::from_millis(1), 4096);
+        timer.proposed(at(10_000));
+        timer
     }
 
     #[test]
     fn a_batch_starts_when_a_block_spills_unless_that_is_too_soon() {
-        let mut cadence = after_a_batch();
-        cadence.queue_grew(at(10_400), 4000, 4500);
-        cadence.queue_grew(at(10_600), 4500, 8000);
-        assert_eq!(cadence.due(), at(11_500));
-        cadence.queue_grew(at(10_700), 8000, 8500);
-        assert!(cadence.due() <= at(10_700));
+        let mut timer = after_a_batch();
+        timer.queue_grew(at(10_400), 4000, 4500);
+        timer.queue_grew(at(10_600), 4500, 8000);
+        assert_eq!(timer.due(), at(11_500));
+        timer.queue_grew(at(10_700), 8000, 8500);
+        assert!(timer.due() <= at(10_700));
     }
 
     #[test]
     fn only_what_would_leave_a_block_part_empty_is_left_behind() {
-        let cadence = after_a_batch();
-        assert!(cadence.ends_before(4000, 500, 500));
-        assert!(!cadence.ends_before(3000, 500, 1500));
-        assert!(!cadence.ends_before(4000, 500, 3000));
-        assert!(!cadence.ends_before(0, 500, 500));
+        let timer = after_a_batch();
+        assert!(timer.ends_before(4000, 500, 500));
+        assert!(!timer.ends_before(3000, 500, 1500));
+        assert!(!timer.ends_before(4000, 500, 3000));
+        assert!(!timer.ends_before(0, 500, 500));
     }
 
     #[test]
@@ -136,10 +136,10 @@ mod tests {
 
     #[test]
     fn only_a_small_batch_waits_for_the_one_before_and_not_for_ever() {
-        let cadence = after_a_batch();
-        assert_eq!(cadence.due_behind_another(5000, false), at(19_500));
-        assert_eq!(cadence.due_behind_another(5000, true), at(12_500));
-        assert_eq!(cadence.due_behind_another(SMALL_BYTES, false), at(11_500));
+        let timer = after_a_batch();
+        assert_eq!(timer.due_behind_another(5000, false), at(19_500));
+        assert_eq!(timer.due_behind_another(5000, true), at(12_500));
+        assert_eq!(timer.due_behind_another(SMALL_BYTES, false), at(11_500));
     }
 
     #[test]
@@ -151,10 +151,10 @@ mod tests {
 
     #[test]
     fn a_queue_that_always_spills_gets_one_batch_in_each_interval() {
-        let mut cadence = after_a_batch();
+        let mut timer = after_a_batch();
         for _ in 0..100 {
-            cadence.proposed(cadence.earliest);
+            timer.proposed(timer.earliest);
         }
-        assert_eq!(cadence.earliest, at(110_500));
+        assert_eq!(timer.earliest, at(110_500));
     }
 }

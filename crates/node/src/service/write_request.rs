@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 /// Serde deals only with what the leader needs in order to queue it. The request travels behind the letter.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Order {
+pub(super) struct WriteRequest {
     weight: u32,
     /// It is to be refused while the disks are full.
     pub may_grow: bool,
@@ -24,13 +24,13 @@ enum Form {
     /// A slice of the parcel.
     Encoded(Bytes),
     #[default]
-    Garbled,
+    Malformed,
 }
 
-impl Order {
-    pub fn new(request: Arc<Request>) -> Order {
+impl WriteRequest {
+    pub fn new(request: Arc<Request>) -> WriteRequest {
         let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
-        Order {
+        WriteRequest {
             weight: request.weight().try_into().unwrap_or(u32::MAX),
             may_grow,
             form: Form::Decoded(request),
@@ -44,28 +44,28 @@ impl Order {
     /// `None` if a peer sent what is no request.
     pub fn request(&mut self) -> Option<&Request> {
         if let Form::Encoded(bytes) = &self.form {
-            self.form = postcard::from_bytes(bytes).map_or(Form::Garbled, Form::Decoded);
+            self.form = postcard::from_bytes(bytes).map_or(Form::Malformed, Form::Decoded);
         }
         if let Form::Decoded(request) = &self.form { Some(request) } else { None }
     }
 
     /// Adds the request to a parcel, after its length.
-    pub fn pack(&self, parcel: &mut Vec<u8>) {
+    pub fn pack(&self, batch: &mut Vec<u8>) {
         let Form::Decoded(request) = &self.form else {
             unreachable!("a node sends only its own clients' writes")
         };
-        let at = parcel.len();
-        parcel.extend([0; 4]);
-        postcard::to_io(request, &mut *parcel).expect("writing to memory does not fail");
-        let length = u32::try_from(parcel.len() - at - 4).expect("a request is smaller than 4 GiB");
-        parcel[at..at + 4].copy_from_slice(&length.to_le_bytes());
+        let at = batch.len();
+        batch.extend([0; 4]);
+        postcard::to_io(request, &mut *batch).expect("writing to memory does not fail");
+        let length = u32::try_from(batch.len() - at - 4).expect("a request is smaller than 4 GiB");
+        batch[at..at + 4].copy_from_slice(&length.to_le_bytes());
     }
 
-    /// Takes the request from the front of `rest`, which lies in `parcel`, and returns what follows it.
-    pub fn unpack<'a>(&mut self, parcel: &Bytes, rest: &'a [u8]) -> Option<&'a [u8]> {
+    /// Takes the request from the front of `rest`, which lies in `batch`, and returns what follows it.
+    pub fn unpack<'a>(&mut self, batch: &Bytes, rest: &'a [u8]) -> Option<&'a [u8]> {
         let (length, rest) = rest.split_first_chunk()?;
         let (request, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        self.form = Form::Encoded(parcel.slice_ref(request));
+        self.form = Form::Encoded(batch.slice_ref(request));
         Some(rest)
     }
 }

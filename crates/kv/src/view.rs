@@ -8,53 +8,53 @@ use std::sync::Arc;
 
 /// A fact that never goes out of date. A clone costs O(1).
 #[derive(Clone)]
-pub struct Past {
+pub struct HistoricalView {
     revision: Revision,
     keys: Keys,
     /// Right only within `keys`.
     pub(crate) tree: Tree<Record>,
 }
 
-impl Past {
+impl HistoricalView {
     pub fn covers(&self, keys: &Keys, revision: Revision) -> bool {
         self.revision == revision && self.keys.covers(keys)
     }
 }
 
-/// Makes a [`Past`]. Show it every change after the old revision, oldest first: a key's first change tells
+/// Makes a [`HistoricalView`]. Show it every change after the old revision, oldest first: a key's first change tells
 /// what the key was, and the rest do not matter.
 pub struct Rewind {
-    past: Past,
+    view: HistoricalView,
     undone: Tree<Arc<[u8]>>,
 }
 
 impl Rewind {
     pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
         Rewind {
-            past: Past { revision, keys: keys.detached(), tree: store.keys.clone() },
+            view: HistoricalView { revision, keys: keys.detached(), tree: store.keys.clone() },
             undone: Tree::default(),
         }
     }
 
     pub fn wants(&self, key: &[u8]) -> bool {
-        self.past.keys.contains(key) && self.undone.get(key).is_none()
+        self.view.keys.contains(key) && self.undone.get(key).is_none()
     }
 
     /// For a key that it `wants`; or again for the same key, if `previous` was not at hand the first time.
     pub fn undo(&mut self, key: &[u8], previous: Option<Record>) {
         self.undone.insert(key.into());
         match previous {
-            Some(previous) => self.past.tree.insert(previous),
-            None => self.past.tree.remove(key),
+            Some(previous) => self.view.tree.insert(previous),
+            None => self.view.tree.remove(key),
         };
     }
 
     /// Whether no later change can matter.
     pub fn is_done(&self) -> bool {
-        self.past.keys.is_single() && self.undone.len() == 1
+        self.view.keys.is_single() && self.undone.len() == 1
     }
 
-    pub fn finish(self) -> Past {
-        self.past
+    pub fn finish(self) -> HistoricalView {
+        self.view
     }
 }

@@ -8,7 +8,7 @@ use crate::config::Config;
 use crate::job::Priority;
 use crate::log::Replica;
 use caulk_consensus::Time;
-use caulk_kv::{Keys, Past, Revision, Rewind};
+use caulk_kv::{HistoricalView, Keys, Revision, Rewind};
 use caulk_storage::ReadError;
 use std::time::Duration;
 
@@ -17,9 +17,9 @@ const KEPT: usize = 4;
 const KEPT_UNUSED: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(super) struct Pasts {
+pub(super) struct ViewCache {
     /// With when each was last used, in that order.
-    kept: Vec<(Past, Time)>,
+    kept: Vec<(HistoricalView, Time)>,
     /// One at a time: whoever else waits may well want the same.
     reading: bool,
     /// After a failure, the log is left to be repaired until this.
@@ -27,7 +27,7 @@ pub(super) struct Pasts {
 }
 
 pub(super) enum Found {
-    Ready(Past),
+    Ready(HistoricalView),
     /// Ask again when a job has finished, or more has been applied.
     Later,
     /// This node cannot read that part of the log just now.
@@ -38,29 +38,36 @@ pub(super) fn find(keys: &Keys, revision: Revision, cx: &mut Context) -> Found {
     let Some(state) = cx.applier.state().filter(|state| state.store.revision() >= revision) else {
         return Found::Later;
     };
-    let kept = &mut cx.pasts.kept;
-    let known = kept.iter().position(|(past, _)| past.covers(keys, revision)).map(|at| kept.remove(at).0);
-    if let Some(past) = known.or_else(|| cx.applier.recent().rewind(&state.store, keys, revision)) {
-        kept.push((past.clone(), cx.now));
-        return Found::Ready(past);
+    let kept = &mut cx.views.kept;
+    let known = kept.iter().position(|(view, _)| view.covers(keys, revision)).map(|at| kept.remove(at).0);
+    if let Some(view) = known.or_else(|| cx.applier.recent().rewind(&state.store, keys, revision)) {
+        kept.push((view.clone(), cx.now));
+        return Found::Ready(view);
     }
-    if cx.pasts.reading {
+    if cx.views.reading {
         return Found::Later;
     }
-    let Some(history) = History::of(cx).filter(|_| cx.now >= cx.pasts.retry_at) else {
+    let Some(history) = History::of(cx).filter(|_| cx.now >= cx.views.retry_at) else {
         return Found::Unavailable;
     };
     let rewind = Rewind::new(&state.store, keys, revision);
-    cx.out.spawn("rewind", Priority::Client, move |_| Finished::Past(history.rewind(rewind, revision)));
-    cx.pasts.reading = true;
+    cx.out.spawn("rewind", Priority::Client, move |_| {
+        Finished::HistoricalView(history.rewind(rewind, revision))
+    });
+    cx.views.reading = true;
     Found::Later
 }
 
-impl Pasts {
-    pub fn finish(&mut self, result: Result<Past, ReadError>, config: &Config, replica: &mut Replica) {
+impl ViewCache {
+    pub fn finish(
+        &mut self,
+        result: Result<HistoricalView, ReadError>,
+        config: &Config,
+        replica: &mut Replica,
+    ) {
         self.reading = false;
         match result {
-            Ok(past) => self.kept.push((past, replica.now())),
+            Ok(view) => self.kept.push((view, replica.now())),
             Err(error) => {
                 self.retry_at = replica.now() + config.heartbeat_interval;
                 if let ReadError::Suspect(suspect) = error {

@@ -7,7 +7,7 @@
 
 use crate::api::Revision;
 use crate::codec::{Malformed, Sink, Source};
-use crate::record::Place;
+use crate::record::LogOffset;
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -15,8 +15,8 @@ use std::sync::Arc;
 const REACH: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Epoch {
-    pub start: Place,
+pub struct TrimUnit {
+    pub start: LogOffset,
     /// The log's own name for that place. Opaque to the store.
     pub anchor: Bytes,
     /// The store's revision as the epoch began.
@@ -24,65 +24,65 @@ pub struct Epoch {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Epochs {
+pub(crate) struct TrimUnits {
     /// Those that are wholly in the log, oldest first.
-    list: Arc<Vec<Epoch>>,
+    list: Arc<Vec<TrimUnit>>,
     /// Every change above this revision can be read from the log and undone.
     pub floor: Revision,
     /// The start of the last epoch that called for a checkpoint.
-    pub checkpointed: Place,
+    pub checkpointed: LogOffset,
 }
 
-impl Epochs {
+impl TrimUnits {
     /// For a log that holds nothing up to revision `floor`.
-    pub fn after(floor: Revision) -> Epochs {
-        Epochs { floor, ..Epochs::default() }
+    pub fn after(floor: Revision) -> TrimUnits {
+        TrimUnits { floor, ..TrimUnits::default() }
     }
 
-    pub fn start(&self) -> Place {
-        self.list.last().map_or(0, |epoch| epoch.start)
+    pub fn start(&self) -> LogOffset {
+        self.list.last().map_or(0, |unit| unit.start)
     }
 
     /// A version above this revision is near enough to be pointed at.
     pub fn horizon(&self) -> Revision {
-        self.list.iter().nth_back(REACH).map_or(self.floor, |epoch| epoch.revision.max(self.floor))
+        self.list.iter().nth_back(REACH).map_or(self.floor, |unit| unit.revision.max(self.floor))
     }
 
     /// The epochs to whose start the log can be trimmed and still leave some history.
-    pub fn trim_points(&self) -> &[Epoch] {
+    pub fn trim_points(&self) -> &[TrimUnit] {
         &self.list[..self.list.len().saturating_sub(REACH)]
     }
 
-    pub fn begin(&mut self, epoch: Epoch, checkpoint: bool) {
+    pub fn begin(&mut self, unit: TrimUnit, checkpoint: bool) {
         if checkpoint {
-            self.checkpointed = epoch.start;
+            self.checkpointed = unit.start;
         }
-        Arc::make_mut(&mut self.list).push(epoch);
+        Arc::make_mut(&mut self.list).push(unit);
     }
 
-    pub fn trim(&mut self, to: Place, current: Revision) {
-        Arc::make_mut(&mut self.list).retain(|epoch| epoch.start >= to);
-        self.floor = self.floor.max(self.list.get(REACH).map_or(current, |epoch| epoch.revision));
+    pub fn trim(&mut self, to: LogOffset, current: Revision) {
+        Arc::make_mut(&mut self.list).retain(|unit| unit.start >= to);
+        self.floor = self.floor.max(self.list.get(REACH).map_or(current, |unit| unit.revision));
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.signed(self.floor.0);
         out.number(self.checkpointed);
         out.number(self.list.len() as u64);
-        for epoch in self.list.iter() {
-            out.number(epoch.start);
-            out.bytes(&epoch.anchor);
-            out.signed(epoch.revision.0);
+        for unit in self.list.iter() {
+            out.number(unit.start);
+            out.bytes(&unit.anchor);
+            out.signed(unit.revision.0);
         }
     }
 
-    pub fn decode(from: &mut Source) -> Result<Epochs, Malformed> {
+    pub fn decode(from: &mut Source) -> Result<TrimUnits, Malformed> {
         let (floor, checkpointed) = (Revision(from.natural()?), from.number()?);
         let mut list = Vec::new();
         for _ in 0..from.number()? {
             let (start, anchor) = (from.number()?, Bytes::copy_from_slice(from.bytes()?));
-            list.push(Epoch { start, anchor, revision: Revision(from.natural()?) });
+            list.push(TrimUnit { start, anchor, revision: Revision(from.natural()?) });
         }
-        Ok(Epochs { list: Arc::new(list), floor, checkpointed })
+        Ok(TrimUnits { list: Arc::new(list), floor, checkpointed })
     }
 }

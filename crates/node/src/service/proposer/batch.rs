@@ -1,0 +1,123 @@
+//! One batch, from the queue to the log.
+//!
+//! Executing commands is a third of what a saturated leader does. So a large batch is made *aside*, by a job, while
+//! the node's thread writes, sends and applies the one before. A small one is not worth the two wake-ups.
+
+use super::super::forwarder::{ForwardResponse, WireReply};
+use super::super::views::{self, Found};
+use super::super::{Context, Finished};
+use super::timer::{SMALL_BYTES, log_bytes};
+use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
+use crate::api::Error;
+use crate::job::Priority;
+use caulk_consensus::Index;
+use caulk_kv::{HistoricalView, Keys, Revision};
+use caulk_storage::entries;
+use std::mem::take;
+
+impl Proposer {
+    /// Returns false if the replica would not start one.
+    pub(super) fn make_batch(&mut self, cx: &mut Context) -> bool {
+        let Some(draft) = cx.replica.draft() else { return false };
+        let (speculative, clock) = self
+            .speculative
+            .take()
+            .zip(self.clock.clone())
+            .expect("a batch is due only with a tip and a clock");
+        let mut rest = self.queue.log_bytes();
+        let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
+        if builder.ready.len() >= cx.config.background_batch_commands {
+            self.queue.in_background =
+                Some((builder.ready.len(), builder.ready.iter().map(|work| work.write.weight()).sum()));
+            cx.out.spawn("batch", Priority::Batch, move |_| {
+                builder.fill(|_, _| false, |_, _| None);
+                Finished::Batch(Box::new(builder))
+            });
+            return true;
+        }
+        let now = cx.now;
+        let ends_before = |drafted, work: &QueuedWrite| {
+            let next = log_bytes(1, work.write.weight());
+            rest -= next;
+            self.timer.can_leave(now, work.arrived) && self.timer.ends_before(drafted, next, rest + next)
+        };
+        builder.fill(ends_before, |keys, revision| find_view(keys, revision, cx));
+        self.propose(builder, cx);
+        true
+    }
+
+    /// Takes back a batch that was made aside, and begins the next if that is due.
+    pub fn finish_batch(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
+        let (_, weight) = self.queue.in_background.take().expect("each reign has one batch aside at a time");
+        // Meanwhile the replica may have added an entry of its own, or begun to hand over.
+        if cx.replica.end() != builder.after || cx.replica.draft().is_none() {
+            self.queue.bytes -= weight;
+            return builder.abandon(cx);
+        }
+        // Old revisions can be looked for only from here.
+        let mut unreached = std::mem::replace(&mut builder.ready, take(&mut builder.parked).into());
+        builder.fill(|_, _| false, |keys, revision| find_view(keys, revision, cx));
+        builder.ready.append(&mut unreached);
+        self.propose(builder, cx);
+        self.step(cx);
+    }
+
+    fn propose(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
+        builder.expire_leases();
+        let BatchBuilder {
+            began, draft, speculative, mut ready, mut parked, effects, results, weight, ..
+        } = builder;
+        ready.append(&mut self.queue.ready);
+        self.queue.ready = ready;
+        self.queue.parked.append(&mut parked);
+        self.queue.bytes -= weight;
+        self.lone_client = results.len() <= 1 && self.queue.ready.is_empty() && self.pending.is_empty();
+
+        let (mut batch, mut confirmation) = (None, None);
+        let mut barrier = Index(cx.replica.end().index.0 + 1);
+        if draft.is_empty() {
+            confirmation = results.first().and_then(|_| cx.replica.request_confirmation());
+        } else if let Some(proposed) = cx.replica.propose(draft) {
+            self.timer.proposed(began);
+            (self.proposed, barrier) = (proposed.range.last.index, proposed.range.last.index);
+            // A large batch is slow at any distance.
+            if proposed.range.bytes() < SMALL_BYTES as u64 {
+                self.distance.proposed(cx.replica.now(), self.proposed);
+            }
+            self.effects.extend(effects);
+            batch = Some(proposed);
+        } else {
+            // The tip now holds what the log never will. A new one is made once all before is committed.
+            self.timer.rest_until(cx.now + cx.config.heartbeat_interval);
+            let deposed = cx.replica.leader().is_none();
+            for (id, ..) in results {
+                cx.forwarder.respond(
+                    id,
+                    if deposed {
+                        ForwardResponse::NotExecuted
+                    } else {
+                        ForwardResponse::Done(Err(Error::NoSpace))
+                    },
+                );
+            }
+            return cx.out.discard(speculative);
+        }
+        self.speculative = Some(speculative);
+
+        let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.identity);
+        for (id, mut result, wrote) in results {
+            if let Ok(WireReply::Appended(receipt)) = &mut result {
+                receipt.hash = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").hash;
+            }
+            let index = wrote.unwrap_or(barrier);
+            self.pending.push_back(PendingReply { id, result, index, wrote: wrote.is_some(), confirmation });
+        }
+    }
+}
+
+fn find_view(keys: &Keys, revision: Revision, cx: &mut Context) -> Option<HistoricalView> {
+    match views::find(keys, revision, cx) {
+        Found::Ready(view) => Some(view),
+        Found::Later | Found::Unavailable => None,
+    }
+}
