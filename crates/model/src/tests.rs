@@ -77,17 +77,17 @@ const COUNTEREXAMPLES: &[(Switch, u64)] = &[
 
 #[test]
 fn the_base_rules_hold() {
-    assert_eq!(search(Switch::None, true, 1..801).0, None);
+    assert_eq!(search(Switch::None, true, 1..4_001).0, None);
 }
 
 #[test]
 fn the_extended_rules_hold() {
-    assert_eq!(search(Switch::Next, true, 1..801).0, None);
+    assert_eq!(search(Switch::Next, true, 1..4_001).0, None);
 }
 
 #[test]
 fn the_extended_rules_hold_on_honest_disks() {
-    assert_eq!(search(Switch::HonestNext, true, 1..201).0, None);
+    assert_eq!(search(Switch::HonestNext, true, 1..1_001).0, None);
 }
 
 #[test]
