@@ -1,50 +1,103 @@
 # The journal
 
-One file for each decision: the problem, what was tried, what failed, and why one way was chosen. A figure here is from the time of
-that decision. For caulk as it is now, see [docs/](../docs).
+Why caulk is as it is. Each file is one decision: the **problem**, **how we knew**, the **options** with their numbers,
+**what failed** (our wrong guesses too), and the **decision**. A figure is from the time of its decision, and a commit
+is named by its hash. For caulk as it is now, start with [the overview](../docs/internals/overview.md).
 
-**The protocol**
+The entries assume that you know Raft and etcd, and these four things.
 
-- [Our own consensus core](own-consensus-core.md)
-- [Four-node quorums and permits](four-node-quorums-and-permits.md), and how a member moves
-- [A memo can be stale](stale-memos.md)
-- [Checkpoints, trimming and pins](checkpoints-and-pins.md)
-- [The way out of a refusal](rulings.md)
-- [Permits and elections on an overloaded machine](overload.md)
+- caulk is built for one outage. A rack loses power, and with it three nodes of five. They come back damaged, on disks
+  that may have dropped their last fsyncs. W is the longest that a disk may forget: 2 s by default.
+- So a node that lost power is not believed until its peers vouch for it, and a commit normally needs four nodes.
+- When an acknowledged write may be gone, the cluster refuses to go on, and reports `lost`. A refusal is *needless* if
+  the disks could have shown that nothing was gone.
+- The reference load is 8,000 writes a second on 100,000 keys, with 2 GB of log. The reference machine runs 45 nodes on
+  a disk of 1 GB/s. A *target* or a *limit* is a figure that we set ourselves beforehand, and an *aim* is one that we
+  hoped for.
 
-**The disk**
+## Agreeing on disks that forget
 
-- [Telling torn from corrupt](torn-or-corrupt.md)
-- [One layout for every node](one-layout-for-every-node.md), and naming entries across a gap
-- [Lazy verification](lazy-verification.md)
-- [The machine's budget](machine-budget.md)
+- [Write our own consensus core](own-consensus-core.md)
+- [Commit on four nodes, or on three with a permit](four-node-quorums-and-permits.md)
+- [Settling elections that need every vote](split-votes.md)
+- [A slow node gives its peers more time](overload.md)
 
-**Keys and clients**
+## Repair, and the way out of a refusal
 
-- [Where history lives](history.md)
-- [Leases](leases.md)
+- [Repairing a log that is being trimmed](checkpoints-and-pins.md)
+- [Keeping a transfer ahead of the writes](slow-transfers.md)
+- [`caulk recover`: the way out of a refusal](forced-recovery.md)
+- [How far the revision jumps after a forced recovery](revision-after-recovery.md)
+- [Which branch a forced recovery keeps](which-branch-to-keep.md)
+- [Restoring members apart](restore.md)
+
+## Designs that we gave up
+
+- [Loans: trusting a wiped node's memory of its log](stale-memos.md)
+- [Permit serials: peers remembered that a permit had been dropped](permit-serials.md)
+- [Seats: how a member moved to a new machine](seats.md)
+- [Eras: putting two forced recoveries in order](eras.md)
+
+## The disk
+
+- [Telling a torn write from a corrupt one](torn-or-corrupt.md)
+- [The log is the same bytes on every node](one-layout-for-every-node.md)
+- [Four copies of the metadata, one of them at rest](metadata-copies.md)
+- [Verify the newest log at a start, and the rest later](lazy-verification.md)
+- [Direct I/O, and a plain `fdatasync`](direct-io.md)
+
+## Many nodes on one machine
+
+- [Sharing a machine's disk without a daemon](machine-budget.md)
+- [A rack outage on a disk that is short of bytes](recovery-short-of-bytes.md)
+- [A rack outage on a disk that is short of syncs](recovery-short-of-syncs.md)
+- [Sparing a healthy neighbour during a recovery](the-neighbour.md)
+- [Timers, the allocator and peer links](threads-and-links.md)
+
+## Keys and clients
+
+- [Entries record effects, and history lives in the log](history.md)
+- [Lease renewals are logged, on a clock that stops](leases.md)
 - [A B+tree of our own](tree.md)
-- [The client port](client-port.md)
-- [Threads, timers and links](threads-and-links.md), and [clients that share the node's thread](turns-for-clients.md)
+- [One table of calls, and gRPC framing of our own](client-port.md)
+- [Bounding answers that nobody reads](unread-answers.md)
+- [Clients take turns on the node's thread](turns-for-clients.md)
+- [The log's messages overtake forwarded requests](log-before-forwarded-traffic.md)
 
-**Bottlenecks**, measured from [the baseline](baseline.md)
+## Speed and cost
 
-- [Where a rack outage's time went](fleet-bottlenecks.md)
+- [The baseline is c72f318](baseline.md)
 - [How long a batch waits](batching.md)
-- [Writing the log](writing-the-log.md)
-- [Disk bytes](disk-bytes.md)
-- [CPU per write](cpu-per-write.md)
-- [A write's journey](latency.md)
-- [Saturation](saturation.md)
-- [The large state's memory](large-state-memory.md)
+- [Taking needless work out of a write's path](latency.md)
+- [Background writes must not stall the log](writing-the-log.md)
+- [Writing fewer bytes to disk](disk-bytes.md)
+- [One thread for a node, to save CPU](cpu-per-write.md)
+- [Relieving the leader's thread at saturation](saturation.md)
+- [Memory while a large checkpoint is written](large-state-memory.md)
+- [Values that the allocator rounds up](allocator-rounding.md)
 
-**Checking**
+## Checking
 
-- [The simulator and its oracle](simulator.md), and [what reading found that it had not](findings/what-reading-found.md)
-- [The cases that the oracle excuses](excuses.md)
-- [Judging what real clients saw](checking-real-clusters.md)
-- [A real etcd as the oracle](comparing-with-etcd.md)
-- [A load that checks every answer](checked-load.md)
-- [The rack drill](rack-drill.md)
+- [The simulator judges by reading the disks](simulator.md)
+- [Which losses and refusals the simulator excuses](excuses.md)
+- [Judging what the clients of real processes saw](checking-real-clusters.md)
+- [A real etcd as the judge of compatibility](comparing-with-etcd.md)
+- [A benchmark that checks every answer](checked-load.md)
+- [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
+
+## Findings
+
+These are diaries, not decisions.
+
+- [What the simulator found](findings/simulator-bugs.md), and [every long run](findings/long-runs.md)
+- [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)
+- [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
+- [What the checks on real processes found](findings/what-real-processes-found.md)
+- [What reading found that the simulator had not](findings/what-reading-found.md)
 - [What following the runbook found](findings/following-the-runbook.md)
-- [Changes to the tests](findings/changes-to-the-tests.md)
+- [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict
+- [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
+- [Earlier results](findings/earlier-results.md)
+
+## Newest
+

@@ -1,7 +1,25 @@
-# The baseline
+# The baseline is c72f318
 
-The tag `baseline` is **c72f318**. It is the last commit before any work on speed, and has `caulk-lab bench`.
+## Problem
 
-It was taken once every bug then known to lose data was fixed, but before a long simulation had been clean. Later runs found more, among them
-a replaced machine that could be counted twice. So it is for measuring against, and not for keeping data. Its metadata and its peers'
-messages are not those of later commits.
+A gain in speed means something only against a fixed build that is correct and can be measured in the same way.
+
+## How we knew
+
+The same build's speed moves with its machine, [by 30% within minutes](cpu-per-write.md) on some. So old figures cannot
+be compared with new ones, and the old build must be run again beside the new.
+
+## Options
+
+We could wait until a long simulation had been clean, or take a commit once every bug then known to lose data was fixed.
+We did the second.
+
+## What failed
+
+Later runs found more bugs in that commit, among them [a replaced machine that could be counted twice](seats.md). And we
+first named it by a tag, `baseline`, which does not reach a clone.
+
+## Decision
+
+"The baseline" means **c72f318**. It is the last commit before any work on speed, and it has `caulk-lab bench`. It is
+for measuring against, and not for keeping data. Its metadata and its peers' messages are not those of later commits.

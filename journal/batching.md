@@ -1,9 +1,19 @@
 # How long a batch waits
 
-**Problem.** Each batch costs five syncs, a dozen messages and its padding, and each write waits for one.
+## Problem
 
-**The interval.** `--batch-interval` at 8,000 writes a second, at 25e1621, two runs of 10 s each on an 8-core virtual machine
-that was slow at the time (etcd's p50 had just been 17 ms). Bytes are those of all five disks, for a write of 420; no checkpoint falls in them.
+The leader gathers writes into batches. Each batch costs five syncs, a dozen messages, and padding to the end of a disk
+block, and each write waits for one. Waiting longer saves CPU and disk. The question is how much latency it costs.
+
+## How we knew
+
+We varied `--batch-interval` at 8,000 writes a second, at 25e1621: two runs of 10 s each, on a virtual machine of 8
+cores that was slow at the time (etcd's p50 had just been 17 ms). The bytes are those of all five disks, for a write of
+420 bytes. No checkpoint falls in them.
+
+## Options
+
+### The interval
 
 | Interval | p50, ms | p99, ms | CPU a write, µs | Disk bytes a write |
 |---|---|---|---|---|
@@ -14,14 +24,13 @@ that was slow at the time (etcd's p50 had just been 17 ms). Bytes are those of a
 | 2 ms | 3.2, 3.2 | 6.0, 14.5 | 239, 233 | 4,500 |
 | 4 ms | 5.1, 5.4 | 8.5, 9.0 | 196, 224 | 4,400 |
 
-Not waiting at all is *slower*: a write then queues behind the syncs of small batches. We had planned on 1.5 ms, which saved a fifth
-of the CPU while batches were cut by the clock alone. Since they end with a block ([disk-bytes.md](disk-bytes.md)) it saves 5%, and
-even 4 ms does not reach a quarter of etcd's CPU, at twice the latency. So it stays at 1 ms, where latency is least.
-Whoever buys disks by the byte may prefer 1.5.
+Not waiting at all is *slower*, because a write then queues behind the syncs of small batches.
 
-**Waiting for the batch before.** No interval suits both an empty machine and a crowded one, where a commit takes many
-milliseconds and the leader went on starting batches behind it. Now a batch of under 64 kB waits for the last to be committed, for at most
-eight intervals. It could not have been committed before that one anyway.
+### Waiting for the batch before
+
+No interval suits both an empty machine and a crowded one. On a crowded one a commit takes many milliseconds, and the
+leader went on starting batches behind it. So we let a batch of under 64 kB wait until the last is committed, for at
+most eight intervals. It could not have been committed before that one anyway.
 
 | | Without (the commit before) | With (5fc86e8) |
 |---|---|---|
@@ -32,15 +41,15 @@ eight intervals. It could not have been committed before that one anyway.
 | Every sync 2 ms slower, under `strace`: p50, p99, one run | 26, 39 | 17, 29 |
 | Writes a second from 16, 100 and 1,000 clients that wait for each answer, one run | 6,000, 19,300, 48,600 | 6,000, 19,200, 51,000 |
 
-It is kept because crowded machines are the usual case; alone it costs about 0.1 ms. The first trial among 45 nodes, at 500 writes a second,
-halved the p99, and its repeat showed only 28 against 22 ms.
+### Across a network
 
-## Across a network
+On five machines the p99 was only 1.6 times better than etcd's, and we blamed that wait. With a round trip in each
+commit, a write pays for half of the batch before, and then for its own. So we built batches that *overlap*, none
+waiting for a commit, and a leader that chooses by its followers' distance.
 
-On five machines the p99 was only 1.6 times better than etcd's, and we blamed that wait: with a round trip in each commit, a write pays for
-half of the batch before and then for its own. So batches that **overlap**, none waiting for a commit, were built (43ab4de). The rules took turns by the clock, every
-half second within one run of 15 to 28 s, without LTO. All but the last row are from one virtual machine of 8 cores, where a proxy held back what the
-peers sent. The rate is 8,000 writes a second; p50 and p99 in ms.
+The rules took turns by the clock, every half second within one run of 15 to 28 s, in a build without link-time
+optimisation. All but the last row are from one virtual machine of 8 cores, where a proxy held back what the peers sent.
+The rate is 8,000 writes a second. The figures are p50 and p99, in ms.
 
 | | Wait for the commit | Overlap (43ab4de) | **By distance** (3ab852a) |
 |---|---|---|---|
@@ -52,9 +61,22 @@ peers sent. The rate is 8,000 writes a second; p50 and p99 in ms.
 | 20 ms | 47.2, 52.6 | 43.8, 47.7 | 43.7, 46.7 |
 | Five machines of 3 cores | 10.2, 19.5 | 8.97, 20.2 | 8.99, 19.7, with the rule for far followers forced |
 
-Each wins somewhere, so the leader finds out where it is. Followers are *far* if the quickest of 64 commits took over two intervals, and over four times
-its own quickest sync; a small batch then waits one interval, not eight. A queue is empty now and then, and a distance never is. The verdict was right for all
-batches in the rows from one machine, but for a tenth among the 45 nodes. Far away it costs batches: 13 requests share one, where 26 to 69 did.
+Followers are *far* if the quickest of 64 commits took over two intervals, and over four times the leader's own quickest
+sync. It looks at the quickest because a queue is empty now and then, and a distance never is. The verdict was right for
+all batches in the rows from one machine, but for a tenth among the 45 nodes. Far away it costs batches: 13 requests
+share one, where 26 to 69 did.
+
+## What failed
+
+- **We had planned on 1.5 ms,** which saved a fifth of the CPU while batches were cut by the clock alone. Since they
+  [end with a block](disk-bytes.md), it saves 5%. Even 4 ms does not reach our target of a quarter of etcd's CPU, at
+  twice the latency.
+- The first trial of waiting for the batch before, among 45 nodes at 500 writes a second, halved the p99. Its repeat
+  showed only 28 against 22 ms.
+- **We guessed that this wait was why our lead over etcd shrinks on five machines.** It was an eighth of the p50 there,
+  and none of the p99. A commit took 3.5 ms either way, and a write through a follower makes two more round trips, as in
+  etcd.
+- Four other rules for distance did no better:
 
 | Also tried | |
 |---|---|
@@ -63,5 +85,8 @@ batches in the rows from one machine, but for a tenth among the 45 nodes. Far aw
 | Far, if every commit takes an interval more than two syncs | It took the slow disk for a distance: 16.1 against 13.9 |
 | Not waiting at all when far | No quicker than one interval, with a third more batches |
 
-**Wrong guess:** that this wait was why the lead goes on five machines. It was an eighth of the p50 there, and none of the p99. A commit took 3.5 ms either way,
-and a write through a follower makes two more round trips, as in etcd.
+## Decision
+
+The interval is 1 ms, where latency is least. Whoever buys disks by the byte may prefer 1.5. A small batch waits for the
+commit before it, because crowded machines are the usual case; on an empty one that costs about 0.1 ms. If the followers
+are far, it waits one interval at most, and not eight.

@@ -1,32 +1,53 @@
-# Checkpoints, trimming and pins
+# Repairing a log that is being trimmed
 
-**The problem.** The log is always being trimmed, so what a repair needs can vanish under it; and a lying disk can take back the very
-checkpoint that justified a trim. None of this was in the model. The rules are R8 and R9.
+## Problem
 
-**A follower that is too far behind.** Raft sends it a snapshot and then the log, during which it counts for nothing. Options:
+A node keeps a bounded log. It writes a *checkpoint* (Raft's snapshot) of its state, and then the old entries are
+trimmed. That makes two dangers for repair. What a damaged or lagging node needs can be trimmed while it fetches it. And
+a disk that drops an fsync can take back the very checkpoint that justified a trim.
 
-- *Fetch the checkpoint, then jump, and answer only for the log after it.* The node stays whole throughout. But old history would
-  lose a copy with every replacement, and nodes would disagree on what is readable.
-- *Jump to the trim point and be fed from there.* It chases a moving start, and counts for nothing until it has 2 GB.
-- *Jump to the leader's commit, and treat all before as holes.* **Chosen.** It acknowledges at once, the holes come from all peers
-  in parallel, and any that are trimmed meanwhile stop mattering. It may not vote until it is whole, as promise 4 asks.
+## How we knew
 
-**Who must have the checkpoint before a trim?** Four, to match commits, would let one dead and one slow peer fill everyone's disk.
-A majority is enough, because no node deletes below its *own* aged checkpoint: the two survivors of an outage can always rebuild the
-state, whether or not they were among the three.
+By reasoning at first, since [the model of the protocol](../crates/model/README.md) has no trimming. The simulator then
+ran a wiped node behind a link whose round trip is longer than the time between trims.
 
-**Pins** need no protocol of their own. Each fetch says what its sender still needs, so a pin is renewed exactly while it is used, and a
-dead peer's lapses. A refusal says what the source has instead. The old log is not pinned, only the checkpoint in transit and what
-follows it: losing old history to a trim is progress.
+## Options
 
-**Wrong guess.** With every copy of the metadata gone, nobody knows the trim point, and the trimmed log looks lost. The first fix took
-the highest trim entry seen at *any* boot. The simulator's oracle failed a quarter of its seeds on that, since the entry may be
-uncommitted. It is now taken only when there is no metadata, where it is safe for the reason given in R9.
+**For a follower that is too far behind.** Raft sends it a snapshot and then the log, and meanwhile it counts for
+nothing. That costs more in caulk, whose commits need four nodes. Only the last option was measured.
 
-**Three livelocks**, all found by one simulated stage: a wiped node behind a link whose round trip is longer than the time between trims.
-An offered checkpoint was gone before the first fetch could pin it, so an offer now pins. Each jump forgot which checkpoints were
-hopeless, and then which peers had refused, so a dead transfer was never given up; only a new target forgets now. And a jump replaced the
-chain with one that began after the checkpoint in transit; chains are now joined where they meet.
+| | |
+|---|---|
+| Fetch the checkpoint, and answer only for the log after it | The node stays whole throughout. But old history would lose a copy with every replacement, and nodes would disagree on what is readable |
+| Start at the trim point and be fed from there | It chases a moving start, and counts for nothing until it has 2 GB |
+| **Jump to the leader's commit, and treat all before it as holes** | It acknowledges new entries at once. The holes are filled from all peers in parallel, and any that are trimmed meanwhile stop mattering. It may not vote until it is whole |
 
-**Measured.** With 100 MB retained, a wiped node behind 12 MB/s links was whole in 10 s, while 83,000 entries were trimmed under it. With
-2 GB it took 132 s, all of it without a vote: that is the price of fetching the old log too. It can acknowledge only once it has recovered.
+With 100 MB retained, a wiped node behind links of 12 MB/s was whole in 10 s, while 83,000 entries were trimmed under
+it. With 2 GB it took 132 s, all of it without a vote. That is the price of fetching the old log too. A wiped node,
+unlike a mere laggard, can acknowledge only once it has recovered.
+
+**For who must have a checkpoint before a trim.** Four, to match commits, would let one dead and one slow peer fill
+everyone's disk. A majority is enough, because no node deletes entries beyond its *own* checkpoint, and only once that
+is too old for its disk to forget. So the two survivors of an outage can always rebuild the state, whether or not they
+were in that majority.
+
+**For keeping what a repair needs.** A source *pins* it. Pins need no protocol of their own: each fetch says what its
+sender still needs, so a pin is renewed exactly while it is used, and a dead peer's lapses. A source that cannot serve a
+fetch says what it has instead. Only the checkpoint in transit and the log after it are pinned. Losing older history to
+a trim is progress.
+
+## What failed
+
+- **Taking the trim point from the log.** With every copy of the metadata gone, a node does not know the trim point, and
+  the trimmed log looks lost. Our first fix took the highest trim entry seen at *any* boot. A quarter of the simulator's
+  seeds failed, since that entry may be uncommitted. It is now taken only when there is no metadata. That is safe
+  because a leader proposes a trim only once a majority has the checkpoint.
+- **Three livelocks,** all found by that one simulated stage. 1. An offered checkpoint was gone before the first fetch
+  could pin it. An offer now pins. 2. Each jump forgot which checkpoints were hopeless, and then which peers had
+  refused, so a dead transfer was never given up. Only a new recovery target forgets those now. 3. A jump replaced the
+  node's history with one that began after the checkpoint in transit. The two are now joined where they meet.
+
+## Decision
+
+A laggard jumps, a trim needs a checkpoint on a majority, and every fetch pins. [Keeping a transfer ahead of the
+trimming](slow-transfers.md) took more work.

@@ -1,16 +1,19 @@
-# A real etcd as the oracle
+# A real etcd as the judge of compatibility
 
-**Problem.** Clients depend on what etcd does, not on what it documents. The store's own model test cannot find a
-misreading of etcd, because the same reading wrote both.
+## Problem
 
-**Choice.** Send the same random requests to five caulk nodes and to etcd 3.5.1, and compare everything but ids, terms,
-clocks and batching. 3.5.1 is what a package registry gives us as a binary; the price is that the few things that 3.6
-changed cannot be compared. Before it was pointed at caulk, the test ran etcd against etcd, to show that it is
-deterministic. There are only six keys, so that requests collide, and so that etcd's unstable sort leaves ties in order.
+Clients depend on what etcd does, not on what it documents.
 
-**What it found.**
+## How we knew
 
-| | In | Outcome |
+Our store has a test against a simple model. That cannot find a misreading of etcd, because the same reading wrote both.
+The first row below is such a case.
+
+## Options
+
+The model alone, or also **the same random requests to five caulk nodes and to etcd 3.5.1**. The second found these:
+
+| Difference | In | Outcome |
 |---|---|---|
 | etcd's duplicate-key check misses a deletion "to the end", so one transaction can put and then delete a key. etcd's delete event then shows what was there before the *revision*; ours showed the put | caulk, and its model | Fixed in both |
 | Through the same hole, deleting and then putting with `ignore_value` or `ignore_lease` panics etcd ("unexpected error during txn"): 5 of the first 13 seeds | etcd | No longer generated |
@@ -19,5 +22,14 @@ deterministic. There are only six keys, so that requests collide, and so that et
 
 After those, 18 seeds (90,000 requests) showed no difference.
 
-**What it missed.** A watch from revision 1 got no events. etcdctl's test showed that at once, and the random one got as
-far as its fourth round without: only the first rounds can start a watch so early.
+## What failed
+
+A watch from revision 1 got no events. The test with etcdctl showed that at once, and the random one got as far as its
+fourth round without noticing. Only the first rounds can start a watch so early.
+
+## Decision
+
+Compare with a real etcd, in everything but ids, terms, clocks and batching. 3.5.1 is what a package registry gives us
+as a program, so the few things that 3.6 changed cannot be compared. There are only six keys, so that requests collide,
+and so that etcd's unstable sort leaves ties in order. Before it was pointed at caulk, the test ran etcd against etcd,
+to show that it is deterministic.

@@ -1,37 +1,53 @@
-# Why the oracle excuses what it does
+# Which losses and refusals the simulator excuses
 
-**Problem.** The README's limits say more than DESIGN.md does: a write can vanish though only *some* of its quorum dropped it, and a loss
-can be reported that is none. Each such case must be shown to be forced, or be fixed.
+## Problem
 
-A case is forced if two histories leave the same bytes on every disk and in every memory, and in the second the system may not act
-otherwise. In each, all five have lost power, so nobody is proven. `e` is the newest entry.
+caulk promises to report the loss of an acknowledged write, and to resume when nothing is lost. On disks that drop
+fsyncs, no system can always do both. One limit was plain from the start: a write that its whole quorum drops leaves no
+trace. But the simulator met more. A write can vanish though only *some* of its quorum dropped it, and a loss can be
+reported that is none. Each such case must be fixed, or be shown to be forced. This is the list at 0785927.
 
-| Excuse | What happened | What looks the same | Where the system must |
+## How we knew
+
+A case is forced if two histories leave the same bytes on every disk and in every machine's memory, and the promises
+leave the system no choice in the second. In each row, all five nodes (n1 to n5) have lost power, so none can vouch for
+another. `e` is the newest entry. A commit needs four nodes. A node's metadata records `synced_to`, the newest entry
+that it knows to be synced.
+
+| Case | What happened | What looks the same | There the system must |
 |---|---|---|---|
-| Its whole quorum dropped it | All four dropped `e` | `e` was never written | go on. DESIGN.md has this one |
-| Some dropped it | n1 and n2 dropped `e`, and n3 and n4 were wiped | `e` was never written, and n3 and n4 were wiped | go on: only three wiped disks may stop it |
-| The same, past a gap | n1 dropped the entry before `e`, and the header of `e` rotted | An honest power loss tore one batch, whose blocks landed out of order | not count n1's doubt, or three honest tears would be a loss |
-| A finished entry is gone | The leader alone wrote and marked `e`, and it rotted | Three more acknowledged `e`, and dropped it | refuse: promise 2, since not all four dropped it |
-| A majority lost the ends of their logs | n1, n2 and n3 had written nothing there | They had acknowledged `e` there, and n4 dropped it | refuse: promise 2 |
-| The same, with old metadata | What is garbled was of the old term, and was never committed | It was of a later term, which only the lost copies named | refuse: promise 2 |
-| The same, with a tear and no metadata | The batch was torn before its end | It was finished and acknowledged, and one block of it dropped | refuse: promise 2 |
-| A ruling keeps the wrong branch | `e` committed an earlier leader's entries, and no mark or header of it is left. n3 still has a dead branch of a term in between | `e` committed n3's branch. Those who show the other had cut it, and dropped that | keep n3's: the other's clients may have been told that they failed. It prints the other as "Maybe lost" |
+| Its whole quorum dropped it | All four dropped `e` | `e` was never written | Go on |
+| Some dropped it | n1 and n2 dropped `e`, and n3 and n4 were wiped | `e` was never written, and n3 and n4 were wiped | Go on: only three wiped disks may stop it |
+| The same, past a gap | n1 dropped the entry before `e`, and the header of `e` was damaged | An honest power loss tore one batch, whose blocks landed out of order | Not count n1's doubt, or three honest tears would be a loss |
+| A finished entry is gone | The leader alone wrote `e`, recorded it in `synced_to`, and `e` was damaged | Three more acknowledged `e`, and dropped it | Refuse, since not all four dropped it |
+| A majority lost the ends of their logs | n1, n2 and n3 had written nothing there | They had acknowledged `e` there, and n4 dropped it | Refuse |
+| The same, with old metadata | What is garbled was of the old term, and was never committed | It was of a later term, which only the lost copies named | Refuse |
+| The same, with a tear and no metadata | The batch was torn before its end | It was finished and acknowledged, and one block of it was dropped | Refuse |
+| `caulk recover` keeps the wrong branch | `e` committed an earlier leader's entries, and no record or header of it is left. n3 still has a dead branch of a term in between | `e` committed n3's branch. Those who show the other had cut it, and dropped that cut | Keep n3's, since the other's clients may have been told that they failed. It prints the other as "Maybe lost" |
 
-The memos that cannot be confirmed are the fifth row with the machines still running: the three may have taken `e` on other machines, and
-whoever heard them there has forgotten.
+[Loans](stale-memos.md) that could not be confirmed were the fifth row with the machines still running. The three might
+have taken `e` on other machines, and whoever heard them there had forgotten.
 
-**Not forced**, and so choices of ours:
+## Options
 
-- *A disk kept a cut, and forgot that the mark had been lowered.* It looks like the fourth row, but a node could rule it out by waiting W between
-  the two. That would keep a follower out of the quorum for 2 s after a change of leader, to prevent a refusal that 4 seeds in 180,000 met.
-- *The fourth and the last row with `--fsync-window 0` or one member*, where no write can have been dropped. We refuse all the same: a mark, or an
-  entry past a gap, is then the only thing that shows a disk wrongly declared honest.
-- *Which branch a ruling keeps.* No choice is always right, but the higher need not be the likelier. In harsh seed 42056223 it was one entry on
-  one disk, and two members that had reached a later term held the ten of the other. It used to keep the higher even if a member knew of a commit on
-  the lower. Now that commit decides, if it is the highest that anyone knows of.
-- *The memos* could be confirmed more often, if nodes kept what they have heard on disk. That was the first design, and a reader kept breaking it.
+These cases are not forced, so they were ours to choose.
 
-**Shrunk.** A restart in mid-recovery, or after a failed sync, used to cost a node what it knew of its log's end. It now leaves that in the
-machine's memory. The oracle no longer excuses the first, unless the node has lost its metadata too.
+| Case | The other choice | Why not |
+|---|---|---|
+| A disk kept a cut of the log, and forgot that `synced_to` had been lowered first. That looks like the fourth row, so we refuse | Wait the fsync window between the two writes | It would keep a follower out of the quorum for 2 s after a change of leader, to prevent a refusal that 4 seeds in 180,000 met |
+| A finished entry is gone, or there is a tear and no metadata, with `--fsync-window 0` or one member. We refuse | Go on, since no write can have been dropped | `synced_to`, or an entry past a gap, is then the only thing that shows a disk wrongly declared honest |
+| [Which branch `caulk recover` keeps](which-branch-to-keep.md) | Always the higher | No choice is always right, but a known commit is better evidence |
+| Loans were often not confirmed | Keep on disk what nodes have heard of each other | That was the first design, and a reader kept breaking it |
 
-In every excused refusal, the simulator also demands that `caulk recover` with all members present keeps every acknowledged write.
+## What failed
+
+One excuse was wider than it had to be. A restart in mid-recovery, or after a failed sync, used to cost a node what it
+knew of its log's end. It now leaves that in the machine's memory, and the simulator no longer excuses the first, unless
+the node has lost its metadata too. [Several other excuses](findings/changes-to-the-tests.md) were narrowed when someone
+else read them.
+
+## Decision
+
+The simulator excuses these cases, and counts each apart. They are among [the limits](../docs/operating/limits.md).
+After every excused refusal it also demands that `caulk recover`, with all members present, keeps every acknowledged
+write.

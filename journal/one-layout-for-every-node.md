@@ -1,29 +1,46 @@
-# One layout for every node, and naming entries across a gap
+# The log is the same bytes on every node
 
-**The problem.** R5 needs "the highest entry whose chain can be pieced together from any nodes, copies past a gap included". The
-model sends every slot. A 2 GB log has four million: at 32 bytes each, 128 MB in memory and in every answer, against a budget of
-20 MB for an idle node.
+## Problem
 
-**Options**, weighed on paper; only the last was built.
+When every node is damaged somewhere, recovery must find the highest entry whose whole history can be assembled from
+anyone's intact copies, including copies that lie past a gap. So nodes must tell each other which entries they hold. And
+a repaired entry must have a place to go, in a file whose damaged part no longer says what was in it.
 
-| | Cost |
+## How we knew
+
+By arithmetic. [The model of the protocol](../crates/model/README.md) sends the id of every entry. A log of 2 GB has
+four million: at 32 bytes each that is 128 MB, in memory and in every answer. An idle node may use 20 MB.
+
+## Options
+
+These were weighed on paper, and only the last was built.
+
+| To name what a node holds | Cost |
 |---|---|
-| A table of identities beside each segment, as the design has it | 32 more bytes an entry on disk, a second file region to keep consistent, and answers still need a summary |
-| Runs named by (term, index) | Unsafe: when every disk forgets a term it is used again (the model's `ObeyStale`) |
-| Runs named by their end hashes | Two runs that overlap cannot be joined without asking for a hash in the middle |
-| Runs named by a *reign*: term plus a random nonce | 8 bytes an entry |
+| A table of entry ids beside each segment | 32 more bytes for each entry on disk, a second file region to keep consistent, and answers still need a summary |
+| Ranges named by term and index | Unsafe. When every disk forgets a term, it is used again (the model's `ObeyStale`) |
+| Ranges named by the hashes of their ends | Two ranges that overlap cannot be joined without asking for a hash in the middle |
+| **Ranges named by a *leader id*: the term, and a random nonce** | 8 bytes for each entry |
 
-A leader never rewrites its own log, so a reign and an index name one entry for ever. A whole log is a handful of runs, the
-metadata's chain is the second copy of every identity, and piecing together is one pass over a sorted list. The hash chain stays:
-it is checked on every receipt and every read, and it is the client's receipt.
+A leader never rewrites its own log, so a leader id and an index name one entry for ever. A whole log is then a handful
+of ranges. They fit in the metadata, which so becomes the second copy of every entry's id, and assembling a history is
+one pass over a sorted list. Each entry's hash still covers its predecessor's. That is checked whenever an entry is
+received or read, and it is the receipt that a client gets.
 
-**Then: where does a repaired entry go?** If each node lays out its own log, a hole has no known size, and an index is needed to
-find anything. So the leader lays out each batch, padding included, and the log is the same bytes everywhere. What followed:
+| To place a repaired entry | Cost |
+|---|---|
+| Each node lays out its own log | A hole has no known size, and an index is needed to find anything |
+| **The leader lays out each batch, padding included** | Followers store the leader's padding even when they could have merged batches, and it crosses the network. A cut or a repair can end inside a block, which needs a repair journal: two more syncs, on a rare path |
 
-- A hole is a byte range, a fetch is a copy, and a missing segment needs no list of what was in it.
-- Segments need no header, seal record or index. An index or a revision is found by binary search, since an entry's header can be
-  recognised from any offset.
-- A node's head can be a byte offset, which can still be told when the entries' headers are gone.
+## What failed
 
-**What it costs.** Followers store the leader's padding even when they could have merged batches, and the padding crosses the
-network. A cut or a repair can end inside a block, which needs the mend journal: two more syncs, on a rare path.
+Our first design had the table of ids. It was dropped before it was built.
+
+## Decision
+
+Ranges named by leader id, and one layout for all. Three things follow.
+
+- A hole is a range of bytes, a fetch is a copy, and a missing segment needs no list of what was in it.
+- Segments need no header, closing record or index. An index or a revision is found by binary search, since an entry's
+  header can be recognised from any offset.
+- A node can bound what it may have acknowledged by a byte offset, even when the entries' headers are gone.

@@ -1,41 +1,59 @@
-# Permits and elections on an overloaded machine
+# A slow node gives its peers more time
 
-**Problem.** With 600 clusters on one machine, 13 took no write after the outage, and the drill had kept no evidence. Once it did,
-300 clusters on 16 shared cores showed the same: `rack-outage --clusters 300 --log-size 4MB --rate 10 --patience 45s`. Four refused
-needlessly, all in one way. Two followers had lagged for a second, as any might on that machine, and the leader asked for a trio that
-happened to be the rack's. After the outage its returning nodes held that permit, so the two survivors could not vouch for them, and the
-third never returned. One leader asked for two different trios in the last three seconds before the cut.
+## Problem
 
-The drill had also been too kind: it counted such a refusal as right, if it saw the permit before the cut.
+A leader that reaches only two followers asks them for a [permit](four-node-quorums-and-permits.md), so that the three
+can commit alone. A needless permit is harmful: if those three then lose power, the other two cannot vouch for them. On
+an overloaded machine healthy followers often look absent.
 
-**Options.** Only the last was built.
+## How we knew
 
-- Longer fixed timeouts. Every real failure would pay for them, and a worse overload would outrun them.
-- Compare the followers: ask for no trio while all are slow alike. That helps only a leader, and under overload they are not slow
-  alike but slow in turn.
-- Let each node watch *itself*: how late it wakes and how long its syncs take (`strain.rs`). It allows its peers 16 times its worst
-  delay of the last five to ten timeouts, and at most five timeouts. A prompt node has no reason to doubt its clock, so a healthy trio
-  still leaves two sick machines behind after one second, and a broken link still counts at once. The factor was not tuned.
+With 600 clusters on one machine, 13 took no write after a rack outage, and the drill had kept no evidence. Once it did,
+300 clusters on 16 shared cores showed the same (`rack-outage --clusters 300 --log-size 4MB --rate 10 --patience 45s`).
+Four refused needlessly, all in one way. Two followers had lagged for a second, as any might on that machine, and the
+leader asked for a trio that happened to be the rack's. After the outage the rack's returning nodes held that permit,
+and its third node never returned. One leader asked for two different trios in the last three seconds before the cut.
 
-The same run had a second fault. A candidate holds back for a better rival for one timeout, but that ran from the start of its poll, and
-survivors have been polling all through the dark. Now it runs from when the poll carries.
+## Options
 
-One run each, on a machine that others were loading too, so the times mean little:
+Only the last was built.
+
+- **Longer fixed timeouts.** Every real failure would pay for them, and a worse overload would outrun them.
+- **Compare the followers,** and ask for no trio while all are slow alike. That helps only a leader, and under overload
+  they are slow in turn, not alike.
+- **Each node watches its own lag:** how late it wakes, and how long its syncs take. It allows its peers 16 times its
+  worst delay of the last five to ten election timeouts. A prompt node has no reason to doubt its clock, so a healthy
+  trio still leaves two sick machines behind after one second. A broken connection still counts at once. The factor was
+  not tuned.
+
+One run each, on a machine that others were loading too:
 
 | | Before | After |
 |---|---|---|
 | Requests for permits, before the cut | 352 | 0 |
 | Requests for permits, after it | 3,365 | 64 |
-| Candidacies after the cut, in 300 clusters | 5,077 | 437 |
+| Campaigns after the cut, in 300 clusters | 5,077 | 437 |
 | Needless refusals | 4 | 0 |
 
-**Five timeouts was too much for a long timeout.** Five processes were paused together three times, and then the leader and one more for good,
-while the other three went on being paused now and then. Seconds until the next write, in single runs:
+"After" includes one more fix. A candidate [holds back for a better rival](split-votes.md) for one timeout, but that ran
+from the start of its pre-vote, and survivors have been asking for pre-votes all through the outage. It now runs from
+when the pre-vote succeeds.
 
-| `--election-timeout` | Pauses | Before strain | At most five timeouts | And at most 5 s |
+## What failed
+
+- **The drill had been too kind.** It counted such a refusal as right if it had seen the permit before the cut.
+- **A cap of five timeouts was too much for a long timeout.** We paused five processes together three times, and then
+  the leader and one more for good, while the other three went on being paused now and then. caulk promises service
+  within 30 s. The simulator's timeouts are a second at most, so it could not see that promise break. Seconds until the
+  next write, in single runs:
+
+| `--election-timeout` | Pauses | No allowance | At most five timeouts | And at most 5 s |
 |---|---|---|---|---|
 | 1 s | 1.5 s | not taken | 8.0, 8.0 | the same rule |
 | 2.5 s | 1.5 s | 4.4 | 32.1 | 11.2, 11.7 |
 | 5 s | 3.5 s | 8.5 | 57.1 | 12.3, 12.4 |
 
-The simulator's timeouts are a second at most, so it could not see promise 5 break.
+## Decision
+
+A node that is late itself allows its peers 16 times its own delay, but at most five election timeouts, and at most 5 s.
+This is the rule at 0785927.

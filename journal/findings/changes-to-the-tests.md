@@ -1,46 +1,59 @@
 # Changes to the tests
 
-A failing fault test is answered by fixing the system. A test that is itself wrong may be replaced only by one as strict, and
-someone who did not write the change checks it. These are the changes that could make a test accept more.
+When a fault test fails, we fix the system. A test that is itself wrong may be replaced only by one as strict, and
+someone who did not write the change checks it. This is the record of every change that could make a test accept more,
+oldest first, up to 0785927.
+
+The verdict is the checker's. **Sound:** the change was right. **Tightened:** the change was needed but accepted too
+much, and was narrowed. **Undone:** the old test had been right.
+
+Most rows are about [the simulator](../simulator.md), whose checker is the *oracle*. It *excuses* a loss or a refusal
+that [the disks force](../excuses.md). A node *doubts* an entry if its disk cannot rule out that it acknowledged it. A
+log's end is *hidden* if damage has made it impossible to find. An *injured* disk is one that the test has damaged, and
+a disk *lies* when it drops a synced write. The *fair phase* follows the faults, and demands service. In [the rack
+drill](../rack-drill.md), the *doomed write* is one whose every copy will be ruined. A node's *bound* is its
+`acked_at_most`. W is the fsync window. [Seats](../seats.md) and the *knock* by which a new machine asked for one,
+[eras](../eras.md), and [loans, stays and greetings](../stale-memos.md) belong to the design of that time. Other terms
+are in [the glossary](../../docs/internals/glossary.md).
 
 | The change | Why the old test was wrong | Verdict |
 |---|---|---|
 | Oracle: a hidden end is judged from the bytes, and comes back with an older disk | Where the damage fell does not say what a node can tell | Sound |
 | A failed read hid a node's end until it served | A failed read is damage | **Tightened.** It excused a refusal that outlasted the error. Now only while it lasts |
 | A tear with no word of fill is damage, and any lost entry past the commit excused a refusal | Such a tear looks like a flipped bit | **Tightened.** Some node must still record the entry, or a majority be unable to rule it out |
-| The memo is lost once recovery has begun | R6 lets an unproven node forget its head | **Tightened.** A restart loses it, a reopened disk no longer does. Added to the README |
-| Going on is excused when some dropped a write and the rest lost it, also below the trim point or behind failed reads | Those disks look the same as if it had never been written | **Tightened.** It covered one drop and three ruined copies, which R5 must refuse, and once given it covered every later entry. Now neither. Added to the README |
-| Three more refusals: old metadata, a tear with no mark, a mark that came back | R5's third row gives `lost` on that evidence | Narrow, and counted apart. Added to the README. The last could be closed, at W for each cut. No excuse now covers a report that names a committed entry |
-| An entry is owed until some node has heard of its trim; a node with no metadata may take an uncommitted trim | R9 | Sound |
+| The memo is lost once recovery has begun | The memo's rule lets an unproven node forget its bound | **Tightened.** A restart loses it, a reopened disk no longer does. Added to the limits |
+| Going on is excused when some dropped a write and the rest lost it, also below the trim point or behind failed reads | Those disks look the same as if it had never been written | **Tightened.** It covered one drop and three ruined copies, which recovery must refuse, and once given it covered every later entry. Now neither. Added to the limits |
+| Three more refusals: old metadata, a tear with no `synced_to`, a `synced_to` that came back | The recovery rules give `lost` on that evidence | Narrow, and counted apart. Added to the limits. The last could be closed, at W for each cut. No excuse now covers a report that names a committed entry |
+| An entry is owed until some node has heard of its trim; a node with no metadata may take an uncommitted trim | The rule for trimming allows both | Sound |
 | A winner whose last entry is not yet written is not checked | A lone member writes it a step later | **Tightened** to one member |
-| A torn repair may cost an entry past the end of the log | A boot may cut a stray on purpose | **Tightened.** A tear that shortened the log excused itself. The end before it counts too |
+| A torn repair may cost an entry past the end of the log | A boot may cut a discarded entry on purpose | **Tightened.** A tear that shortened the log excused itself. The end before it counts too |
 | Nor need it spare an entry in a block that could not be read | No reader could have had those bytes | Sound |
 | That holds until the entry is mended, and not only until its node serves | A node can serve without meeting the block (seed 3109038) | Sound: it ends as soon as the disk shows the entry |
-| A node also doubts an entry that it had written whole, that its disk then took back, and up to which it has saved its head | Its memo had shown it that entry. With a majority in doubt, no node can tell this from a commit of which the others dropped their copies, so any safe system refuses | Sound. Alone on 64ab23f, it passes the six seeds in question and still fails the three whose refusals were needless. It trusts a saved head only as far as the node truly wrote, and only until it serves |
-| A node witnesses only as far as its log ended when it was last proven | The oracle took a recovery's target, which the node may never have written, for its log | Sound: a mark still counts, and so does all that a proven node answers for |
+| A node also doubts an entry that it had written whole, that its disk then took back, and up to which it has saved its bound | Its memo had shown it that entry. With a majority in doubt, no node can tell this from a commit of which the others dropped their copies, so any safe system refuses | Sound. Alone on 64ab23f, it passes the six seeds in question and still fails the three whose refusals were needless. It trusts a saved bound only as far as the node truly wrote, and only until it serves |
+| A node witnesses only as far as its log ended when it was last proven | The oracle took a recovery's target, which the node may never have written, for its log | Sound: a `synced_to` still counts, and so does all that a proven node answers for |
 | A node doubts an entry of which it has a ruined copy, also past a gap | The system has counted those since 964c849, and must | Sound: it is judged from the bytes, and a majority must still doubt |
 | A torn entry counts as destroyed once damage has hidden its fill | It then looks finished and ruined | **Tightened.** A wipe or an older copy counted too, though it leaves nothing to mistake |
-| A mark that names a cut entry is excused on any node whose disk has lied since it served | A memo can bring that mark back at a later start, when there is no fault to note it | Sound: the mark must be on the disk, and the entry uncommitted and gone. A mark that is not lowered before a cut still fails on honest disks |
+| A `synced_to` that names a cut entry is excused on any node whose disk has lied since it served | A memo can bring that `synced_to` back at a later start, when there is no fault to note it | Sound: the `synced_to` must be on the disk, and the entry uncommitted and gone. A `synced_to` that is not lowered before a cut still fails on honest disks |
 | A rack outage need not end if a survivor was still filling in a jump, and no running node has some entry | With slow links the outage struck that early. No system can serve without the entry, and fewer than three are healthy | **Tightened.** The returned node, which knows no trim point until it has a target, made trimmed entries count as lacking |
 | A ruined header beyond a dropped write counts as dropped | It is, byte for byte, damage to unwritten space | Sound: the disk must have lied first |
-| Only a node that has recovered is barred from voting, and only while the reign lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
+| Only a node that has recovered is barred from voting, and only while the leadership lasts | With W = 0 a node need not recover; a term that all forgot can be won again | Sound. The planted `votes-again` is still caught, but only by seed 7,385 |
 | Clients send less while there is no leader, and idle episodes are shorter | It was not wrong, only slow | **Undone** |
 | A run ends as excused once a majority is proven without a write that is already excused | An old leader went on with no election or commit, and its read was called stale (seed 4632) | Sound, by a second reader: it only ends a run in which that loss was already excused |
 | A failed disk is not damage that lasts through a step | It can reopen and fail again in one | Sound: a failed disk can save no vote |
-| The fair phase has fast links and jobs | It was not wrong: with 1 kB slices the system moved less than the clients wrote, but it need not have | **Undone.** It hid an endless election, and [more faults](../simulator.md#slow-jobs) |
-| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](../simulator.md#racing-the-trim) | **Undone.** Stricter: the exception is gone, and nothing has taken its place |
+| The fair phase has fast links and jobs | It was not wrong: with 1 kB io units the system moved less than the clients wrote, but it need not have | **Undone.** It hid an endless election, and [more faults](../slow-transfers.md) |
+| Jobs are fast in the fair phase if a pin is 8 kB, the log is trimmed, and bursts come faster than jobs (one seed in 45) | It was not wrong: we had not shown that no system could be quick enough, and [one can](../slow-transfers.md) | **Undone.** Stricter: the exception is gone, and nothing has taken its place |
 | The scrubber's jobs are no later than others | It was not wrong | **Undone.** It hid a pass that never ended |
 | A node doubts an entry that its own tear has left looking like damage | The tightening above overlooked that node. In a lone member, six bytes of fill were left in a header; one or two cannot be told from flipped bits | Sound: the entry must show no word of fill, and a majority must doubt |
 | A commit is sampled after each input, with its era, and kept while the disk is failed | The checker missed commits, or put them in the wrong era | Stricter |
 | The planted bug `memo-outlives-failed-sync` was removed | The simulated disk loses such writes at once, so no seed can see it | Sound. With it planted, the script `a_failed_sync_is_a_power_loss` fails. It is back since 8b3e9dc, whose check catches it |
-| R5's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
-| Chaos: a `lost` for an unacknowledged entry is counted apart | R5's third row | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the README |
-| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone.** The survivors now [remember the drop](../four-node-quorums-and-permits.md), and the simulator has a stage for it |
-| The story of a vote during a repair has smaller slices | The node became unproven, which bars its vote anyway | Stricter |
-| The stories of rulings wait for a node to apply the log | A serializable read may be stale | **Tightened.** What a ruling gave up must not show before the wait either |
+| The recovery table's unit test: a node without its manifest may have the missing chunk | It demanded a needless `lost` | Sound. The old case is kept with a wiped node, and a script shows that the hope ends |
+| Chaos: a `lost` for an unacknowledged entry is counted apart | The recovery rules give `lost` when an entry that some node finished has no copy | Sound: it must be uncertain and past every unharmed log, and all writes are read back. Added to the limits |
+| Chaos: a rack outage waits W before it demands service | It was not: a safe system can pass it | **Undone.** The survivors now [remember the drop](../permit-serials.md), and the simulator has a stage for it |
+| The test of a vote during a repair has smaller io units | The node became unproven, which bars its vote anyway | Stricter |
+| The tests of forced recoveries wait for a node to apply the log | A serializable read may be stale | **Tightened.** What a forced recovery gave up must not show before the wait either |
 | Rack drill: a doomed write that was not acknowledged no longer ends the drill | It hid every other cluster's result | Sound: the drill still fails |
-| Rack drill: the cut may be late by half the dark, not a quarter | It was not: the kills were slow | **Undone.** A quarter again, timed after the kills, which are now one system call |
-| Rack drill: a permit held before the cut excuses no refusal, nor does silence with all five back; a write sent and acknowledged in the dark fails | It passed needless refusals as right ones, and did not look at the dark | Stricter |
+| Rack drill: the cut may be late by half the outage, not a quarter | It was not: the kills were slow | **Undone.** A quarter again, timed after the kills, which are now one system call |
+| Rack drill: a permit held before the cut excuses no refusal, nor does silence with all five back; a write sent and acknowledged in the outage fails | It passed needless refusals as right ones, and did not look at the outage | Stricter |
 | Rack drill: four copies of the metadata, not three | The format changed | Stricter: more nodes must recover |
 | Against etcd: no unpadded base64, no reused id of a compacted watch, no `ignore_value` after a deletion to the end | etcd 3.5.1 refuses, differs and panics | Sound. All three are in `docs/operating/compatibility.md` |
 | The oracle looks for missing metadata also when a disk has failed | A node that loses its metadata while it runs reads its log only when it opens the disk again, and may have written a trim since (seed 5099953) | **Tightened.** The old check was wrong. But the new one allowed any trim that anyone wrote while that disk was failed. Now only one that is intact on it |
@@ -48,12 +61,12 @@ someone who did not write the change checks it. These are the changes that could
 | An excused refusal whose report names a committed entry is watched for the full 30 s | It was judged 1.3 s after its disk's reads had stopped failing, by a shortcut meant for reports that are right (seed 6003862) | **Tightened.** The old check was wrong: the report was put right after 5 s. But any report that was too wide got that time. Now only after a read has failed |
 | The old machine is lent again only after 30 s without it (the tightening above) | As above | Sound, by another reader. It takes a waiting node's word that it has damage, and does not ask whether a peer could have mended that |
 | The rack is struck only once all five serve | It was not: one case is beyond help, and that has its own row above | **Undone.** It also put off the strike in the older stage. Without it, 4,000 seeds pass and two meet that case |
-| The stories of an interrupted `recover`, and the simulator's, finish the search before they rule | A ruling is no longer given sooner | Sound: the same members are fenced and told, the same history is expected, and the search counts towards the simulator's 30 s. **Tightened:** in the stories, a search that never ended hung instead of failing |
+| The tests of an interrupted `recover`, and the simulator's, finish the search before they force the recovery | A forced recovery is no longer given sooner | Sound: the same members are fenced and told, the same history is expected, and the search counts towards the simulator's 30 s. **Tightened:** in the tests on real processes, a search that never ended hung instead of failing |
 | After an excused refusal, a seed and a script's `verdict` also run a `recover`, which must keep every commit | It was not wrong, only silent about what follows | Stricter. No script's expected output changed |
-| The story of a second machine that waits for the seat | It is new, and replaces none | Sound: the newcomer stays blank and the first machine is still led. But it no longer guards the fix that it came with: with `heard_at` for `seat_used_at` it passes, now that a knock must also be kept up |
+| The test of a second machine that waits for the seat | It is new, and replaces none | Sound: the newcomer stays blank and the first machine is still led. But it no longer guards the fix that it came with: with `heard_at` for `seat_used_at` it passes, now that a knock must also be kept up |
 | Rack drill: the doomed write is timed from the cut | A late start of the measurement before it made it late too | Sound: the moment meant is the same, and a write that fails still fails the drill |
 | The simulator's wait of W before a rack outage was removed, and put back for disks that were wiped or copied | | No net change. The new stage comes after that wait |
-| Storage's unit tests: a mend over an unreadable block fails, and an entry with another in its padding is a leftover | They demanded the loss of the neighbours, and of the other entry | Stricter: both must now survive |
+| Storage's unit tests: a repair over an unreadable block fails, and an entry with another in its padding is an unchained entry | They demanded the loss of the neighbours, and of the other entry | Stricter: both must now survive |
 | The tree's unit test has byte strings for keys | Pairs do not reach the new comparison of prefixes | **Tightened.** It lost the keys that have no spelling, as leases' have none. Now it runs with both |
 | The peer fuzzer seals its edits with the node's own checksum | Its copy had the old version's seed, so every edited message was dropped unread | Stricter |
 | The script of a late job also damages an entry before the checkpoint | Its set-up was a race: the node wrote the checkpoint again before the manifest came, so no job was ever held | Sound, and as strict: with the bug planted again, so that the job creates its file, the script fails |
@@ -62,32 +75,32 @@ someone who did not write the change checks it. These are the changes that could
 | Rack drill: the doomed write connects four seconds beforehand | Connecting on a busy machine used up part of the second that was meant for the write | Sound: it is sent at the same moment, once, and a failure still fails the drill, as it did in the last run of 600 clusters |
 | Rack drill: the nodes' budget is 90% of their disk, not 60% | It was not wrong. It follows caulk's default, against which clients' writes now count | Sound: that is a setting of the system. The caps on disk and link, and every limit, are as they were. Nothing but a comment ties the two numbers together |
 | Rack drill: the power is cut in one call, while the last look at the nodes may still be going on | A slow look made the cut late | Sound, by another reader. A node that is cut before it answers is taken to have been serving, which can only make a right refusal count as needless. The rest of that commit is stricter |
-| The three tightenings above: the bounded search in the stories, the tree's two kinds of key, and striking the rack before all five serve | As above | Sound, by another reader. Each only adds a case or a bound, or takes away a wait |
-| The script of R5's first row now shows the wiped node still `recovering` after a second | A blank node now waits W after its target, on purpose. The script's times are unchanged | **Tightened.** The old output was out of date, but the new one no longer showed that n5 serves while n4 is down. Now it looks again W later |
-| The story of a chunk in an unnamed file waits until no log holds the value | It assumed so once all had heard of the trim. A node that had not yet deleted its log let `recover` keep everything without the search that the story is about | Sound: the wait is bounded and comes before any fault, and every demand is as it was. It makes sure that the chunk is the last copy |
-| A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](../stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two stories on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
-| The script of R5's first row shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
+| The three tightenings above: the bounded search in the tests on real processes, the tree's two kinds of key, and striking the rack before all five serve | As above | Sound, by another reader. Each only adds a case or a bound, or takes away a wait |
+| The script of recovery from three witnesses now shows the wiped node still `recovering` after a second | A blank node now waits W after its target, on purpose. The script's times are unchanged | **Tightened.** The old output was out of date, but the new one no longer showed that n5 serves while n4 is down. Now it looks again W later |
+| The test of a chunk in an unnamed file waits until no log holds the value | It assumed so once all had heard of the trim. A node that had not yet deleted its log let `recover` keep everything without the search that the test is about | Sound: the wait is bounded and comes before any fault, and every demand is as it was. It makes sure that the chunk is the last copy |
+| A refusal is excused if a majority cannot tell where their logs ended and their memos cannot be confirmed: some member has recovered or lost its memory before, or W is 0, or there is one member | It demanded that a wiped node's memo be believed, which [rewrites history](../stale-memos.md) if the memo is stale. The new excuse is wider than the system needs, so three scripts in `stays/` demand the recoveries in between, and one seed in sixteen now attacks the memos | **Tightened.** The old test was wrong: two tests on real processes rewrote history by it. But the excuse also counted nodes whose memos agree with their disks, which borrow nothing. Now it does not. It is still wider than the system needs, since one recovery anywhere opens it for the rest of a seed; it excused 3 of the first 4,000 |
+| The script of recovery from three witnesses shows the wiped node serving after a second again | A blank node no longer waits W. That is the script's first and stricter output | Stricter: the same times, and service is demanded W sooner |
 | Five machines: the recorder no longer compacts while `bench` runs beside it | `bench` compacts only behind its own watchers, and counts one that is cancelled as a failure. The recorder compacted to 1,500 revisions ago, a third of a second, and the first run ended with 4 watchers behind. Faults, limits and checks are unchanged, and `bench` still compacts every 10 s | Sound: a watch from a compacted revision must be cancelled, so the old test demanded a wrong answer. The flag skips one call and no check. Reads at old revisions race with compaction less often in that run; every other test still compacts |
 | The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Sound: it reads the same bytes by the same rules, at more moments |
 | The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Sound: the disk must be injured, the boot must add an entry, and the bytes must then show no end |
 | The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Stricter. The excuse still holds in other seeds from their first recovery on, and always with W = 0 |
 | `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Sound: the faults and the expected output are the same, and an event that never comes fails it. The reader did not repeat the run without the fix |
-| The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were made aside). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Sound, by two readers: only identical bytes at the same offset are dropped |
-| A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its head in the memo's place | Stricter: it only adds a condition to two excuses |
-| Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Sound: nothing promises a write within a second, and the verdict that accepted either outcome is gone. The price is a lighter load on those few clusters, and an entry that is no longer among the very last; the stories have that case |
+| The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were built by background jobs). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Sound, by two readers: only identical bytes at the same offset are dropped |
+| A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its bound in the memo's place | Stricter: it only adds a condition to two excuses |
+| Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Sound: nothing promises a write within a second, and the verdict that accepted either outcome is gone. The price is a lighter load on those few clusters, and an entry that is no longer among the very last; the tests on real processes have that case |
 | Rack drill: a wiped node has 60 s to serve *after* the time that a whole log takes at its share of the budget (100 s for 2 GB) | It allowed about 70 s in all, and 2 GB at 22 MB/s take 90. Every other node has 60 s, as before | Sound: at its share of the cap no node can write 2 GB in 70 s, though the cap is pooled and it might borrow. The extra time follows from the plan, goes to wiped nodes alone, and does not touch the limit on the cluster's first write |
 | Rack drill: of several outages only the last is watched until all is verified. The others end at the full rate, or across machines after 32 s | Verifying takes minutes, and no limit was ever set on it. Damage that has not been found now carries over | As strict: verification never decided the verdict, and the watch still outlasts the 30 s. But the time to verify is now measured for one outage of a run, and a figure must say so |
 | Rack drill: from the second outage on, a node of the rack that is `repairing` at the last look no longer ends the drill | Its scrubber may just have found a bit flipped in the last outage. It is noted, and the cluster must recover all the same. Survivors must still be serving | Sound: that was a condition for starting, not a check, and the outage is harder for it |
-| Stories: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | As strict: no check has changed, and all that was forgotten before still is. Checked by the reader who had suggested it |
-| The excuse for a tear on a disk with no metadata holds whichever of the two came first | The bytes are the same, but the oracle looked only after damage, and not after an honest power loss (seed 15317720). The test of the bytes is unchanged | Sound: the disk must still be injured, have no mark, and show a gap before an entry that was never committed |
-| An entry that the cluster was already excused from keeping may be cut, a refusal that follows is right, and a ruling need not keep it | Its committing entry was traceless, so recovery rightly cut it. More damage came before the next election, which would have ended the run as excused, and the oracle found an entry gone with no fault to blame (seed 16822890, with more damage than usual). Only entries from that excuse on are covered | Sound: the oracle already let history be rewritten from that entry on, so it could not demand a copy. Earlier entries are judged as before, and the excuse ends with the next commit |
+| Tests on real processes: a disk forgets the time before its node was stopped, not the time before it was reaped | It had not failed. But on a busy machine the reaping could use up the window, and the disk would keep the write that it was to forget. Disks now forget a little more | As strict: no check has changed, and all that was forgotten before still is. Checked by the reader who had suggested it |
+| The excuse for a tear on a disk with no metadata holds whichever of the two came first | The bytes are the same, but the oracle looked only after damage, and not after an honest power loss (seed 15317720). The test of the bytes is unchanged | Sound: the disk must still be injured, have no `synced_to`, and show a gap before an entry that was never committed |
+| An entry that the cluster was already excused from keeping may be cut, a refusal that follows is right, and a forced recovery need not keep it | Its committing entry was traceless, so recovery rightly cut it. More damage came before the next election, which would have ended the run as excused, and the oracle found an entry gone with no fault to blame (seed 16822890, with more damage than usual). Only entries from that excuse on are covered | Sound: the oracle already let history be rewritten from that entry on, so it could not demand a copy. Earlier entries are judged as before, and the excuse ends with the next commit |
 | The oracle reads a write before a failed sync spoils it | It never knew of those entries, and so did not see a tear before their end on a disk that then lost its metadata. An entry still counts only if its checksums hold | Sound: it learns only of entries that a node really wrote, by the same rules, and marks none as dropped or destroyed |
 | Rack drill: a node that stayed down has its 60 s *after* the time that the values written meanwhile take at its share of the budget (47 s, after 283 s at 8,000 a second) | A watch that lasts until all is verified leaves it 1.3 GB behind, and at its share of 20 MB/s that alone takes over 60 s. Two such nodes were nine tenths done when `rack-outage --clusters 4` failed at 3668ec2. The time follows from the plan, and counts values only | Accepted. The old demand was wrong: a fixed time for work that grows with the drill's own watch, and no document promises it. The new time follows from the plan, is under a second for a node that returned with the rest, and touches no limit on writes. But it is a longer limit set after a failure, and the cap is pooled, so it is not shown that no system could have met the old one |
 | Three planted bugs (trust-the-disk, stale-memo-believed, loans-judged-alone) follow the code that they edit, and the test of a node that is wiped twice passes on what the first start really remembers | The lines that they replaced are gone | The same bugs: the first still drops only the test of W, the second believes every loan, the third each loan that is confirmed by itself. The test is stricter: the same demands, now with W = 0 too |
 | Rack drill: it fails if the bystander's p99 is over twice its usual, or one of its calls fails. The drill's own test passes `--bystander-limit 0` | It only measured | Stricter by default, by another reader. With 0 it demands what it did before, so no test run checks that limit: only the drill does |
 | Soak: probes say what else stalled during each gap | It was not wrong, only silent about causes | As strict, by another reader: every gap still counts. But the conditions differ. A thread on each processor wakes, and another syncs a block on the nodes' disk, up to 200 times a second. Their effect on gaps was not measured, so runs from before d4fdbcc are not like for like |
 | The simulator has `--climate harsh` | It adds to the usual one, and replaces raising the chances by hand | As strict, by another reader: the oracle is unchanged, and a usual seed draws the same numbers. `cargo xtask test` runs no harsh seeds |
-| The unit test of a branch that may be dead also starts the named history inside that branch | It missed a ruling that dropped commits | Stricter, by another reader: one more case, and the same demand |
-| The oracle looks for a hidden end also after a tear or a failed sync, and not only on an injured disk | Either can spoil a block and leave no word of its fill. A lone member cannot tell that from an acknowledged entry that rotted, since the mark lags (seed 31052355, harsh seed 42039460) | Sound, by another reader: the bytes must still show no end, and a majority must be in doubt. A tear with fill in its header's block, or in the payload of a header that checks, earns nothing on an uninjured disk. That is by reading: no planted bug takes a visible tear for damage |
-| A ruling may keep the wrong one of two branches, if it says that it might, and no disk present has a mark or a header of a committed entry above it | It took a mark on the committed branch for proof. A mark shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no ruling can be sure](../excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the ruling's word that no member knows of a commit there |
-| A survey may act on an uncommitted trim that was written *after* a member's wipe, if a committed entry below it has no copy left | It allowed that only for a trim written before the wipe, and no disk shows which came first (harsh seed 43013417). It demanded a refusal here, and service in `a_trim_that_only_a_wiped_node_knew_of`, where the disks say the same | Accepted, by another reader, but **it accepts more**. One demand had to go, and refusing in both would have been safe too. Going on guesses at no write: a checkpoint must hold the entry's effect, and a leader had already chosen to trim it. Clients see only that the log's history ends one trim early. Added to the README. It could be stricter: it takes any point up to the highest trim ever written, without looking for that entry on a disk, and any member without metadata, whatever its head |
+| The unit test of a branch that may be dead also starts the named history inside that branch | It missed a forced recovery that dropped commits | Stricter, by another reader: one more case, and the same demand |
+| The oracle looks for a hidden end also after a tear or a failed sync, and not only on an injured disk | Either can spoil a block and leave no word of its fill. A lone member cannot tell that from an acknowledged entry that rotted, since the `synced_to` lags (seed 31052355, harsh seed 42039460) | Sound, by another reader: the bytes must still show no end, and a majority must be in doubt. A tear with fill in its header's block, or in the payload of a header that checks, earns nothing on an uninjured disk. That is by reading: no planted bug takes a visible tear for damage |
+| A forced recovery may keep the wrong one of two branches, if it says that it might, and no disk present has a `synced_to` or a header of a committed entry above it | It took a `synced_to` on the committed branch for proof. A `synced_to` shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no forced recovery can be sure](../excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the forced recovery's word that no member knows of a commit there |
+| A survey may act on an uncommitted trim that was written *after* a member's wipe, if a committed entry below it has no copy left | It allowed that only for a trim written before the wipe, and no disk shows which came first (harsh seed 43013417). It demanded a refusal here, and service in `a_trim_that_only_a_wiped_node_knew_of`, where the disks say the same | Accepted, by another reader, but **it accepts more**. One demand had to go, and refusing in both would have been safe too. Going on guesses at no write: a checkpoint must hold the entry's effect, and a leader had already chosen to trim it. Clients see only that the log's history ends one trim early. Added to the limits. It could be stricter: it takes any point up to the highest trim ever written, without looking for that entry on a disk, and any member without metadata, whatever its bound |

@@ -1,0 +1,51 @@
+# Earlier results
+
+[docs/results](../../docs/results/README.md) keeps one current result for each claim. These are the runs that newer ones
+replaced, and the runs that failed. The simulator's are in [long-runs.md](long-runs.md), and the soak's in
+[gaps-in-the-soak.md](gaps-in-the-soak.md).
+
+## The rack drill
+
+- **`rack-outage --clusters 4` exited with 1 at 3668ec2.** After it has watched the recovery, the drill starts the two
+  nodes that never returned. By then each had missed 283 s of writes, about 1.3 GB, and it gave them 60 s. They had
+  fetched nine tenths, at their share of the disk. Their clusters took writes throughout. The drill now [adds the time
+  that the missed values take](changes-to-the-tests.md) at that share. The system was not changed. In the rerun they
+  took 62 s. A machine's nodes pool their shares, so it is not shown that no system could have met the old limit.
+- **A healthy neighbour** of four recovering clusters, at [the baseline](../baseline.md) (c72f318) with seed 1, had a
+  usual p99 of 444 ms. During the recovery it was 1,950 ms, which is the clients' timeout, and it took 5,233 writes a
+  second. The others' slowest first write took 2.38 s. At c6b7dd6 two runs [missed the limit](../the-neighbour.md) of
+  twice the usual p99, with 2.5 and 6.3 times.
+- **600 small clusters on one machine** [follow their host](../recovery-short-of-syncs.md#what-failed). On one that kept
+  our processors waiting, an earlier build had a median of 14.4 s and a slowest of 20.0. Another run there had not
+  reported when we stopped it after 240 s.
+
+## Cold starts
+
+At fb6c77e, on another machine, all five nodes started cold and answered a read in 0.70 to 0.81 s with 2 GB of log, and
+in 12.7 s with the large state. At 241efba they took twice as long. That was not traced. In between, a start's reads
+began to wait their turn in the machine's budget, and a long replay began to wait for a checkpoint.
+
+## Beside etcd
+
+- At 3668ec2, caulk's p99 at 8,000 writes a second was the same as at 592f208. etcd's was 30.7 ms, and the ratio 6.95.
+  The ratio has moved only because etcd's figure did.
+- Our targets for CPU (4 times better than etcd) and disk bytes (2 times) were both missed on a busy host at fb6c77e
+  (3.76 and 1.97), and on a shared one of 8 cores at 36828d1 (2.15 and 1.75).
+- On five machines of 8 cores each, at fb6c77e, with 8,000 writes a second for 55 s. Medians and ranges of three runs in
+  turn:
+
+| | caulk | etcd | Times better |
+|---|---|---|---|
+| p99, ms | 13.1 (12.8 to 13.4) | 21.4 (17.4 to 22.1) | 1.6 |
+| p50, ms | 6.24 (5.79 to 6.33) | 6.75 (6.24 to 7.33) | 1.1 |
+| CPU for a write, µs | 195 (186 to 197) | 1,088 (1,079 to 1,089) | 5.6 |
+
+The newer runs differ from these mostly by their machines. In between, batches began to [overlap when followers are
+far](../batching.md#across-a-network). Within one run on five machines, that took an eighth off the p50 and nothing off
+the p99. With 4 ms between peers it took off 19% and 25%. It costs more batches, and so more CPU.
+
+## The promises, from outside
+
+The chaos run and the run on five machines also passed at 9ed88a2, before the last two fixes to `caulk recover`. There,
+five machines also kept the promises under `bench --clients 3000`, at 17,619 writes a second with the outages included:
+through a kill, a pause, a partition and two power cuts with damage.

@@ -1,0 +1,68 @@
+# `caulk recover`: the way out of a refusal
+
+## Problem
+
+When an acknowledged write may be gone, caulk stops and reports `lost`. An operator then needs a way to go on with what
+is left. Such a *forced recovery* rewrites history on purpose. It must keep all that it can, say truthfully what it
+gives up, survive being interrupted, and never let a client see the revision fall.
+
+This entry is about keeping the most, and stopping the old history. Three other decisions have their own: [the new
+revision](revision-after-recovery.md), [which branch to keep](which-branch-to-keep.md) and [the order of two
+recoveries](eras.md). All describe the design at 0785927.
+
+## How we knew
+
+The simulator follows each rightful refusal with a `recover`, with interruptions and absent members. Its usual checker
+knows of one history, and teaching it several would have blunted it for every other seed. So that checker judges the
+first plan and retires. A second one then demands one history between any two forced recoveries, a revision that never
+falls, and the same state everywhere at the end. Faults during a `recover` strike no more than a minority at a time.
+
+A reported loss may be none, and caulk promises that `recover` then keeps every acknowledged write if all members are
+present. At first the simulator checked only the two common kinds of false report, often with members absent or under
+new faults. Now each such seed is run a second time, for an operator who reaches everyone, so that the first run stays
+as it was. That found nothing: 674 such refusals in 8,000 seeds, and the nine rare ones of the long run at 64ab23f,
+replayed there. Two of the three rare kinds have scripts.
+
+## Options
+
+**Who brings a damaged checkpoint together.** A checkpoint is a manifest and the chunks that it lists. A node that has
+lost the manifest cannot tell which chunks it has.
+
+| | |
+|---|---|
+| A node fetches the manifest when it finds a loss | Built first. It left out a node that `recover` halts before that, and one that waits for absent members and so has no verdict |
+| Halted nodes fetch manifests from each other | A node at a new address is not answered until the recovery admits it, and `recover` could not tell a slow fetch from a hopeless one |
+| **`recover` carries the manifests itself** | It knows when each search is over |
+
+**How to make the halt last.** `recover` first *fences* the members: they halt, and record that on disk. But a disk can
+forget its last W (2 s by default).
+
+| | |
+|---|---|
+| Sync the fence | Failed: see below |
+| Wait W after the fence | Failed too. [One copy of the metadata rests](metadata-copies.md) through every such write. With the other three damaged, the fence was forgotten all the same |
+| **A fence records every [permit](four-node-quorums-and-permits.md)** | New permits go to every copy, and their holder cannot be vouched for by two peers. Their ageing is the wait, which is needed only when two machines miss the recovery |
+
+None of these was measured for speed.
+
+## What failed
+
+- **What nobody offers is given up.** Seed 3038253 lost a whole state, because a node without a manifest offered none of
+  its chunks. Asking what else a node holds and does not offer found [five more
+  cases](findings/forced-recovery-bugs.md), which are listed there with the smaller bugs.
+- **"They halt, durably" is no more durable than the disk.** A reader had two members absent but alive, and cut a
+  third's power just after the recovery. It forgot its fence, the two vouched for it, and the three took writes that
+  were later set aside. The simulator's checker allows the old history to go on beside the new, and so saw nothing
+  wrong.
+- **We wrote that only a majority of replaced machines could continue the old history.** One is enough, if it lives on
+  out of reach and makes a majority with the absent members (the script `an_old_machine_and_an_absent_member_go_on`). No
+  protocol can tell such machines from ones that are gone. It is a limit, and the runbook says so.
+
+## Decision
+
+`recover` prints what it would give up, and acts only with `--accept-loss`. It fences a majority, has each member search
+its disk again, and then tells them which history to keep. A search can also find damage, so it stops if it would keep
+less than the person accepted.
+
+A lost entry takes all that follows it, unless a running node still has the state in memory. Later entries hold the
+effects of transactions whose guards read what was lost.
