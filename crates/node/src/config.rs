@@ -12,6 +12,8 @@ pub struct Config {
     pub me: Member,
     /// The peer address that this node advertises. A change is a move (R7).
     pub address: String,
+    /// This member's rack, or whatever else it loses power together with.
+    pub rack: Option<String>,
     /// W: how far back a disk may silently forget.
     pub fsync_window: Duration,
     pub strict_recovery: bool,
@@ -50,6 +52,7 @@ impl Config {
             names,
             me,
             address,
+            rack: None,
             fsync_window: Duration::from_secs(2),
             strict_recovery: false,
             heartbeat_interval: Duration::from_millis(100),

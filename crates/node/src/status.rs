@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A missing field reads as its default, so that one version's tools can read another version's nodes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Status {
     pub name: String,
     pub state: State,
@@ -22,6 +24,8 @@ pub struct Status {
     pub members: Vec<String>,
     /// This node's peer address.
     pub address: String,
+    /// This node's `--rack`.
+    pub rack: Option<String>,
     pub leader: Option<String>,
     /// This node leads, and has a quorum that could commit a write now.
     pub takes_writes: bool,
@@ -117,11 +121,27 @@ pub struct Loss {
     pub first: u64,
     /// The last one of that stretch, if anyone knows.
     pub last: Option<u64>,
+    /// What kind of loss it is.
+    pub cause: LossCause,
+    /// What is lost and how that is known, in words. It holds no advice.
     pub reason: String,
+}
+
+/// Why a cluster has stopped. Each cause has its own way out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LossCause {
+    /// No member has an intact copy of an entry that may have been acknowledged.
+    NoIntactCopy,
+    /// Members hold different entries at a committed index.
+    TwoHistories,
+    /// `caulk recover` has halted the cluster, and has not finished.
+    ForcedRecovery,
 }
 
 /// Totals since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     pub leader_changes: u64,
     pub votes_cast: u64,

@@ -1,7 +1,9 @@
 //! From what each node says to what is wrong with the cluster, and what a person must do about it.
 
-use super::Answer;
-use caulk_node::{Damage, Loss, Role, State, Status};
+use super::advice::Advice;
+use super::warning::{Warning, warnings};
+use super::{Answer, list};
+use caulk_node::{Damage, Loss, LossCause, Role, State, Status};
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -20,7 +22,7 @@ pub enum Condition {
     /// It takes no writes, but has all that it needs.
     Recovering,
     Blank,
-    /// It takes writes, but a member is absent or being mended.
+    /// It takes writes, but a member is absent or being repaired.
     Degraded,
     Healthy,
 }
@@ -33,8 +35,11 @@ pub struct Report {
     pub takes_writes: bool,
     /// What is wrong, and what caulk is doing about it.
     pub summary: String,
-    /// What a person must do, if anything.
+    /// What a person must do. The step to try first comes first.
+    pub advice: Vec<Advice>,
+    /// The same in words, if there is any.
     pub action: Option<String>,
+    pub warnings: Vec<Warning>,
     pub waiting_for: Vec<String>,
     pub nodes: Vec<NodeReport>,
 }
@@ -48,163 +53,149 @@ pub struct NodeReport {
     pub status: Option<Status>,
 }
 
-type Finding = (Condition, String, Option<String>);
+struct Finding {
+    condition: Condition,
+    /// The summary.
+    sentences: Vec<String>,
+    advice: Vec<Advice>,
+}
+
+impl Finding {
+    fn new(condition: Condition, sentence: impl Into<String>) -> Finding {
+        Finding { condition, sentences: vec![sentence.into()], advice: Vec::new() }
+    }
+
+    fn advise(mut self, advice: Advice) -> Finding {
+        self.advice.push(advice);
+        self
+    }
+
+    /// A cluster that has anything more to be said of it is not healthy.
+    fn note_trouble(&mut self, sentence: String) {
+        self.condition = self.condition.min(Condition::Degraded);
+        self.sentences.push(sentence);
+    }
+}
 
 pub(super) fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
     let heard = Heard(answers.iter().filter_map(|answer| answer.status.as_ref().ok()).collect());
-    let (condition, summary, action) = heard.with_misplaced(heard.finding());
-    let waiting_for = heard.waiting_for();
+    let Finding { condition, sentences, advice } = heard.with_misplaced(heard.finding());
+    let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0));
+    let words: Vec<_> = advice.iter().map(Advice::to_string).collect();
     let node = |Answer { endpoint, status }| NodeReport {
         endpoint: endpoint.to_string(),
         error: status.as_ref().err().cloned(),
         status: status.ok(),
     };
-    let nodes = answers.into_iter().map(node).collect();
     Report {
         cluster,
         condition,
         takes_writes: condition >= Condition::Degraded,
-        summary,
-        action,
+        summary: sentences.join(" "),
+        advice,
+        action: (!words.is_empty()).then(|| words.join(" ")),
+        warnings,
         waiting_for,
-        nodes,
+        nodes: answers.into_iter().map(node).collect(),
     }
 }
 
+/// The nodes that answered.
 struct Heard<'a>(Vec<&'a Status>);
 
 impl Heard<'_> {
     fn finding(&self) -> Finding {
         let clusters: BTreeSet<_> = self.0.iter().map(|node| node.cluster_id).filter(|&id| id != 0).collect();
+        let leader = self.0.iter().filter(|node| node.takes_writes).max_by_key(|node| node.term);
+        let loss = self.0.iter().filter_map(|node| node.loss.as_ref()).max_by_key(|loss| loss.certain);
         if self.0.is_empty() {
-            let action = "Check the endpoints and any TLS flags, and start the nodes.";
-            (Condition::Unreachable, "No member answers.".into(), Some(action.into()))
+            Finding::new(Condition::Unreachable, "No member answers.").advise(Advice::StartNodes)
         } else if clusters.len() > 1 {
             let summary = format!("These endpoints belong to {} different clusters.", clusters.len());
-            (Condition::Mixed, summary, Some("Check the endpoints, and each node's --data-dir.".into()))
-        } else if let Some(leader) =
-            self.0.iter().filter(|node| node.takes_writes).max_by_key(|node| node.term)
-        {
+            Finding::new(Condition::Mixed, summary).advise(Advice::CheckDataDirectories)
+        } else if let Some(leader) = leader {
             self.taking_writes(leader)
-        } else if let Some(loss) =
-            self.0.iter().filter_map(|node| node.loss.as_ref()).max_by_key(|loss| loss.certain)
-        {
+        } else if let Some(loss) = loss {
             lost(loss)
         } else if self.0.iter().all(|node| node.state == State::Blank) {
-            self.blank()
+            Finding::new(Condition::Blank, "No member that answers has data, or knows of a cluster.")
+                .advise(Advice::Init { absent: self.absent() })
         } else {
-            self.refusing_writes()
+            let mut finding = self.refusing_writes();
+            finding.sentences.extend(self.repairs());
+            finding
         }
     }
 
     /// Such a node answers here, and yet is absent for its peers, so what to do about it comes first.
-    fn with_misplaced(&self, (condition, summary, action): Finding) -> Finding {
+    fn with_misplaced(&self, mut finding: Finding) -> Finding {
         let names = self.names(|node| node.misplaced.is_some());
-        if names.is_empty() {
-            return (condition, summary, action);
+        if !names.is_empty() {
+            finding.note_trouble(format!("The others cannot find {}.", list(&names)));
         }
-        let advice = self.0.iter().filter_map(|node| node.misplaced.clone());
-        (
-            condition.min(Condition::Degraded),
-            format!("{summary} The others cannot find {}.", list(&names)),
-            Some(advice.chain(action).collect::<Vec<_>>().join(" ")),
-        )
+        let advice = |node: &&Status| {
+            Some(Advice::FixAddress { member: node.name.clone(), words: node.misplaced.clone()? })
+        };
+        finding.advice.splice(..0, self.0.iter().filter_map(advice));
+        finding
     }
 
     fn taking_writes(&self, leader: &Status) -> Finding {
-        let (absent, full) = (self.absent(), self.names(|node| node.disk_full));
-        let (mut troubles, mut actions) = (self.mending(), Vec::new());
+        let mut finding =
+            Finding::new(Condition::Healthy, format!("It takes writes, and {} leads.", leader.name));
+        let absent = self.absent();
         if !absent.is_empty() {
-            troubles.insert(0, format!("No answer from {}.", list(&absent)));
-            actions
-                .push(format!("Bring back {}, with the old data directory or an empty one.", list(&absent)));
+            finding.note_trouble(format!("No answer from {}.", list(&absent)));
+            finding.advice.push(Advice::Restart { members: absent });
         }
+        self.repairs().into_iter().for_each(|sentence| finding.note_trouble(sentence));
         let failing = self.names(has_failing_disk);
         if !failing.is_empty() {
-            actions.push(format!("If this lasts, replace the disk of {}.", list(&failing)));
+            finding.advice.push(Advice::ReplaceDisk { members: failing });
         }
         let cut_off = self.names(|node| node.waiting_for.contains(&leader.name));
         if !cut_off.is_empty() {
-            troubles.push(format!("The leader is not heard by {}.", list(&cut_off)));
-            actions.push(format!(
-                "If this lasts, read the log of {}, and check the network between the peer ports. A machine \
-                 that has been replaced is never heard again: stop it.",
-                list(&cut_off)
-            ));
+            finding.note_trouble(format!("The leader is not heard by {}.", list(&cut_off)));
+            finding.advice.push(Advice::CheckLinks { members: cut_off });
         }
+        let full = self.names(|node| node.disk_full);
         if !full.is_empty() {
-            troubles.push(format!("The disk is full on {}.", list(&full)));
-            actions.push(make_room(&full));
+            finding.note_trouble(format!("The disk is full on {}.", list(&full)));
+            finding.advice.push(Advice::MakeRoom { members: full });
         }
-        let condition = if troubles.is_empty() { Condition::Healthy } else { Condition::Degraded };
-        troubles.insert(0, format!("It takes writes, and {} leads.", leader.name));
-        (condition, troubles.join(" "), (!actions.is_empty()).then(|| actions.join(" ")))
-    }
-
-    fn blank(&self) -> Finding {
-        let absent = self.absent();
-        let action = if absent.is_empty() {
-            "If this is a new cluster, run `caulk init`. If it once held data, look for its disks first."
-                .into()
-        } else {
-            format!("Start {}. If all are blank and the cluster is new, run `caulk init`.", list(&absent))
-        };
-        (Condition::Blank, "No member that answers has data, or knows of a cluster.".into(), Some(action))
+        finding
     }
 
     fn refusing_writes(&self) -> Finding {
         let (absent, full, awaited) = (self.absent(), self.names(|node| node.disk_full), self.waiting_for());
         let needed: Vec<_> = awaited.iter().filter(|name| absent.contains(name)).cloned().collect();
-        let summary = |first: String| [vec![first], self.mending()].concat().join(" ");
-        let bring_back = |names: &[String]| {
-            let last_resort = "If that can never be, `caulk recover` says what going on would risk.";
-            Some(format!("Bring back {}, and delete nothing. {last_resort}", list(names)))
-        };
+        let absent_leader =
+            self.0.iter().find_map(|node| node.leader.clone().filter(|name| absent.contains(name)));
+        let no_writes =
+            |condition, why: String| Finding::new(condition, format!("It takes no writes: {why}."));
         if !needed.is_empty() {
-            (
-                Condition::Waiting,
-                summary(format!("It takes no writes: it waits for {}.", list(&needed))),
-                bring_back(&needed),
-            )
-        } else if let Some(leader) =
-            self.0.iter().find_map(|node| node.leader.as_ref().filter(|&name| absent.contains(name)))
-        {
+            no_writes(Condition::Waiting, format!("it waits for {}", list(&needed)))
+                .advise(Advice::BringBack { members: needed })
+        } else if let Some(leader) = absent_leader {
             let summary =
                 format!("{leader} is said to lead, but does not answer here, so writes cannot be confirmed.");
-            (Condition::Unreachable, summary, Some(format!("Ask again, with {leader} among the endpoints.")))
+            Finding::new(Condition::Unreachable, summary).advise(Advice::AskLeader { leader })
         } else if absent.len() > self.0[0].members.len() / 2 {
-            (
-                Condition::Waiting,
-                summary(format!("It takes no writes: no answer from {}.", list(&absent))),
-                bring_back(&absent),
-            )
-        } else if !awaited.is_empty() && self.mending().is_empty() {
-            let summary = format!(
-                "It takes no writes: members wait for {}, which can be reached from here.",
-                list(&awaited)
-            );
-            (
-                Condition::Waiting,
-                summary,
-                Some("If this lasts, check the network between the peer ports.".into()),
-            )
+            no_writes(Condition::Waiting, format!("no answer from {}", list(&absent)))
+                .advise(Advice::BringBack { members: absent })
+        } else if !awaited.is_empty() && self.repairs().is_empty() {
+            let why = format!("members wait for {}, which can be reached from here", list(&awaited));
+            no_writes(Condition::Waiting, why).advise(Advice::CheckNetwork)
         } else if !full.is_empty() {
-            (
-                Condition::Full,
-                summary(format!("It takes no writes: the disk is full on {}.", list(&full))),
-                Some(make_room(&full)),
-            )
+            no_writes(Condition::Full, format!("the disk is full on {}", list(&full)))
+                .advise(Advice::MakeRoom { members: full })
         } else {
-            (
-                Condition::Recovering,
-                summary("It takes no writes yet, and is on its way back by itself.".into()),
-                None,
-            )
+            Finding::new(Condition::Recovering, "It takes no writes yet, and is on its way back by itself.")
         }
     }
 
-    /// A sentence for each member that is being mended, with how far it has come.
-    fn mending(&self) -> Vec<String> {
+    /// A sentence for each member that is being repaired, with how far it has come.
+    fn repairs(&self) -> Vec<String> {
         let sentence = |node: &&Status| {
             let doing = match node.state {
                 State::Recovering => "is recovering",
@@ -245,34 +236,11 @@ fn has_failing_disk(node: &Status) -> bool {
 }
 
 fn lost(loss: &Loss) -> Finding {
-    let summary = format!("It has stopped: {}.", reason(loss));
-    let action = match loss.first {
-        0 => "Unless `caulk recover` is still running, run it again.",
-        _ if loss.reason.starts_with("two histories") => {
-            "Copy every data directory. `caulk recover` then says which history it would keep."
-        }
-        _ => {
-            "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` says \
-             what can be kept."
-        }
-    };
-    (Condition::Lost, summary, Some(action.into()))
-}
-
-/// Less the node's advice, since a report gives its own.
-pub fn reason(loss: &Loss) -> &str {
-    loss.reason.split_once(';').map_or(&loss.reason, |(reason, _)| reason)
-}
-
-fn make_room(full: &[String]) -> String {
-    format!("Make room on {}, but not by deleting caulk's files.", list(full))
-}
-
-pub fn list(names: &[String]) -> String {
-    match names {
-        [most @ .., last] if !most.is_empty() => format!("{} and {last}", most.join(", ")),
-        _ => names.concat(),
-    }
+    Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
+        LossCause::NoIntactCopy => Advice::FindOldDisks,
+        LossCause::TwoHistories => Advice::ChooseHistory,
+        LossCause::ForcedRecovery => Advice::FinishRecover,
+    })
 }
 
 #[cfg(test)]
@@ -335,13 +303,42 @@ mod tests {
     }
 
     #[test]
-    fn a_loss_names_its_entries() {
-        let report = report(5, |nodes| {
-            nodes[0].takes_writes = false;
-            nodes[3].loss =
-                Some(Loss { certain: true, first: 9, last: Some(9), reason: "entry 9 is lost".into() });
-        });
-        assert_eq!(report.summary, "It has stopped: entry 9 is lost.");
+    fn advice_about_a_loss_follows_its_cause_and_not_its_words() {
+        for (cause, advice) in [
+            (LossCause::NoIntactCopy, Advice::FindOldDisks),
+            (LossCause::TwoHistories, Advice::ChooseHistory),
+            (LossCause::ForcedRecovery, Advice::FinishRecover),
+        ] {
+            let report = report(5, |nodes| {
+                nodes[0].takes_writes = false;
+                let reason = "entry 9 is lost".into();
+                nodes[3].loss = Some(Loss { certain: true, first: 9, last: Some(9), cause, reason });
+            });
+            assert_eq!(report.summary, "It has stopped: entry 9 is lost.");
+            assert_eq!(report.advice, [advice]);
+        }
+    }
+
+    #[test]
+    fn a_warning_leaves_a_cluster_healthy() {
+        let warnings = |racks: [Option<&str>; 5]| {
+            let report = report(5, |nodes| {
+                nodes.iter_mut().zip(racks).for_each(|(node, rack)| node.rack = rack.map(String::from))
+            });
+            assert_eq!(
+                (report.condition, report.takes_writes, report.action),
+                (Condition::Healthy, true, None)
+            );
+            report.warnings
+        };
+        let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
+        let [a, b, c] = ["a", "b", "c"].map(Some);
+        assert_eq!(warnings([a, a, b, b, c]), []);
+        assert_eq!(warnings([a, a, b, None, None]), [Warning::NoRackLabel { members: names(&["n4", "n5"]) }]);
+        assert_eq!(
+            warnings([a, b, a, c, a]),
+            [Warning::CrowdedRack { rack: "a".into(), members: names(&["n1", "n3", "n5"]) }]
+        );
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! `caulk status`: asks every node of one cluster, or of a fleet, and says what the answers mean.
 
+mod advice;
 mod diagnosis;
 mod render;
-
-pub use diagnosis::list;
+mod warning;
 
 use anyhow::{Context, Result, ensure};
 use caulk_node::Status;
@@ -123,6 +123,14 @@ impl Asker {
                 || answers.iter().any(|answer| answer.endpoint == *url)
         };
         members.into_iter().filter(|(name, url)| !asked(name, url)).map(|(_, url)| url).collect()
+    }
+}
+
+/// As in a sentence: "n1, n2 and n3".
+pub fn list(names: &[String]) -> String {
+    match names {
+        [most @ .., last] if !most.is_empty() => format!("{} and {last}", most.join(", ")),
+        _ => names.concat(),
     }
 }
 

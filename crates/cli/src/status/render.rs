@@ -1,6 +1,6 @@
 //! Reports, as text for a terminal.
 
-use super::diagnosis::{Condition, NodeReport, Report, reason};
+use super::diagnosis::{Condition, NodeReport, Report};
 use caulk_node::{Damage, State};
 use caulk_server::units::format_size;
 use std::fmt::Debug;
@@ -14,7 +14,8 @@ pub(super) fn cluster(report: &Report) -> String {
     let details: Vec<_> = report.nodes.iter().filter_map(|node| detail(node, &report.summary)).collect();
     let action = report.action.as_deref().unwrap_or("nothing.");
     let verdict = format!("{}: {}\nTo do: {action}", word(report.condition), report.summary);
-    let parts = [table(&rows), details.join("\n"), verdict];
+    let warnings: Vec<_> = report.warnings.iter().map(|warning| format!("Warning: {warning}")).collect();
+    let parts = [table(&rows), details.join("\n"), warnings.join("\n"), verdict];
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
 }
 
@@ -22,17 +23,22 @@ pub(super) fn cluster(report: &Report) -> String {
 pub(super) fn fleet(reports: &[Report], all: bool) -> String {
     let row = |report: &Report| {
         let action = report.action.as_ref().map(|action| format!(" To do: {action}")).unwrap_or_default();
+        let warnings: String = report.warnings.iter().map(|warning| format!(" Warning: {warning}")).collect();
         [
             report.cluster.clone().unwrap_or_default(),
             word(report.condition),
-            format!("{}{action}", report.summary),
+            format!("{}{action}{warnings}", report.summary),
         ]
     };
     let rows: Vec<_> =
         reports.iter().filter(|report| all || report.condition != Condition::Healthy).map(row).collect();
     let counts: Vec<_> = counts(reports).map(|(condition, count)| format!("{count} {condition}")).collect();
     let writing = reports.iter().filter(|report| report.takes_writes).count();
-    let total = format!("{writing} of {} clusters take writes: {}.", reports.len(), counts.join(", "));
+    let mut total = format!("{writing} of {} clusters take writes: {}.", reports.len(), counts.join(", "));
+    let warned = reports.iter().filter(|report| !report.warnings.is_empty()).count();
+    if warned > 0 && !all {
+        total += &format!("\nThere are warnings for {warned} of them, which --all shows.");
+    }
     if rows.is_empty() { total } else { format!("{}\n\n{total}", table(&rows)) }
 }
 
@@ -73,7 +79,7 @@ fn row(node: &NodeReport) -> [String; 8] {
 /// What a node that is not simply serving says, unless the `summary` has it.
 fn detail(node: &NodeReport, summary: &str) -> Option<String> {
     match (&node.status, &node.error) {
-        (Some(status), _) if status.loss.as_ref().is_some_and(|loss| summary.contains(reason(loss))) => None,
+        (Some(status), _) if status.loss.as_ref().is_some_and(|loss| summary.contains(&loss.reason)) => None,
         (Some(status), _)
             if status.state != State::Serving
                 || !status.waiting_for.is_empty()

@@ -3,7 +3,7 @@
 use super::{Context, Life, Open, Replica};
 use crate::api::{Level, Output};
 use crate::config::Config;
-use crate::status::{Damage, Loss, Role, State, Status};
+use crate::status::{self, Damage, Loss, Role, State, Status};
 use caulk_consensus::{
     self as consensus, Condition, EntryRange, Event, Grounds, LossCause, Members, RoleName, Stage,
 };
@@ -19,6 +19,7 @@ impl Replica {
             name: config.name(config.me).into(),
             members: config.names.clone(),
             address: config.address.clone(),
+            rack: config.rack.clone(),
             term: term.0,
             counters: *counters,
             ..Status::default()
@@ -86,9 +87,10 @@ impl Open {
                 (State::Waiting, waiting(config, silent))
             }
             Condition::Lost(loss) => {
-                let (first, last, reason) = (loss.first.0, loss.last.map(|last| last.0), lost(config, &loss));
-                status.loss = Some(Loss { certain: loss.certain, first, last, reason: reason.clone() });
-                (State::Lost, reason)
+                let loss = report_loss(config, &loss);
+                let detail = with_next_step(&loss);
+                status.loss = Some(loss);
+                (State::Lost, detail)
             }
         };
         if status.state == State::Waiting && consensus.seats().is_elsewhere(config.me, &config.address) {
@@ -189,7 +191,7 @@ fn words(config: &Config, event: Event) -> (Level, String) {
         Event::Repaired => (Info, "repaired: no known damage is left".into()),
         Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
         Event::Waiting(silent) => (Warning, waiting(config, silent)),
-        Event::Lost(loss) => (Error, lost(config, &loss)),
+        Event::Lost(loss) => (Error, with_next_step(&report_loss(config, &loss))),
         Event::Decided { target, grounds } => {
             let evidence = match grounds {
                 Grounds::Witnesses(witnesses) => {
@@ -241,23 +243,42 @@ fn waiting(config: &Config, silent: Members) -> String {
     )
 }
 
-fn lost(config: &Config, loss: &consensus::Loss) -> String {
-    let first = loss.first.0;
-    let which =
-        loss.last.map_or(format!("entry {first}, and any after it, is"), |last| entries(first, last.0));
-    let verdict = if loss.certain { "lost" } else { "perhaps lost" };
-    let evidence = match loss.cause {
-        LossCause::Floors(who) => format!("{} finished writing further", names(config, who).join(", ")),
-        LossCause::Heads(who) => format!("{} may have acknowledged more", names(config, who).join(", ")),
-        LossCause::Checkpoints => "they are trimmed, and no checkpoint can be pieced together".into(),
-        LossCause::Diverged => {
-            return format!(
-                "two histories: entry {first} was committed, yet a node was told to cut it; both are kept, see `caulk recover`"
-            );
-        }
-        LossCause::Fenced => {
-            return "halted by `caulk recover`; if that was interrupted, run it again".into();
-        }
+fn report_loss(config: &Config, loss: &consensus::Loss) -> Loss {
+    let (first, last) = (loss.first.0, loss.last.map(|last| last.0));
+    let no_copy = |evidence: String| {
+        let which = last.map_or(format!("entry {first}, and any after it, is"), |last| entries(first, last));
+        let verdict = if loss.certain { "lost" } else { "perhaps lost" };
+        (
+            status::LossCause::NoIntactCopy,
+            format!("{which} {verdict}: no intact copy is left, and {evidence}"),
+        )
     };
-    format!("{which} {verdict}: no intact copy is left, and {evidence}; see `caulk recover`")
+    let (cause, reason) = match loss.cause {
+        LossCause::Floors(who) => {
+            no_copy(format!("{} finished writing further", names(config, who).join(", ")))
+        }
+        LossCause::Heads(who) => {
+            no_copy(format!("{} may have acknowledged more", names(config, who).join(", ")))
+        }
+        LossCause::Checkpoints => {
+            no_copy("they are trimmed, and no checkpoint can be pieced together".into())
+        }
+        LossCause::Diverged => (
+            status::LossCause::TwoHistories,
+            format!(
+                "two histories: entry {first} was committed, yet a node was told to cut it; both are kept"
+            ),
+        ),
+        LossCause::Fenced => (status::LossCause::ForcedRecovery, "halted by `caulk recover`".into()),
+    };
+    Loss { certain: loss.certain, first, last, cause, reason }
+}
+
+fn with_next_step(loss: &Loss) -> String {
+    match loss.cause {
+        status::LossCause::ForcedRecovery => {
+            format!("{}; if that was interrupted, run it again", loss.reason)
+        }
+        _ => format!("{}; see `caulk recover`", loss.reason),
+    }
 }

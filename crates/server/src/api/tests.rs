@@ -156,7 +156,13 @@ async fn a_loss_raises_an_alarm_that_cannot_be_disarmed_and_mere_damage_raises_n
     let full = caulk_node::Status { disk_full: true, ..Default::default() };
     assert_eq!(alarm(full, "{}").await["alarms"][0]["alarm"], "NOSPACE");
 
-    let loss = Some(caulk_node::Loss { certain: true, first: 3, last: None, reason: String::new() });
+    let loss = Some(caulk_node::Loss {
+        certain: true,
+        first: 3,
+        last: None,
+        cause: caulk_node::LossCause::NoIntactCopy,
+        reason: String::new(),
+    });
     let lost = caulk_node::Status { loss, ..Default::default() };
     assert_eq!(alarm(lost.clone(), "{}").await["alarms"][0]["alarm"], "CORRUPT");
     let disarm = r#"{"action": "DEACTIVATE", "alarm": "CORRUPT"}"#;

@@ -20,6 +20,9 @@ pub struct ServeArgs {
     /// A folder in memory, shared by the nodes of this machine [default: /dev/shm/caulk-UID]
     #[arg(long, value_name = "DIR")]
     pub run_dir: Option<PathBuf>,
+    /// This member's rack or other power domain. Members that can lose power together get the same name
+    #[arg(long, value_name = "NAME")]
+    pub rack: Option<String>,
     #[command(flatten)]
     pub addresses: AddressArgs,
     #[command(flatten)]

@@ -60,7 +60,10 @@ impl ServeArgs {
         for (flag, bytes) in [("segment", storage.segment_bytes), ("slice", storage.io_unit_bytes)] {
             ensure!((16_000..=1 << 30).contains(&bytes), "--{flag}-bytes must be between 16KB and 1GiB");
         }
+        let rack_fits = |rack: &String| (1..=MAX_NAME_BYTES).contains(&rack.len());
+        ensure!(self.rack.iter().all(rack_fits), "--rack has 1 to {MAX_NAME_BYTES} bytes");
         Ok(Config {
+            rack: self.rack.clone(),
             fsync_window: storage.fsync_window,
             strict_recovery: storage.strict_recovery,
             heartbeat_interval: tuning.heartbeat_interval,

@@ -1,0 +1,103 @@
+//! All that `caulk status` can tell a person to do.
+//!
+//! The diagnosis chooses advice from the typed fields of each node's status, and never from its sentences. To add
+//! some, give it a variant and its words here, and choose it in `diagnosis`.
+
+use super::list;
+use serde::Serialize;
+use std::fmt;
+
+/// In JSON it has a `kind`, so that a script need not match the words either.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Advice {
+    StartNodes,
+    CheckDataDirectories,
+    AskLeader {
+        leader: String,
+    },
+    /// Every member is blank, or `absent`.
+    Init {
+        absent: Vec<String>,
+    },
+    /// The cluster takes writes without these, so it can refill an empty disk.
+    Restart {
+        members: Vec<String>,
+    },
+    /// The cluster waits for these, and may need what their disks hold.
+    BringBack {
+        members: Vec<String>,
+    },
+    ReplaceDisk {
+        members: Vec<String>,
+    },
+    MakeRoom {
+        members: Vec<String>,
+    },
+    CheckNetwork,
+    /// These do not hear a leader that others do.
+    CheckLinks {
+        members: Vec<String>,
+    },
+    /// Only the node knows both its address and the one that its peers expect, so the `words` are its own.
+    FixAddress {
+        member: String,
+        words: String,
+    },
+    FindOldDisks,
+    ChooseHistory,
+    FinishRecover,
+}
+
+impl fmt::Display for Advice {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Advice::StartNodes => write!(f, "Check the endpoints and any TLS flags, and start the nodes."),
+            Advice::CheckDataDirectories => write!(f, "Check the endpoints, and each node's --data-dir."),
+            Advice::AskLeader { leader } => write!(f, "Ask again, with {leader} among the endpoints."),
+            Advice::Init { absent } if absent.is_empty() => write!(
+                f,
+                "If this is a new cluster, run `caulk init`. If it once held data, look for its disks first."
+            ),
+            Advice::Init { absent } => {
+                write!(
+                    f,
+                    "Start {}. If all are blank and the cluster is new, run `caulk init`.",
+                    list(absent)
+                )
+            }
+            Advice::Restart { members } => {
+                write!(f, "Bring back {}, with the old data directory or an empty one.", list(members))
+            }
+            Advice::BringBack { members } => write!(
+                f,
+                "Bring back {}, and delete nothing. If that can never be, `caulk recover` says what going on \
+                 would risk.",
+                list(members)
+            ),
+            Advice::ReplaceDisk { members } => {
+                write!(f, "If this lasts, replace the disk of {}.", list(members))
+            }
+            Advice::MakeRoom { members } => {
+                write!(f, "Make room on {}, but not by deleting caulk's files.", list(members))
+            }
+            Advice::CheckNetwork => write!(f, "If this lasts, check the network between the peer ports."),
+            Advice::CheckLinks { members } => write!(
+                f,
+                "If this lasts, read the log of {}, and check the network between the peer ports. A machine \
+                 that has been replaced is never heard again: stop it.",
+                list(members)
+            ),
+            Advice::FixAddress { words, .. } => f.write_str(words),
+            Advice::FindOldDisks => write!(
+                f,
+                "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` \
+                 says what can be kept."
+            ),
+            Advice::ChooseHistory => {
+                write!(f, "Copy every data directory. `caulk recover` then says which history it would keep.")
+            }
+            Advice::FinishRecover => write!(f, "Unless `caulk recover` is still running, run it again."),
+        }
+    }
+}
