@@ -1,9 +1,9 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
-use crate::permits::{Serial, Trios};
+use crate::permits::Trios;
 use crate::{
     AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Loss,
-    LossCause, Member, Offset, Seats, Stays, Term, Unchained,
+    LossCause, Member, Offset, Seats, Term, Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -23,7 +23,6 @@ pub struct HardState {
     pub term: Term,
     pub vote: Vote,
     pub permits: Trios,
-    pub serial: Serial,
     pub seats: Seats,
     pub halted: Option<Halt>,
     pub forced_recovery: Option<ForcedRecovery>,
@@ -101,7 +100,6 @@ pub struct MemoFile {
     pub memo: Option<Memo>,
     /// If not, the most that it may have acknowledged.
     pub head: Option<AckBound>,
-    pub stays: Stays,
     /// However often its disk is wiped, a node that has seen a term is not one that `caulk init` may found afresh.
     pub term: Term,
 }
@@ -125,14 +123,6 @@ impl MemoMatch {
 
     pub(crate) fn memo_of_another_disk(&self) -> Option<&Memo> {
         self.of_another_disk()?.memo.as_ref()
-    }
-
-    /// Whichever disk they were of.
-    pub(crate) fn stays(&self) -> Option<&Stays> {
-        match self {
-            MemoMatch::Nothing => None,
-            MemoMatch::ThisDisk(kept) | MemoMatch::AnotherDisk(kept) => Some(&kept.stays),
-        }
     }
 }
 

@@ -20,7 +20,6 @@ mod rng;
 mod rounds;
 mod ruling;
 mod seats;
-mod stays;
 mod strain;
 mod stride;
 mod survey;
@@ -36,11 +35,10 @@ pub use log::{Chain, Checkpoint, ChunkSet, ForcedRecovery, Holdings, Log, Manife
 pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
-pub use permits::{Serial, Trios};
+pub use permits::Trios;
 pub use rng::Rng;
 pub use ruling::{MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use seats::Seats;
-pub use stays::Stays;
 pub use survey::{Grounds, Loss, LossCause};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.

@@ -1,10 +1,8 @@
 //! What nodes say to each other.
 
 use crate::durable::Halt;
-use crate::permits::Drops;
 use crate::rounds::{RecoveryId, Round, Stamp};
 use crate::seats::{Claim, Moves};
-use crate::stays::Presence;
 use crate::survey::{Answer, Loss};
 use crate::{
     Batch, Chain, EntryId, ForcedRecovery, Index, LeaderId, Member, Members, Offset, Term, TermIndex,
@@ -18,8 +16,6 @@ pub struct Message {
     pub(crate) claim: Claim,
     /// R7: whoever counts this node's word must first stop counting a machine that this node knows is replaced.
     pub(crate) moves: Moves,
-    /// R6: so that peers can tell whether a memo that the sender left behind has become stale.
-    pub(crate) presence: Presence,
     pub(crate) era: LeaderId,
     pub(crate) term: Term,
     pub(crate) body: Body,
@@ -50,8 +46,6 @@ pub enum Request {
         recovery: RecoveryId,
         loss: Option<Loss>,
     },
-    /// Only so that each hears the other's stay (R6).
-    Greet,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -107,7 +101,6 @@ pub enum Reply {
         chain: Chain,
     },
     Answer(Box<Answer>),
-    Greeted,
 }
 
 /// `upto` and `permit` are used together, and never mixed with another reply's (R3).
@@ -141,12 +134,6 @@ pub enum Note {
     Serving,
     /// R3: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
     Trio(Members),
-    /// R3: `member` has dropped the permits with these serials. With `confirm`, the receiver says the same in return.
-    Dropped {
-        member: Member,
-        drops: Drops,
-        confirm: bool,
-    },
     Halt(Halt),
     /// The sender's ruling, in reply to a message from another era.
     ForcedRecovery(Option<Box<ForcedRecovery>>),

@@ -4,7 +4,6 @@
 
 use crate::permits::Trios;
 use crate::seats::Moves;
-use crate::stays::{self, Stays};
 use crate::{
     AckBound, Chain, Checkpoint, ChunkSet, Config, EntryId, EntryRange, Holdings, Index, MAX_MEMBERS, Member,
     Members, Offset, PerMember, TermIndex, Unchained,
@@ -34,7 +33,6 @@ pub struct Answer {
     pub proposed_trim: EntryId,
     pub commit: EntryId,
     pub seats: Moves,
-    pub stays: Stays,
 }
 
 impl Answer {
@@ -140,14 +138,7 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
     let floors = who(answers, |answer| {
         answer.floor > end.term_index() || answer.commit.term_index() > end.term_index()
     });
-    let answer_of = |member: Member| answers[member].as_ref().expect("everyone has answered");
-    let heads_above = |believed: Members| {
-        let lent = |member| answer_of(member).stays.lent_head().filter(|_| believed.contains(member));
-        let head_of = |member| answer_of(member).head.min(lent(member).unwrap_or(AckBound::OPEN_ENDED));
-        config.everyone().filter(|member| head_of(member) > AckBound::of(end))
-    };
-    let stays_of = |member| &answer_of(member).stays;
-    let heads = heads_above(stays::believable_loans(config, stays_of, heads_above(config.everyone())));
+    let heads = who(answers, |answer| answer.head > AckBound::of(end));
     if !floors.is_empty() || heads.len() >= config.majority() {
         let resumes = ranges().map(|range| range.after.index).filter(|&after| after > end.index).min();
         let finished = all().map(|answer| answer.floor.index).max().filter(|&floor| floor > end.index);

@@ -93,7 +93,7 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
             _ => {}
         }
         let result = world.demand_service().and_then(|()| match seed % 32 {
-            12 | 28 => world.wiped_majority_resumes(),
+            12 | 28 => world.wiped_majority_waits_for_recover(),
             _ => Ok(()),
         });
         if result.as_ref().is_err_and(Stop::is_due_refusal) {

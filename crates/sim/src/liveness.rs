@@ -96,7 +96,12 @@ impl World {
             self.network.isolate(rack, everyone);
             self.must_resume(rack, "three healthy nodes")?;
             self.network.heal();
-            self.await_no_permits()?;
+            if self.rng.bool() {
+                self.await_no_permits()?;
+            } else {
+                let time = self.rng.up_to(self.setup.config.fsync_window * 2);
+                self.run_for(time)?;
+            }
         }
         let mut promises = self.rng.u32(1..10);
         self.run_until(self.patience(), |_, deed| {
@@ -105,6 +110,8 @@ impl World {
         })?;
         note!(self, Story, "== rack outage of {rack:?}");
         let is_catching_up = !everyone.except(rack).except(self.serving()).is_empty();
+        let names: Vec<_> = rack.iter().map(|member| format!("{member:?}")).collect();
+        let may_hold_permit = self.those(|status| status.permits.contains(&names));
         self.tally.add("checks that two survivors and one more resume", 1);
         for member in rack.iter() {
             // This leaves at least one copy of the metadata: a node without any must wait for all five.
@@ -124,6 +131,11 @@ impl World {
         }
         let returning = self.rng.subset(rack, 1);
         self.start_all(returning)?;
+        // A permit that is held, or was dropped less than W ago, may be on the disk. The node must then wait for all five.
+        if returning.except(may_hold_permit).is_empty() {
+            self.tally.add("rack outages just after the rack had run alone", 1);
+            return self.run_for(self.patience());
+        }
         match self.must_resume(self.running(), "two survivors and one that returned") {
             // A survivor that has jumped (R9) is not healthy yet, and the only copies of what it lacks may be away.
             Err(Stop::NeedlessRefusal(_))

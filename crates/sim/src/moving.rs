@@ -16,7 +16,7 @@ use caulk_consensus::{EntryId, Member, Members};
 use caulk_node::State;
 
 /// How often an old machine that is needed comes back.
-const MAX_LOANS: u32 = 4;
+const MAX_RETURNS: u32 = 4;
 
 impl World {
     pub fn machine_is_replaced(&mut self) -> Check {
@@ -95,9 +95,9 @@ impl World {
         Ok(())
     }
 
-    /// The cluster must now do without it. If it is right to wait for it, the old machine is lent for a while.
+    /// The cluster must now do without it. If it is right to wait for it, the old machine comes back for a while.
     fn retire_old_machine(&mut self, old: &str) -> Check {
-        let (everyone, mut loans) = (self.setup.everyone(), 0);
+        let (everyone, mut returns) = (self.setup.everyone(), 0);
         loop {
             let member = self.twin.as_ref().expect("there are two").member;
             self.strike(member, Blow::Crash)?;
@@ -108,8 +108,8 @@ impl World {
             note!(self, Story, "== the old machine is gone");
             let twin = self.twin.take();
             match self.everyone_resumes() {
-                Err(Stop::NeedlessRefusal(_)) if loans < MAX_LOANS && self.must_wait_for(member) => {
-                    loans += 1
+                Err(Stop::NeedlessRefusal(_)) if returns < MAX_RETURNS && self.must_wait_for(member) => {
+                    returns += 1
                 }
                 result => return result,
             }

@@ -24,7 +24,7 @@ pub enum Excuse {
     DroppedAndDestroyed,
     FinishedEntryGone,
     TailsUnknown,
-    MemosUnconfirmed,
+    MajorityWiped,
     OldMetadata,
     TornWithoutMark,
     MarkCameBack,
@@ -48,8 +48,8 @@ impl Excuse {
             Excuse::TailsUnknown => {
                 "refused because a majority lost both their memos and the ends of their logs"
             }
-            Excuse::MemosUnconfirmed => {
-                "refused because a majority lost the ends of their logs, and their memos might be stale"
+            Excuse::MajorityWiped => {
+                "refused because a majority lost the ends of their logs, some to a wipe that left the memo"
             }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"

@@ -5,7 +5,7 @@
 
 use super::dice::{Dice, union};
 use super::mishap::{Blow, Injury};
-use super::outcome::Check;
+use super::outcome::{Check, Stop};
 use super::process::Deed;
 use super::trace::note;
 use super::world::World;
@@ -42,17 +42,21 @@ impl World {
         self.wipe_newest_commit(away)
     }
 
-    /// Whatever has gone before: once all have served together, a majority that is wiped in place is no loss.
-    pub fn wiped_majority_resumes(&mut self) -> Check {
+    /// A wiped majority may have acknowledged anything, even if its machines kept their power. So the cluster must
+    /// report a possible loss, and `caulk recover` must then keep every commit. Nothing else passes.
+    pub fn wiped_majority_waits_for_recover(&mut self) -> Check {
         note!(self, Story, "== a majority is wiped, and keeps its power");
-        self.tally.add("checks that a majority which is wiped in place resumes", 1);
+        self.tally.add("checks that a wiped majority waits for recover, which keeps every commit", 1);
         self.run_for(self.patience())?;
-        self.oracle.handle_meeting();
         for member in self.rng.subset(self.setup.everyone(), self.setup.majority()).iter() {
             self.strike(member, Blow::Crash)?;
             self.injure(member, Injury::Wipe);
         }
-        self.everyone_ends_whole()
+        match self.everyone_resumes() {
+            Ok(()) => Err(Stop::Violation("a wiped majority went on without an operator".into())),
+            Err(Stop::Excused(excuse)) if excuse.is_refusal() => self.overrule_false_loss(),
+            Err(stop) => Err(stop),
+        }
     }
 
     /// Restarts `member` on its other machine, and lets it recover among `group`.

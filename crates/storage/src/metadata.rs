@@ -8,7 +8,7 @@ use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::{HardState, Metadata, Offset, Serial, Trios};
+use caulk_consensus::{Metadata, Offset, Trios};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -83,7 +83,6 @@ pub struct Writer {
 struct Summary {
     sequence: u64,
     permits: Trios,
-    serial: Serial,
     log_start: Offset,
     /// The file's. Its name has been synced, at boot or when it was made.
     length: u64,
@@ -93,13 +92,11 @@ impl Summary {
     fn of(stored: &MetadataFile, length: u64) -> Summary {
         let MetadataFile { sequence, metadata, .. } = stored;
         let (permits, log_start) = (metadata.hard_state.permits, metadata.synced_to.start().end);
-        Summary { sequence: *sequence, permits, serial: metadata.hard_state.serial, log_start, length }
+        Summary { sequence: *sequence, permits, log_start, length }
     }
 
-    /// The same permit under an older serial would not do: its node could be told that it was dropped.
     fn has_permits_of(&self, metadata: &Metadata) -> bool {
-        let HardState { permits, serial, .. } = metadata.hard_state;
-        self.permits.covers(permits) && (self.serial == serial || permits == Trios::default())
+        self.permits.covers(metadata.hard_state.permits)
     }
 }
 

@@ -1,10 +1,10 @@
 //! R1 and R6: how far a node believes its own disk when it starts.
 
 use super::{Consensus, Following, Recovery, Repair, Retention, Role, Standing};
-use crate::permits::{Permits, Serial, Trios};
+use crate::permits::{Permits, Trios};
 use crate::{
     AckBound, Chain, Config, EntryId, Event, Found, HardState, Log, Memo, MemoFile, MemoMatch, Metadata, Rng,
-    Stage, Stays, Task, Term, TermIndex, Time,
+    Stage, Task, Term, TermIndex, Time,
 };
 
 impl Consensus {
@@ -17,10 +17,6 @@ impl Consensus {
         let trim = if found.record.is_some() { record.trim } else { found.trim };
         let (head, saved_head) = heads(&config, &found, &record, &remembered);
         let remembered_term = remembered.of_another_disk().map_or(Term::default(), |kept| kept.term);
-        let stays = match &remembered {
-            MemoMatch::ThisDisk(kept) if own_record => Some(kept.stays.clone()),
-            _ => borrow_head(&config, &found, &remembered),
-        };
 
         let (memo, why) = match remembered {
             _ if config.is_displaced(&record.hard_state.seats) => {
@@ -39,9 +35,8 @@ impl Consensus {
         let hard_state = match &memo {
             Some(memo) => memo.hard_state.clone(),
             None if own_record => record.hard_state,
-            None => HardState { permits: Trios::ALL, serial: Serial::draw(&mut rng), ..record.hard_state },
+            None => HardState { permits: Trios::ALL, ..record.hard_state },
         };
-        let permits = if memo.is_none() && own_record { Permits::found } else { Permits::new };
 
         // Until the new run id is synced and beyond a lying disk's reach, the old machine's memo could pass for current.
         let quiet_until = if found.moved { Time::MAX } else { now };
@@ -49,12 +44,8 @@ impl Consensus {
             now,
             term: hard_state.term,
             vote: hard_state.vote,
-            permits: permits(hard_state.permits, hard_state.serial),
-            drops: Default::default(),
-            fresh_drop: None,
+            permits: Permits::new(hard_state.permits),
             seats: hard_state.seats,
-            stays: stays.unwrap_or_else(|| Stays::begin(&mut rng)),
-            greeting: Default::default(),
             halted: hard_state.halted,
             fenced_for: None,
             inventory: Default::default(),
@@ -98,7 +89,7 @@ impl Consensus {
             chain: record.synced_to.clone(),
             trim: record.trim,
         };
-        MemoMatch::ThisDisk(MemoFile { memo: Some(memo), stays: Stays::founding(), ..Default::default() })
+        MemoMatch::ThisDisk(MemoFile { memo: Some(memo), ..Default::default() })
     }
 
     /// Whether nothing shows that this cluster ever began an election.
@@ -109,9 +100,6 @@ impl Consensus {
 
     fn start(&mut self, memo: Option<Memo>) {
         self.new_stamp();
-        if self.permits.held() == Trios::default() && self.permits.serial() != Serial::default() {
-            self.drops[self.config.me].learn(self.permits.serial());
-        }
         let on_disk = self.log.intact().map(|range| range.last);
         let newest =
             on_disk.chain([self.log.end(), self.log.commit()]).map(|entry| entry.leader_id.term).max();
@@ -184,25 +172,12 @@ fn stand_in_record(found: &Found, remembered: &MemoMatch) -> Metadata {
     }
 }
 
-/// A disk that cannot tell where its log ended may offer the memo's word for it, for its peers to confirm.
-///
-/// They could not if the member can have been proven elsewhere without asking them: by an honest disk, or, if it
-/// has never had an entry, by a second `caulk init`.
-fn borrow_head(config: &Config, found: &Found, remembered: &MemoMatch) -> Option<Stays> {
-    let is_open_ended = found.record.is_none() && found.head.term == AckBound::OPEN_ENDED.term;
-    let end = remembered.memo_of_another_disk().map(|memo| memo.chain.end());
-    let may_borrow = is_open_ended && !config.fsync_window.is_zero() && end != Some(EntryId::GENESIS);
-    remembered.stays().filter(|_| may_borrow)?.on_loan(end.map(AckBound::of))
-}
-
 /// The highest entry that this node may have acknowledged, and how much of that is to be saved: what the next boot
 /// could not work out again from the mark and the tail. The rest may come from a read error that passes.
 fn heads(config: &Config, found: &Found, record: &Metadata, remembered: &MemoMatch) -> (AckBound, AckBound) {
     let remembered_end = remembered.memo_of_another_disk().map(|memo| AckBound::of(memo.chain.end()));
-    // That the other disk was empty, as when a mount is missing, says nothing of this one. Its loan does.
-    let lent = remembered.stays().and_then(Stays::lent_head);
-    let left =
-        found.other_disks_head.and_then(|head| if head == AckBound::OPEN_ENDED { lent } else { Some(head) });
+    // That the other disk was empty, as when a mount is missing, says nothing of this one.
+    let left = found.other_disks_head.filter(|&head| head != AckBound::OPEN_ENDED);
     let to_save = record.head.max(remembered_end).max(left).unwrap_or_default();
     let head = found.head.max(AckBound::of(record.synced_to.end())).max(to_save);
     let needs_its_term = config.fsync_window.is_zero() && config.size > 1;

@@ -3,12 +3,11 @@
 use super::{Consensus, Recovery, Retention, Standing};
 use crate::durable::{Halt, Vote};
 use crate::message::{Body, Note};
-use crate::permits::{Permits, Serial, Trios};
+use crate::permits::{Permits, Trios};
 use crate::ruling::TERM_JUMP;
 use crate::seats::Admission;
 use crate::{
-    AckBound, EntryId, Event, ForcedRecovery, LeaderId, Member, MemberReport, Message, Stays, Term, Time,
-    Write,
+    AckBound, EntryId, Event, ForcedRecovery, LeaderId, Member, MemberReport, Message, Term, Time, Write,
 };
 
 /// For `caulk recover`.
@@ -54,7 +53,7 @@ impl Consensus {
             self.take_inventory();
             // A disk can forget a halt, but not an aged permit. Without them, two absent members could vouch for it (R5).
             if self.config.has_trios() {
-                self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
+                self.permits = Permits::new(Trios::ALL);
                 self.out.save();
             }
         }
@@ -139,12 +138,8 @@ impl Consensus {
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.follow_nobody("an operator has ruled on the history");
         (self.term, self.vote, self.halted) = (self.term.max(forced_recovery.era.term), Vote::Spent, None);
-        self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
+        self.permits = Permits::new(Trios::ALL);
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
-        // A ruling proves members with no survey, so what was heard of them before it says nothing (R6).
-        if self.stays.lent_head().is_none_or(|lent| lent.term < forced_recovery.era.term) {
-            self.stays = Stays::begin(&mut self.rng);
-        }
         self.retention = Retention::new(self.now);
         self.forget_reported_losses();
         self.raise_seats(forced_recovery.seats.clone());
@@ -157,7 +152,7 @@ impl Consensus {
         checkpoints.into_iter().for_each(|at| self.out.write(Write::DeleteCheckpoint(at.index)));
         self.forget_inventory();
         if self.fenced_for.take() == Some(forced_recovery.era) {
-            self.permits = Permits::new(Trios::default(), Serial::default());
+            self.permits = Permits::new(Trios::default());
             self.recovery = Some(Recovery::with_target(&mut self.rng, self.now));
             self.adopt(forced_recovery.chain, forced_recovery.trim);
         }

@@ -132,9 +132,6 @@ impl Consensus {
             if *head != AckBound::OPEN_ENDED {
                 *head = chain.highest_within(*head);
             }
-            if let Some(lent) = self.stays.lent_head_mut() {
-                *lent = chain.highest_within(*lent);
-            }
             (*saved_head, self.refilling, self.term_may_be_old) = (*head, AckBound::of(chain.end()), false);
         }
         let claimed = self.log.adopt(chain, trim);

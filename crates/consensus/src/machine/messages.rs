@@ -3,7 +3,6 @@
 use super::{Consensus, Role};
 use crate::message::{Body, Note, Reply, Request};
 use crate::rounds::Round;
-use crate::stays::Presence;
 use crate::{Member, Members, Message, Term, Time};
 
 impl Consensus {
@@ -29,14 +28,12 @@ impl Consensus {
                 if stamp != self.rounds.stamp() {
                     return self.send(from, Body::Stale(self.rounds.stamp()));
                 }
-                self.hear(from, message.presence);
                 if let Some(reply) = self.on_request(from, message.term, request) {
                     self.reply(from, round, reply);
                 }
             }
             Body::Stale(stamp) if self.rounds.learn_stamp(from, stamp) => self.new_round(),
             Body::Reply { round, reply } if round == self.rounds.round() => {
-                self.hear(from, message.presence);
                 self.on_reply(from, message.term, reply);
             }
             Body::Stale(_) | Body::Reply { .. } => {}
@@ -44,23 +41,14 @@ impl Consensus {
         }
     }
 
-    /// R6. Only for a message with the right stamp or round: any other may be from a stay that has ended.
-    fn hear(&mut self, peer: Member, presence: Presence) {
-        if self.stays.hear(peer, presence) {
-            self.out.remember();
-        }
-    }
-
     fn on_request(&mut self, from: Member, term: Term, request: Request) -> Option<Reply> {
         match request {
-            // A disk that has just moved could forget having been here, and with that what it has heard (R6).
+            // A disk that has just moved could forget having been here, so it does not answer yet (R6).
             Request::Survey { .. } if !self.is_proven() && self.now < self.quiet_until => None,
             Request::Survey { loss, .. } => {
                 self.peers[from].loss = loss.map(|loss| (loss, self.now + self.config.election_timeout * 3));
-                self.remind_of_drops(from);
                 Some(Reply::Answer(Box::new(self.answer())))
             }
-            Request::Greet => Some(Reply::Greeted),
             _ if self.halted.is_some() => None,
             Request::Append(append) => self.on_append(from, term, *append),
             // Promise 4. Such a node is silent rather than negative, so that a trio is asked for at once.
@@ -78,7 +66,6 @@ impl Consensus {
     fn on_reply(&mut self, from: Member, term: Term, reply: Reply) {
         match reply {
             Reply::Answer(answer) => self.on_answer(from, term, *answer),
-            Reply::Greeted => self.on_greeted(from),
             _ if matches!(self.role, Role::Follower(_)) => {}
             _ if term > self.term => {
                 self.resign("a peer has a higher term");
@@ -100,7 +87,6 @@ impl Consensus {
             Note::Commit(_) | Note::Resigned | Note::Seats(_) | Note::ForcedRecovery(_) => {}
             Note::Serving => self.ask_for_votes(),
             Note::Trio(trio) => self.on_trio_foreseen(trio),
-            Note::Dropped { member, drops, confirm } => self.on_dropped(from, member, drops, confirm),
             Note::Knock { member, address }
                 if self.leadership().is_some() && self.config.peers().contains(member) =>
             {
@@ -146,7 +132,6 @@ impl Consensus {
         if let Some(recovery) = &mut self.recovery {
             recovery.ask_at(self.now);
         }
-        self.greet_again_now();
     }
 
     pub(super) fn request(&mut self, to: Member, request: Request) {
@@ -169,7 +154,6 @@ impl Consensus {
         Message {
             claim: self.seats.claim(self.config.me, &self.config.address),
             moves: self.seats.moves(self.config.everyone()),
-            presence: self.stays.presence(),
             era: self.era(),
             term: self.term,
             body,

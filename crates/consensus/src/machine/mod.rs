@@ -5,7 +5,6 @@ mod boot;
 mod election;
 mod era;
 mod follower;
-mod greeting;
 mod inventory;
 mod leader;
 mod messages;
@@ -19,24 +18,21 @@ mod trios;
 
 use crate::durable::{Halt, Vote};
 use crate::message::Fitness;
-use crate::permits::{Drops, Permits};
+use crate::permits::Permits;
 use crate::rounds::Rounds;
 use crate::ruling::Inventory;
-use crate::stays::Stays;
 use crate::strain::Strain;
 use crate::{
     AckBound, Config, EntryId, EntryRange, ForcedRecovery, LeaderId, Log, Loss, Member, Members, PerMember,
     Rng, Seats, Term, Time,
 };
 use election::Campaign;
-use greeting::Greeting;
 use leader::Leadership;
 use outbox::Outbox;
 use recovery::Recovery;
 use repair::Repair;
 use retention::Retention;
 use std::time::Duration;
-use trios::FreshDrop;
 
 pub struct Consensus {
     config: Config,
@@ -46,11 +42,7 @@ pub struct Consensus {
     term: Term,
     vote: Vote,
     permits: Permits,
-    drops: PerMember<Drops>,
-    fresh_drop: Option<FreshDrop>,
     seats: Seats,
-    stays: Stays,
-    greeting: Greeting,
     halted: Option<Halt>,
     /// The era that `caulk recover` last fenced this node for. It lapses at a boot, as a promise might.
     fenced_for: Option<LeaderId>,
@@ -149,7 +141,6 @@ impl Consensus {
         self.now = now;
         self.peers[peer].link = Some(up);
         if up {
-            self.tell_of_own_drops(Members::default().with(peer), false);
             self.ask_again(Members::default().with(peer));
             self.repair.fetcher.forget_refusals(Members::default().with(peer));
         } else {
@@ -174,7 +165,6 @@ impl Consensus {
             Role::Leader(_) => self.advance_leader(),
         }
         self.advance_retention();
-        self.advance_greeting();
         self.strain.sleeps_until(self.deadline().max(now));
     }
 

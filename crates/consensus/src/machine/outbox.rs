@@ -146,8 +146,8 @@ impl Consensus {
     fn remember_now(&mut self) {
         let memo =
             || Memo { hard_state: self.hard_state(), chain: self.log.chain().clone(), trim: self.log.trim() };
-        let (memo, head, stays) = (self.is_proven().then(memo), self.unproven_head(), self.stays.clone());
-        self.out.write(Write::Remember(Box::new(MemoFile { memo, head, stays, term: self.term })));
+        let (memo, head) = (self.is_proven().then(memo), self.unproven_head());
+        self.out.write(Write::Remember(Box::new(MemoFile { memo, head, term: self.term })));
     }
 
     fn hard_state(&self) -> HardState {
@@ -155,7 +155,6 @@ impl Consensus {
             term: self.term,
             vote: self.vote,
             permits: self.permits.held(),
-            serial: self.permits.serial(),
             seats: self.seats.clone(),
             halted: self.halted,
             forced_recovery: self.forced_recovery.clone(),

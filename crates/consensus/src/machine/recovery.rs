@@ -3,12 +3,12 @@
 use super::{Condition, Consensus, Standing};
 use crate::durable::Vote;
 use crate::message::Request;
-use crate::permits::{Permits, Serial, Trios};
+use crate::permits::{Permits, Trios};
 use crate::rounds::RecoveryId;
 use crate::survey::{self, Answer, Verdict};
 use crate::{
-    AckBound, Chain, EntryId, Event, Grounds, Loss, Member, Members, Offset, PerMember, Rng, Seats, Stays,
-    Term, Time,
+    AckBound, Chain, EntryId, Event, Grounds, Loss, Member, Members, Offset, PerMember, Rng, Seats, Term,
+    Time,
 };
 
 pub struct Recovery {
@@ -16,7 +16,6 @@ pub struct Recovery {
     id: RecoveryId,
     /// `None` once the log is the target, and only its holes remain to be filled.
     survey: Option<Survey>,
-    /// The log is a target. That stays so if repair stalls and the node surveys again.
     has_target: bool,
     /// It stands until there is a target, whoever goes away meanwhile.
     loss: Option<Loss>,
@@ -133,7 +132,6 @@ impl Consensus {
             proposed_trim: Some(self.proposed_trim).filter(is_admitted).unwrap_or_default(),
             commit: self.log.commit(),
             seats: self.seats.all(self.config.everyone()),
-            stays: self.stays.clone(),
         }
     }
 
@@ -153,9 +151,8 @@ impl Consensus {
     pub(super) fn on_own_seat_moved(&mut self) {
         let (mark, head) = (self.mark_and_head().0, AckBound::OPEN_ENDED);
         self.standing = Standing::Unproven { mark, head, saved_head: head };
-        self.permits = Permits::new(Trios::ALL, Serial::draw(&mut self.rng));
+        self.permits = Permits::new(Trios::ALL);
         self.recovery = Some(Recovery::new(&mut self.rng, self.now));
-        self.stays = Stays::begin(&mut self.rng);
         self.quiet_until = self.now + self.config.fsync_window;
         self.resign("its seat has moved");
         self.new_stamp();
@@ -271,7 +268,6 @@ impl Consensus {
         self.standing = Standing::Unproven { mark, head, saved_head: head };
         self.raise_term_quietly(survey.highest_term);
         self.vote = Vote::Spent;
-        self.permits.renew(&mut self.rng);
         self.forget_reported_losses();
         self.out.tell(Event::Decided { target: target.end(), grounds });
         if self.adopt(target, survey::highest_trim(&survey.answers)) {
@@ -301,8 +297,6 @@ impl Consensus {
     /// Step 4.
     fn finish_recovery(&mut self) {
         (self.standing, self.recovery, self.refilling) = (Standing::Proven, None, AckBound::default());
-        self.stays.end_loan();
-        self.greeting = Default::default();
         if !self.seats.is_known(self.config.me) {
             // Every copy of the seats is gone, so each member is taken to be where it is.
             self.raise_seats(vec![(self.config.me, Seats::first(&self.config.address))]);

@@ -1,32 +1,18 @@
-//! R3 in the machine: recording permits, dropping them, and seeing to it that they stay dropped.
+//! R3 in the machine: recording permits and dropping them.
 
 use super::Consensus;
 use crate::message::Note;
-use crate::permits::{Drops, Serial, Trios};
-use crate::{Index, Member, Members, TermIndex, Time};
+use crate::{Index, Members, TermIndex};
 
 /// A shorter repair is over too soon to be worth the syncs of a permit that may not be needed.
 const LONG_REPAIR_SLICES: u64 = 4;
 
-/// Permits that were dropped so lately that the disk could forget it.
-pub struct FreshDrop {
-    trios: Trios,
-    serial: Serial,
-    /// The peers that are known to remember it.
-    heard: Members,
-    repeat_at: Time,
-    until: Time,
-}
-
 impl Consensus {
     /// The permits that could bar this node from recovering if it lost power now. One that was dropped counts until
-    /// a node outside its trio remembers that.
+    /// the disk can no longer forget the drop.
     pub fn permits(&self) -> impl Iterator<Item = Members> {
-        let (me, has_trios, held) = (self.config.me, self.config.has_trios(), self.permits.held());
-        let fresh = self.fresh_drop.as_ref().filter(|fresh| self.now < fresh.until);
-        let (dropped, heard) = fresh.map(|fresh| (fresh.trios, fresh.heard)).unwrap_or_default();
-        let bars = move |trio: Members| held.contains(trio) || heard.except(trio).is_empty();
-        held.union(dropped).iter().filter(move |&trio| has_trios && trio.contains(me) && bars(trio))
+        let (me, has_trios) = (self.config.me, self.config.has_trios());
+        self.permits.held_or_just_dropped(self.now).iter().filter(move |&trio| has_trios && trio.contains(me))
     }
 
     /// R3: records a permit for `trio`. Returns it if it is aged, for a promise that reaches `upto`.
@@ -38,7 +24,7 @@ impl Consensus {
 
     pub(super) fn aged_permit(&mut self, trio: Option<Members>) -> Option<Members> {
         let trio = trio.filter(|trio| trio.len() == 3 && trio.contains(self.config.me))?;
-        if self.permits.record(trio, &mut self.rng) {
+        if self.permits.record(trio) {
             self.out.save();
         }
         self.permits.is_aged(trio, self.now).then_some(trio)
@@ -46,26 +32,10 @@ impl Consensus {
 
     /// R3: once four nodes hold all that was promised under a permit, no trio hides anything.
     pub(super) fn release_permits(&mut self, trio: Option<Members>, wide: Option<Index>) {
-        let (now, held) = (self.now, self.permits.held());
-        self.fresh_drop.take_if(|fresh| fresh.until <= now);
         if let (None, Some(index)) = (trio, wide)
-            && self.permits.release(TermIndex { term: self.term, index })
+            && self.permits.release(TermIndex { term: self.term, index }, self.now)
         {
             self.out.save();
-            self.permits.take_serials().for_each(|serial| _ = self.drops[self.config.me].learn(serial));
-            self.fresh_drop = Some(FreshDrop {
-                trios: self.fresh_drop.as_ref().map_or(held, |earlier| earlier.trios.union(held)),
-                serial: self.permits.serial(),
-                heard: Members::default(),
-                repeat_at: now,
-                // W runs from a sync that has yet to be made.
-                until: now + self.config.fsync_window * 2,
-            });
-        }
-        if let Some(fresh) = self.fresh_drop.as_mut().filter(|fresh| fresh.repeat_at <= now) {
-            fresh.repeat_at = now + self.config.heartbeat_interval;
-            let unheard = self.config.peers().except(fresh.heard);
-            self.tell_of_own_drops(unheard, true);
         }
     }
 
@@ -83,45 +53,6 @@ impl Consensus {
     pub(super) fn on_trio_foreseen(&mut self, trio: Members) {
         if self.is_serving() && self.leader().is_none() {
             self.aged_permit(Some(trio));
-        }
-    }
-
-    pub(super) fn tell_of_own_drops(&mut self, peers: Members, confirm: bool) {
-        self.tell_of_drops(peers, self.config.me, self.drops[self.config.me].newest(), confirm);
-    }
-
-    pub(super) fn remind_of_drops(&mut self, member: Member) {
-        self.tell_of_drops(Members::default().with(member), member, self.drops[member].clone(), false);
-    }
-
-    fn tell_of_drops(&mut self, peers: Members, member: Member, drops: Drops, confirm: bool) {
-        for peer in peers.iter().filter(|_| !drops.is_empty()) {
-            self.note(peer, Note::Dropped { member, drops: drops.clone(), confirm });
-        }
-    }
-
-    pub(super) fn on_dropped(&mut self, from: Member, member: Member, drops: Drops, confirm: bool) {
-        if member == self.config.me {
-            return drops.iter().for_each(|serial| self.on_own_drop(from, serial));
-        } else if !self.config.peers().contains(member) {
-            return;
-        }
-        let news = drops.iter().filter(|&serial| self.drops[member].learn(serial)).count();
-        if confirm {
-            self.remind_of_drops(member);
-        }
-        // A leader is in touch with one at least of the two that the trio left out, as the member may not be.
-        if news > 0 && from == member && self.leadership().is_some() {
-            self.tell_of_drops(self.config.peers().without(member), member, drops, false);
-        }
-    }
-
-    fn on_own_drop(&mut self, remembered_by: Member, serial: Serial) {
-        if let Some(fresh) = self.fresh_drop.as_mut().filter(|fresh| fresh.serial == serial) {
-            fresh.heard = fresh.heard.with(remembered_by);
-        }
-        if self.permits.release_again(serial) {
-            self.out.save();
         }
     }
 }

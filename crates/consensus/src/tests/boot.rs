@@ -5,7 +5,7 @@ use crate::message::{Body, Note};
 use crate::permits::Trios;
 use crate::{
     AckBound, Checkpoint, Condition, Config, Consensus, Found, Member, Memo, MemoFile, MemoMatch, Message,
-    Metadata, Seats, Stage, Stays, Term, Time, Write,
+    Metadata, Seats, Stage, Term, Time, Write,
 };
 
 /// A disk with three entries and nothing wrong.
@@ -32,7 +32,7 @@ fn disk() -> Found {
 fn memo(last: u64) -> MemoFile {
     let memo =
         disk().record.map(|record| Memo { hard_state: record.hard_state, chain: chain(last), trim: e(0) });
-    MemoFile { memo, head: None, stays: Stays::founding(), term: Term(1) }
+    MemoFile { memo, head: None, term: Term(1) }
 }
 
 fn no_memo() -> MemoFile {
@@ -66,14 +66,8 @@ fn tell_of_moves(node: &mut Consensus, addresses: &[&str]) {
         assert!(seats.raise(n1, seats.barred_for(n1, address)) && seats.raise(n1, seats.opened(n1)));
     }
     let body = Body::Note(Note::Seats(seats.all(members(&[1]))));
-    let message = Message {
-        claim: seats.claim(n2, "n2"),
-        moves: Vec::new(),
-        presence: Stays::founding().presence(),
-        era: node.era(),
-        term: Term(1),
-        body,
-    };
+    let message =
+        Message { claim: seats.claim(n2, "n2"), moves: Vec::new(), era: node.era(), term: Term(1), body };
     node.handle_message(Time::ZERO, n2, message);
 }
 
@@ -105,18 +99,17 @@ fn metadata_that_is_not_this_nodes_last_word_means_all_permits() {
 }
 
 #[test]
-fn a_wiped_disk_is_open_ended_and_has_its_memos_head_only_on_loan() {
+fn a_wiped_disk_is_open_ended_whatever_its_memo_says() {
     let wiped = || Found { record: None, holdings: holdings(&[]), head: AckBound::OPEN_ENDED, ..disk() };
-    let start = |config, remembered| {
-        let mut node = boot_with(config, wiped(), remembered);
-        assert_eq!((head(&node), saved(&mut node).head), (AckBound::OPEN_ENDED, Some(AckBound::OPEN_ENDED)));
-        node.report(None).answer.stays.lent_head()
-    };
-    let honest = Config { fsync_window: Time::ZERO, ..config(5) };
-    assert_eq!(start(config(5), MemoMatch::AnotherDisk(memo(3))), Some(AckBound::of(e(3))));
-    assert_eq!(start(config(5), MemoMatch::AnotherDisk(no_memo())), None);
-    assert_eq!(start(config(5), MemoMatch::AnotherDisk(memo(0))), None);
-    assert_eq!(start(honest, MemoMatch::AnotherDisk(memo(3))), None);
+    for config in [config(5), Config { fsync_window: Time::ZERO, ..config(5) }] {
+        for kept in [memo(3), memo(0), no_memo()] {
+            let mut node = boot_with(config.clone(), wiped(), MemoMatch::AnotherDisk(kept));
+            assert_eq!(
+                (head(&node), saved(&mut node).head),
+                (AckBound::OPEN_ENDED, Some(AckBound::OPEN_ENDED))
+            );
+        }
+    }
 }
 
 #[test]

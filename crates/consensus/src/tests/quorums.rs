@@ -1,8 +1,7 @@
 //! R3: which replies make a quorum, and how long a permit binds.
 
 use super::{config, e, members};
-use crate::Rng;
-use crate::permits::{Permits, Serial, Trios, is_quorum};
+use crate::permits::{Permits, Trios, is_quorum};
 use crate::strain::Strain;
 use crate::{Config, Member, Time};
 
@@ -30,42 +29,34 @@ fn smaller_clusters_use_plain_majorities() {
 
 #[test]
 fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
-    let (mut permits, trio, at) =
-        (Permits::new(Trios::default(), Serial::default()), members(&[1, 2, 3]), Time::from_secs);
-    let rng = &mut Rng::new(0);
-    assert!(permits.record(trio, rng));
+    let (mut permits, trio, at) = (Permits::new(Trios::default()), members(&[1, 2, 3]), Time::from_secs);
+    assert!(permits.record(trio));
     assert!(!permits.is_aged(trio, Time::MAX));
     permits.synced(at(2));
     permits.synced(at(5));
     assert!(!permits.is_aged(trio, at(1)) && permits.is_aged(trio, at(2)));
 
-    assert!(permits.release(e(1).term_index()));
-    assert!(permits.record(trio, rng));
+    assert!(permits.release(e(1).term_index(), Time::ZERO));
+    assert!(permits.record(trio));
     assert!(!permits.is_aged(trio, Time::MAX));
 }
 
 #[test]
 fn permits_are_kept_until_four_nodes_hold_all_that_is_owed() {
-    let mut permits = Permits::new(Trios::ALL, Serial::default());
+    let mut permits = Permits::new(Trios::ALL);
     permits.owe(e(5).term_index());
-    assert!(!permits.release(e(4).term_index()));
-    assert!(permits.release(e(5).term_index()));
+    assert!(!permits.release(e(4).term_index(), Time::ZERO));
+    assert!(permits.release(e(5).term_index(), Time::ZERO));
     assert_eq!(permits.held(), Trios::default());
 }
 
 #[test]
-fn permits_that_a_disk_shows_are_not_used_under_a_serial_that_may_have_been_dropped() {
-    let (rng, trio) = (&mut Rng::new(0), members(&[1, 2, 3]));
-    let serial = Serial::draw(rng);
-    assert!(Permits::found(Trios::ALL, serial).release_again(serial));
-
-    let mut permits = Permits::found(Trios::ALL, serial);
-    assert!(!permits.release_again(Serial::draw(rng)));
-    permits.synced(Time::ZERO);
-    assert!(!permits.is_aged(trio, Time::MAX));
-    permits.renew(rng);
-    permits.synced(Time::ZERO);
-    assert!(permits.is_aged(trio, Time::MAX) && permits.serial() != serial);
+fn a_dropped_permit_may_come_back_until_the_drop_has_aged() {
+    let (mut permits, at) = (Permits::new(Trios::ALL), Time::from_secs);
+    assert!(permits.release(e(1).term_index(), at(0)));
+    assert_eq!(permits.held_or_just_dropped(Time::MAX), Trios::ALL);
+    permits.synced(at(2));
+    assert_eq!([1, 2].map(|now| permits.held_or_just_dropped(at(now))), [Trios::ALL, Trios::default()]);
 }
 
 #[test]

@@ -18,7 +18,6 @@ fn holding(intact: &[u64]) -> Answer {
         permits: Trios::default(),
         holdings: holdings(intact),
         unchained: Default::default(),
-        stays: Default::default(),
         searched_to: u64::MAX,
         checkpoints: Vec::new(),
         loaded: false,
@@ -67,8 +66,8 @@ fn verdict<const N: usize>(answered: [Answer; N]) -> Verdict {
 }
 
 fn permit_for(trio: &[usize]) -> Trios {
-    let mut permits = Permits::new(Trios::default(), Default::default());
-    assert!(permits.record(members(trio), &mut crate::Rng::new(0)));
+    let mut permits = Permits::new(Trios::default());
+    assert!(permits.record(members(trio)));
     permits.held()
 }
 

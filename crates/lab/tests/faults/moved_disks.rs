@@ -1,6 +1,8 @@
 //! R6: what a machine remembers of a member, once the member's disk is gone or has been elsewhere.
 
-use crate::story::{LONG_ENOUGH, Story};
+use crate::loss::expect_lost;
+use crate::rulings::accept_loss;
+use crate::story::Story;
 use anyhow::Result;
 use caulk_lab::cluster::Link;
 use caulk_node::State;
@@ -87,16 +89,23 @@ fn nor_after_going_to_and_fro_among_three_members() -> Result<()> {
     expect_no_new_history(story, &[a], c, second)
 }
 
-/// Without their machines' memory, this is a loss that cannot be ruled out.
+/// Their memos may be stale, so the cluster must report a possible loss and wait for an operator.
+fn wipe_three_and_recover(story: &mut Story, three: &[usize]) -> Result<()> {
+    story.crash(three);
+    story.wipe(three)?;
+    story.start(three)?;
+    expect_lost(story, |loss| !loss.certain)?;
+    accept_loss(story)?;
+    story.expect_writes("recover")
+}
+
+/// The clients go on calling throughout, and every write that was acknowledged must be there in the end.
 #[test]
-fn three_disks_wiped_on_machines_that_kept_their_power() -> Result<()> {
+fn three_disks_wiped_on_machines_that_kept_their_power_wait_for_recover() -> Result<()> {
     let mut story = Story::begin()?;
     let [_, _, c, d, e] = story.cast()?;
-    story.crash(&[c, d, e]);
-    story.wipe(&[c, d, e])?;
-    story.start(&[c, d, e])?;
-    story.expect_writes("their return")?;
-    story.finish()
+    wipe_three_and_recover(&mut story, &[c, d, e])?;
+    story.finish_after_a_loss()
 }
 
 #[test]
@@ -111,21 +120,15 @@ fn three_disks_wiped_under_running_nodes() -> Result<()> {
     story.finish()
 }
 
-/// Those that recovered together must have got to know each other again, though followers have nothing to say.
 #[test]
 fn three_disks_wiped_again_and_again() -> Result<()> {
     let mut story = Story::begin()?;
     for round in 0..3 {
         // The leader is spared, so that no wiped node had an entry of which there is no other copy.
         let [_, followers @ ..] = story.cast::<5>()?;
-        let three = &followers[round / 2..][..3];
-        std::thread::sleep(LONG_ENOUGH);
-        story.crash(three);
-        story.wipe(three)?;
-        story.start(three)?;
-        story.expect_writes("their return")?;
+        wipe_three_and_recover(&mut story, &followers[round / 2..][..3])?;
     }
-    story.finish()
+    story.finish_after_a_loss()
 }
 
 /// The runbook has an operator try another directory, and keep the first. The machine's memory of the first is

@@ -21,7 +21,7 @@ fn recover(story: &Story, flags: &[&str]) -> Result<(bool, String)> {
     Ok((output.status.success(), String::from_utf8([output.stdout, output.stderr].concat())?))
 }
 
-fn accept_loss(story: &Story) -> Result<String> {
+pub fn accept_loss(story: &Story) -> Result<String> {
     let (succeeded, printed) = recover(story, &["--accept-loss"])?;
     ensure!(succeeded, "{printed}");
     println!("{printed}");

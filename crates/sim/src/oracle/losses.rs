@@ -347,20 +347,11 @@ impl Oracle {
         if unsure.len() >= self.setup.majority() {
             return Some(excuse);
         }
-        // A memo that agrees with its disk is not on loan, and needs nobody's word.
+        // The memo of a disk that is gone says nothing, since the member may have run elsewhere after it was written.
         let hidden = nodes().filter(|known| {
             (known.unproven || known.recovering && known.lost_metadata || known.memo_lost || known.fell_back)
                 && (known.end_hidden || known.end_blurred.is_some())
         });
-        (hidden.count() >= self.setup.majority() && !self.memos_can_be_confirmed())
-            .then_some(Excuse::MemosUnconfirmed)
-    }
-
-    /// Whether the members can tell that none of them has run on another machine. A disk that is declared honest
-    /// can do that without asking anyone, and so can a lone member.
-    fn memos_can_be_confirmed(&self) -> bool {
-        let has_memory = |member| !self.nodes[member].memo_lost && self.nodes[member].proven_end.index.0 > 0;
-        let is_heard = self.setup.size() > 1 && !self.setup.trusts_disks();
-        is_heard && self.all_have_met && self.setup.everyone().iter().all(has_memory)
+        (hidden.count() >= self.setup.majority()).then_some(Excuse::MajorityWiped)
     }
 }

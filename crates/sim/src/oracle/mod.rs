@@ -48,8 +48,6 @@ pub struct Oracle {
     /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
     forgiven: Option<(Index, Excuse)>,
     checkpoints_injured: bool,
-    /// No member has had to take its peers' word for its past since the founding, or since all last had time to talk.
-    all_have_met: bool,
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
@@ -132,7 +130,6 @@ impl Oracle {
             nodes: PerMember::default(),
             forgiven: None,
             checkpoints_injured: false,
-            all_have_met: true,
             highest_trim_heard: Index(0),
             trim_without_metadata: EntryId::GENESIS,
             tally: Tally::default(),
@@ -170,11 +167,6 @@ impl Oracle {
 
     pub fn was_injured_while_running(&self, member: Member) -> bool {
         self.nodes[member].injured_while_running
-    }
-
-    /// Every member has served for a while, on a fair network.
-    pub fn handle_meeting(&mut self) {
-        self.all_have_met = true;
     }
 
     pub fn handle_start(&mut self, member: Member) {
@@ -268,8 +260,6 @@ impl Oracle {
         }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         if status.state == State::Serving {
-            self.all_have_met &=
-                !known.unproven && status.counters.recoveries == seen.before.counters.recoveries;
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
