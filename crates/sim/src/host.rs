@@ -6,9 +6,9 @@
 
 use super::dice::Dice;
 use super::setup::{BLOCK_BYTES, Setup};
-use crate::disk::{Call, Fate, Faults, FaultyDisk, Gremlin, MemoryDisk, Rng};
+use crate::disk::{Call, Change, Fate, Faults, FaultyDisk, Gremlin, Medium, MemoryDisk, Record, Rng};
 use caulk_node::{Clock, Machine};
-use caulk_storage::{File, Memory};
+use caulk_storage::{Disk, File, Memory};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -39,6 +39,8 @@ pub struct HostState {
     pub fuse: Option<u32>,
     /// How many blocks land of a write that the fuse cuts short, unless chance decides.
     pub blocks_landed: Option<u64>,
+    /// The next failed sync of the log undoes just this many bytes at the start of the last write, and chance has no say.
+    pub bytes_undone: Option<usize>,
     /// Lights the fuse at a write to a block that was just read: a repair that shares it with other entries.
     pub trap: bool,
     last_read: Option<(u64, u64)>,
@@ -82,6 +84,7 @@ impl Host {
             stuck_file: None,
             fuse: None,
             blocks_landed: None,
+            bytes_undone: None,
             trap: false,
             last_read: None,
             blown: false,
@@ -101,6 +104,22 @@ impl Host {
     pub fn machine(self: &Arc<Host>, seed: u64) -> Machine {
         let disk = Arc::new(FaultyDisk::new(self.disk.clone(), self.disk.clone(), self.clone()));
         Machine { disk, memory: Box::new(Memo(self.clone())), clock: self.clone(), seed }
+    }
+
+    /// Puts back what the last write replaced, in this part of it.
+    pub fn undo_in_last_write(&self, part: Range<usize>) -> io::Result<()> {
+        let Some(Record { file: inode, change: Change::Wrote { offset, old, .. }, .. }) =
+            self.disk.records()?.pop()
+        else {
+            return Err(io::Error::other("the last change to the disk was no write"));
+        };
+        for (name, _) in self.disk.list()? {
+            let file = self.disk.open(&name)?;
+            if Some(file.origin()?.inode) == inode {
+                file.write(offset + part.start as u64, &old[part.start..part.end.min(old.len())])?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -200,7 +219,7 @@ impl Gremlin for Host {
     fn fate(&self, call: Call) -> Fate {
         let mut state = self.state();
         let was_alive = !state.blown;
-        let fate = state.decide(call, &self.disk);
+        let mut fate = state.decide(call, &self.disk);
         state.activity.renamed |= matches!(call, Call::Rename(..));
         state.activity.lengthened |= match call {
             Call::Resize { inode, growth: 1.. } => is_named(&self.disk, inode, "log-"),
@@ -214,6 +233,10 @@ impl Gremlin for Host {
                     state.activity.spoiled.push((name.into(), bytes.into()));
                 }
             });
+            if let Some(bytes) = state.bytes_undone.take_if(|_| is_named(&self.disk, spoiled, "log-")) {
+                self.undo_in_last_write(0..bytes).expect("a write comes before its sync");
+                fate = Fate::Refused(io::ErrorKind::Other);
+            }
         }
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
         if let Call::Write { inode, offset, bytes, .. } = call

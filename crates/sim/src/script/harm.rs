@@ -3,7 +3,7 @@
 use super::args::{Args, Result};
 use super::story::Story;
 use crate::disk::damage::{Backup, Files, Harm, Spot};
-use crate::disk::{Change, Faults, Medium, MemoryDisk, Remains};
+use crate::disk::{Faults, MemoryDisk, Remains};
 use crate::host::Host;
 use crate::mishap::{Blow, Injury};
 use crate::network::Packet;
@@ -82,7 +82,10 @@ impl Story {
                 world[member].host.state().bad_file = Some(args.get("file").ok_or("of which file?")?.into())
             }
             "rename-fails" => world[member].host.state().stuck_file = args.get("file").map(String::from),
-            "syncs-fail" => world.steer(member, |faults| Faults { sync_errors: 1.0, ..faults }),
+            "syncs-fail" => {
+                world[member].host.state().bytes_undone = args.number("undo")?.map(|bytes| bytes as usize);
+                world.steer(member, |faults| Faults { sync_errors: 1.0, ..faults })
+            }
             name => return Err(format!("no such command: {name}").into()),
         }
         Ok(())
@@ -124,18 +127,9 @@ impl Story {
 
     /// Leaves only the first bytes of the last write, and those `from` a later place on.
     fn tear(&self, member: Member, args: &Args) -> Result<()> {
-        let disk = &self.world[member].host.disk;
-        let record = disk.records()?.pop().ok_or("nothing was written")?;
-        let Change::Wrote { offset, old, .. } = record.change else { return Err("that was no write".into()) };
         let keep = args.number("keep")?.ok_or("keep how many bytes?")? as usize;
-        let from = args.number("from")?.map_or(old.len(), |from| from as usize);
-        for (name, _) in disk.list()? {
-            let file = disk.open(&name)?;
-            if Some(file.origin()?.inode) == record.file {
-                file.write(offset + keep as u64, &old[keep..from])?;
-            }
-        }
-        Ok(())
+        let from = args.number("from")?.map_or(usize::MAX, |from| from as usize);
+        Ok(self.world[member].host.undo_in_last_write(keep..from)?)
     }
 
     /// Delivers the first words of a blank machine at another address, which then says no more.
