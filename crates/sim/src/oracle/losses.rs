@@ -173,6 +173,23 @@ impl Oracle {
         self.reconsider(member);
     }
 
+    /// A failed sync tears a write as a power loss does, and it too can leave less than a word of the fill. The entry then
+    /// looks like one that was finished and has rotted. `written` is what the log held from `start` on, before the tear.
+    pub(super) fn handle_failed_sync(&mut self, member: Member, start: Offset, written: &[u8]) {
+        let was_whole = |entry: &Written| {
+            entry.start() >= start && written[(entry.start() - start) as usize..].starts_with(&entry.bytes)
+        };
+        let looks_rotten = |entry: &Written| !self.holds(member, entry) && !self.shows_fill(member, entry);
+        let mut highest = self.nodes[member].torn_unseen;
+        for entry in self.ledger.ending_in(start..start + written.len() as u64) {
+            if !self.ledger.is_committed(entry.identity) && was_whole(entry) && looks_rotten(entry) {
+                entry.fate.set(Fate { destroyed: true, ..entry.fate.get() });
+                highest = highest.max(entry.identity.term_index());
+            }
+        }
+        self.nodes[member].torn_unseen = highest;
+    }
+
     pub(super) fn look_for_new_entries(&mut self, member: Member) {
         let extent = platter::extent(self.host(member));
         self.ledger.read_entries(extent.start, &platter::read_log(self.host(member), extent));

@@ -223,9 +223,10 @@ impl Oracle {
     pub fn handle_activity(&mut self, member: Member, activity: &Activity) {
         self.nodes[member].write_spoiled |= !activity.spoiled.is_empty();
         for (name, bytes) in &activity.spoiled {
-            format::segment(name)
-                .into_iter()
-                .for_each(|segment| self.ledger.read_entries(segment.start, bytes));
+            if let Some(segment) = format::segment(name) {
+                self.ledger.read_entries(segment.start, bytes);
+                self.handle_failed_sync(member, segment.start, bytes);
+            }
         }
         if activity.renamed || !activity.writes.is_empty() {
             self.ledger.read_writes(&self.hosts[member.position()], &activity.writes);
