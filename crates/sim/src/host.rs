@@ -47,7 +47,7 @@ pub struct HostState {
     pub blown: bool,
     /// There are two machines that the disk can be plugged into, and each has its own memory.
     memos: [Option<Vec<u8>>; 2],
-    machine: usize,
+    pub machine: usize,
     pub activity: Activity,
     rng: Rng,
 }
@@ -142,6 +142,10 @@ impl HostState {
     pub fn reboot(&mut self) {
         self.memos[self.machine] = None;
         self.booted = self.ticks();
+    }
+
+    pub fn has_memo(&self) -> bool {
+        self.memos[self.machine].is_some()
     }
 
     pub fn move_disk(&mut self) {

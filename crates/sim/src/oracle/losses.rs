@@ -116,6 +116,10 @@ impl Oracle {
         let known = &mut self.nodes[member];
         let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.identity.term_index());
         known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
+        if let Cause::Injury(Injury::Wipe | Injury::OlderCopy) = cause {
+            let highest = lost.iter().map(|entry| entry.identity.term_index()).max().unwrap_or_default();
+            known.left_in_memo = known.left_in_memo.map(|left| left.max(highest));
+        }
         for entry in lost {
             let fate = entry.fate.get();
             // A tear can leave less than a word of the fill, and then looks just like damage.

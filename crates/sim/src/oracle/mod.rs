@@ -67,6 +67,9 @@ struct Known {
     reached: TermIndex,
     /// The highest entry that its disk held whole and then silently lost, since it last served.
     taken_back: TermIndex,
+    /// For each of its two machines, the highest entry that went with a wiped or replaced disk, and that the memo there may
+    /// still name. Serving on one machine does nothing to the other's memo.
+    left_in_memo: [TermIndex; 2],
     /// The highest entry that a tear has left looking like damage, since it last served.
     torn_unseen: TermIndex,
     /// Since it last served, it has lost its memo, or come back with another disk.
@@ -178,6 +181,12 @@ impl Oracle {
         let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
         let known = &mut self.nodes[member];
         known.led_at_start = leader;
+        let host = self.hosts[member.position()].state();
+        if !host.has_memo() {
+            known.left_in_memo[host.machine] = TermIndex::default();
+        }
+        known.taken_back = known.taken_back.max(known.left_in_memo[host.machine]);
+        drop(host);
         known.injured_while_running = false;
         known.memo_lost |= known.recovering && known.lost_metadata;
         let copies = known.injured.then(|| platter::metadata(&self.hosts[member.position()]).metadata_copies);
@@ -265,6 +274,7 @@ impl Oracle {
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
             (known.taken_back, known.torn_unseen, known.has_lied, known.write_spoiled) = Default::default();
+            known.left_in_memo[self.hosts[member.position()].state().machine] = TermIndex::default();
             known.injured &= !status.verified || known.injured_while_running;
         }
         if has_failed {
