@@ -63,16 +63,20 @@ impl Story {
         Ok(format!("{} is on {holders:?}", args.get("at").unwrap_or_default()))
     }
 
-    /// Whose state follows the log, beside who leads and who waits for a job.
+    /// Whose state follows the log, and who waits for a job. Nodes go by their roles, since chance picks the leader.
     pub fn loaded(&self) -> String {
         let world = &self.world;
         let is_held =
             |&member: &Member| world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty());
+        let describe = |members: Members| {
+            let leads = world.leader().is_some_and(|leader| members.contains(leader));
+            let followers = members.len() - usize::from(leads);
+            format!("{}{followers} of the followers", if leads { "the leader and " } else { "" })
+        };
         format!(
-            "leading: {:?}; loaded: {:?}; with a job held: {:?}",
-            world.those(|status| status.role == Role::Leader),
-            world.those(|status| status.loaded),
-            world.setup.everyone().iter().filter(is_held).collect::<Members>(),
+            "loaded: {}; with a job held: {}",
+            describe(world.those(|status| status.loaded)),
+            describe(world.setup.everyone().iter().filter(is_held).collect()),
         )
     }
 
