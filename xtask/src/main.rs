@@ -18,7 +18,7 @@ enum Task {
         #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
         args: Vec<String>,
     },
-    /// Check formatting, and run clippy with its warnings as errors
+    /// Check formatting, clippy's lints, the core crates' rustdoc, and our dependencies' licences and duplicates
     Lint,
     /// Put known bugs into a copy of the tree, one at a time, and see that the simulator catches each
     PlantedBugs(planted::Args),
@@ -58,7 +58,24 @@ fn test(args: &[String]) -> Result<()> {
 
 fn lint() -> Result<()> {
     run(cargo(["fmt", "--all", "--check"]))?;
-    run(cargo(["clippy", "--locked", "--workspace", "--all-targets", "--", "--deny", "warnings"]))
+    run(cargo(["clippy", "--locked", "--workspace", "--all-targets", "--", "--deny", "warnings"]))?;
+    check_rustdoc()?;
+    check_dependencies()
+}
+
+/// Private items too, because these crates are there to be read.
+fn check_rustdoc() -> Result<()> {
+    let mut doc = cargo(["doc", "--locked", "--no-deps", "--document-private-items", "--keep-going"]);
+    doc.args(["consensus", "storage", "kv", "node"].map(|name| format!("--package=caulk-{name}")));
+    doc.env("RUSTDOCFLAGS", "--deny warnings");
+    run(doc)
+}
+
+/// By `deny.toml`. Advisories are left out: their database is in no package registry, and CI reaches nothing else.
+fn check_dependencies() -> Result<()> {
+    let mut deny = Command::new(tools::cargo_deny()?);
+    deny.args(["--locked", "--workspace", "check", "licenses", "bans", "sources"]).current_dir(root());
+    run(deny)
 }
 
 fn root() -> &'static Path {

@@ -1,10 +1,12 @@
-//! What the tests need besides Rust. All of it comes from package registries.
+//! What the tests and lints need besides Rust. All of it comes from package registries.
 
-use crate::{root, run, target_dir};
+use crate::{cargo, root, run, target_dir};
 use anyhow::{Context, Result};
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+
+const CARGO_DENY_VERSION: &str = "0.22.3";
 
 /// Installs `xtask/requirements.txt` under `target/`, and returns the folder with its programs.
 pub fn python_packages() -> Result<PathBuf> {
@@ -27,6 +29,19 @@ pub fn python_packages() -> Result<PathBuf> {
     run(install)?;
     fs::copy(list, installed)?;
     Ok(bin)
+}
+
+/// Builds cargo-deny under `target/`, unless that version is there. Unoptimised, it takes two minutes of CPU.
+pub fn cargo_deny() -> Result<PathBuf> {
+    let home = target_dir().join("cargo-deny");
+    let program = home.join("bin/cargo-deny");
+    let version = Command::new(&program).arg("--version").output().map(|output| output.stdout);
+    if version.ok() != Some(format!("cargo-deny {CARGO_DENY_VERSION}\n").into()) {
+        let mut install = cargo(["install", "--quiet", "--locked", "--debug", "--force", "cargo-deny"]);
+        install.args(["--version", CARGO_DENY_VERSION, "--root"]).arg(&home);
+        run(install)?;
+    }
+    Ok(program)
 }
 
 fn debian_packages(packages: &[&str]) -> Result<()> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 /// Where in the log an entry was written.
 pub type LogOffset = u64;
 
-/// A [`Header`], the key's length, the key, the value.
+/// A `Header`, the key's length, the key, the value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record(Body);
 
