@@ -8,12 +8,13 @@ mod log;
 mod recover;
 mod status;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use caulk_node::kv::Store;
 use caulk_server::dial::DialArgs;
 use caulk_server::units::parse_duration;
-use caulk_server::{RestoreArgs, ServeArgs, admin};
+use caulk_server::{CommandLine, Environment, RestoreArgs, ServeArgs, admin};
 use clap::{CommandFactory, Parser};
+use std::ffi::OsString;
 use std::io::Write;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -28,7 +29,8 @@ enum Command {
     /// Run one member of a cluster
     ///
     /// The command line is the same at every start, whatever state the disk is in. Each flag can also be set
-    /// in the environment: --data-dir as CAULK_DATA_DIR, and so on.
+    /// in the environment: --data-dir as CAULK_DATA_DIR, and so on. etcd's other flags, its ETCD_* variables and its
+    /// --config-file are read too: each setting is honoured, ignored with a warning, or refused with advice.
     Serve {
         /// Stop when the process that started this one ends
         #[arg(long, hide = true)]
@@ -63,7 +65,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    run(Command::parse()).unwrap_or_else(|error| {
+    parse().and_then(run).unwrap_or_else(|error| {
         let broken_pipe = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
         // A bare broken pipe is a reader, such as `head`, that has seen enough.
         if !(error.chain().len() == 1 && error.downcast_ref().is_some_and(broken_pipe)) {
@@ -71,6 +73,27 @@ fn main() -> ExitCode {
         }
         ExitCode::FAILURE
     })
+}
+
+/// Also warns of settings that have no effect: `serve` in its log, and the other commands at once.
+fn parse() -> Result<Command> {
+    let text = |text: OsString| text.into_string().ok();
+    let environment: Environment =
+        std::env::vars_os().filter_map(|(name, value)| text(name).zip(text(value))).collect();
+    let mut warnings = caulk_server::misspelt_variables(&Command::command(), &environment);
+    let mut words: Vec<OsString> = std::env::args_os().collect();
+    if words.get(1).is_some_and(|command| command == "serve") {
+        let flags = words.drain(2..).map(text).collect::<Option<_>>().context("a flag is not valid UTF-8")?;
+        let line = CommandLine::gather(flags, &environment)?;
+        words.extend(line.words.into_iter().map(OsString::from));
+        warnings.extend(line.warnings);
+    }
+    let mut command = Command::parse_from(words);
+    match &mut command {
+        Command::Serve { args, .. } => args.warnings = warnings,
+        _ => warnings.iter().for_each(|warning| eprintln!("warning: {warning}")),
+    }
+    Ok(command)
 }
 
 fn run(command: Command) -> Result<ExitCode> {

@@ -11,6 +11,7 @@
 
 pub mod admin;
 mod api;
+mod auto_compaction;
 pub mod backup;
 pub mod dial;
 #[cfg(any(test, fuzzing))]
@@ -33,4 +34,4 @@ pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, restore};
 pub use serve::{open_data_dir, serve};
-pub use settings::{ServeArgs, Url, units};
+pub use settings::{CommandLine, Environment, ServeArgs, Url, misspelt_variables, units};

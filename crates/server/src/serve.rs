@@ -10,7 +10,7 @@ use crate::net::Port;
 use crate::peer::Handshaker;
 use crate::runtime::driver::NodeThread;
 use crate::runtime::standby::StandbyThread;
-use crate::settings::{Roster, ServeArgs, Url};
+use crate::settings::{AutoCompaction, Roster, ServeArgs, Url};
 use crate::tls::Tls;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::storage::{Directory, Disk};
@@ -34,9 +34,12 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     process::raise_file_limit();
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     crate::logging::start(&args.logging);
+    args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
 
     let (config, roster) = (args.config()?, args.roster()?);
+    let auto_compaction = AutoCompaction::of(&args.storage)?;
     let (client_tls, peer_tls) = (Tls::for_client_port(&args.security)?, Tls::for_peer_port(&args.security)?);
+    crate::tls::warn_of_missing_suites(&args.security);
     check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let data_dir = args.data_dir();
     // The lock comes first, for a second start of one node would also find its ports taken, which says less.
@@ -44,7 +47,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     let bind = |urls: &[Url]| -> Result<Vec<Port>> {
         urls.iter().map(|url| Port::bind(url, args.security.allow_plain_text)).collect()
     };
-    let client_ports = bind(&args.addresses.listen_client_urls)?;
+    let client_ports = bind(&args.addresses.client_listeners())?;
     let monitoring_ports = bind(&args.addresses.listen_metrics_urls)?;
     let ports = bind(&args.addresses.listen_peer_urls)?;
     let run_dir = RunDir::open(args.run_dir.as_deref())?;
@@ -76,6 +79,9 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     for (ports, routes) in ports_and_routes {
         ports.into_iter().for_each(|port| drop(runtime.spawn(listener.clone().listen(port, routes))));
     }
+    if let Some(settings) = auto_compaction {
+        runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));
+    }
     let result = run(node_thread, listener, &runtime);
     // To drop it would wait for jobs, and one may hang in the disk.
     std::mem::forget(runtime);
@@ -98,7 +104,7 @@ pub fn open_data_dir(path: &Path) -> Result<Arc<dyn Disk>> {
 
 fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: bool) -> Result<()> {
     let addresses = &args.addresses;
-    for url in addresses.listen_client_urls.iter().chain(&addresses.listen_metrics_urls) {
+    for url in addresses.client_listeners().iter().chain(&addresses.listen_metrics_urls) {
         ensure!(client_tls || !url.tls, "{url} needs --cert-file and --key-file");
     }
     let dialled = roster.members.iter().map(|(_, url)| url);

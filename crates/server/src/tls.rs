@@ -12,7 +12,7 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 use std::io;
 use std::path::PathBuf;
@@ -35,6 +35,8 @@ pub(crate) struct Tls {
     provider: Arc<CryptoProvider>,
     /// What is offered through ALPN.
     protocols: Vec<Vec<u8>>,
+    /// If there are any, the other side's certificate must be valid for one of them.
+    allowed_hosts: Vec<ServerName<'static>>,
     loaded: Mutex<Arc<Loaded>>,
     complaints: Throttle,
 }
@@ -72,7 +74,12 @@ impl Tls {
             revoked: args.client_crl_file.clone(),
         };
         let wanted = files.certificate.is_some();
-        wanted.then(|| Tls::new(files, provider(args)?, &["h2", "http/1.1"])).transpose()
+        wanted
+            .then(|| {
+                Tls::new(files, provider(args)?, &["h2", "http/1.1"])?
+                    .allowing(&args.client_cert_allowed_hostname)
+            })
+            .transpose()
     }
 
     pub fn for_peer_port(args: &SecurityArgs) -> Result<Option<Tls>> {
@@ -87,7 +94,9 @@ impl Tls {
             authorities: args.peer_trusted_ca_file.clone(),
             revoked: args.peer_crl_file.clone(),
         };
-        wanted.then(|| Tls::new(files, provider(args)?, &[])).transpose()
+        wanted
+            .then(|| Tls::new(files, provider(args)?, &[])?.allowing(&args.peer_cert_allowed_hostname))
+            .transpose()
     }
 
     pub fn for_dialling(files: Files, protocols: &[&str]) -> Result<Tls> {
@@ -100,6 +109,7 @@ impl Tls {
             files,
             provider: Arc::new(provider),
             protocols: protocols.iter().map(|name| name.as_bytes().into()).collect(),
+            allowed_hosts: Vec::new(),
             loaded: Mutex::new(Arc::new(nothing)),
             complaints: Throttle::default(),
         };
@@ -107,18 +117,36 @@ impl Tls {
         Ok(tls)
     }
 
+    fn allowing(self, hosts: &[String]) -> Result<Tls> {
+        let parse =
+            |host: &String| host.clone().try_into().with_context(|| format!("{host:?} is not a host name"));
+        Ok(Tls { allowed_hosts: hosts.iter().map(parse).collect::<Result<_>>()?, ..self })
+    }
+
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
         let config = self.current().server.clone().expect("a port's TLS has a certificate");
         let stream = TlsAcceptor::from(config).accept(stream).await?;
-        let shown = Credentials(stream.get_ref().1.peer_certificates().unwrap_or_default().into());
+        let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         Ok((Box::new(stream), shown))
     }
 
     pub async fn connect(&self, url: &Url, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
         let (config, _) = self.client()?;
         let stream = TlsConnector::from(config).connect(server_name(url)?, stream).await?;
-        let shown = Credentials(stream.get_ref().1.peer_certificates().unwrap_or_default().into());
+        let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         Ok((Box::new(stream), shown))
+    }
+
+    fn admit(&self, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
+        let is_valid_for = |host| {
+            let own = chain.first().and_then(|own| ParsedCertificate::try_from(own).ok());
+            own.is_some_and(|own| rustls::client::verify_server_name(&own, host).is_ok())
+        };
+        if self.allowed_hosts.is_empty() || self.allowed_hosts.iter().any(is_valid_for) {
+            return Ok(Credentials(chain.into()));
+        }
+        let reason = "its certificate is for no host in --client-cert-allowed-hostname or --peer-cert-allowed-hostname";
+        Err(io::Error::new(io::ErrorKind::InvalidData, reason))
     }
 
     /// Whether a caller's certificate would also pass for the server at `url`. A mere client's does not.
@@ -260,19 +288,39 @@ fn ring() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
-/// Leaving out every suite of TLS 1.2 leaves out that version.
+/// Leaving out every suite of a version of TLS leaves out that version.
 fn provider(args: &SecurityArgs) -> Result<CryptoProvider> {
     let mut provider = ring();
-    let name = |suite: &rustls::SupportedCipherSuite| suite.suite().as_str().unwrap_or_default();
-    for wanted in &args.cipher_suites {
-        let known =
-            provider.cipher_suites.iter().any(|suite| name(suite).replace("TLS13_", "TLS_") == *wanted);
-        ensure!(known, "--cipher-suites: {wanted} is not supported");
-    }
-    provider.cipher_suites.retain(|suite| {
-        let allowed =
-            args.cipher_suites.is_empty() || args.cipher_suites.iter().any(|wanted| wanted == name(suite));
-        suite.version() == &version::TLS13 || (args.tls_min_version == "TLS1.2" && allowed)
+    provider.cipher_suites.retain(|suite| match suite.version() == &version::TLS13 {
+        true => args.tls_max_version == "TLS1.3",
+        false => {
+            let is_listed = args.cipher_suites.iter().any(|wanted| is_named(suite, wanted));
+            args.tls_min_version == "TLS1.2" && (args.cipher_suites.is_empty() || is_listed)
+        }
     });
+    ensure!(
+        !provider.cipher_suites.is_empty(),
+        "--tls-min-version, --tls-max-version and --cipher-suites together allow no connection"
+    );
     Ok(provider)
+}
+
+/// Lists written for etcd often have suites with CBC or without forward secrecy. To offer fewer is safe.
+pub(crate) fn warn_of_missing_suites(args: &SecurityArgs) {
+    let suites = ring().cipher_suites;
+    let missing =
+        args.cipher_suites.iter().filter(|wanted| !suites.iter().any(|suite| is_named(suite, wanted)));
+    let missing: Vec<&str> = missing.map(String::as_str).collect();
+    if !missing.is_empty() {
+        tracing::warn!(
+            "--cipher-suites: {} will not be offered; only ECDHE with GCM or ChaCha20 is",
+            missing.join(", ")
+        );
+    }
+}
+
+/// Go also knows the ChaCha20 suites by their names without the hash.
+fn is_named(suite: &rustls::SupportedCipherSuite, wanted: &str) -> bool {
+    let name = suite.suite().as_str().unwrap_or_default().replace("TLS13_", "TLS_");
+    name == wanted || name.replace("POLY1305_SHA256", "POLY1305") == wanted
 }

@@ -23,6 +23,12 @@ pub struct ServeArgs {
     /// This member's rack or other power domain. Members that can lose power together get the same name
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
+    /// A YAML file of settings, as etcd reads it
+    #[arg(long, value_name = "FILE")]
+    pub config_file: Option<PathBuf>,
+    /// About settings that have no effect. They are logged once the logger has been set up.
+    #[arg(skip)]
+    pub warnings: Vec<String>,
     #[command(flatten)]
     pub addresses: AddressArgs,
     #[command(flatten)]
@@ -41,6 +47,9 @@ pub struct AddressArgs {
     /// Where to listen for clients
     #[arg(long, value_name = "URL", value_delimiter = ',', default_value = "http://127.0.0.1:2379")]
     pub listen_client_urls: Vec<Url>,
+    /// More places to listen for clients. Unlike etcd's, both kinds serve both gRPC and HTTP
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub listen_client_http_urls: Vec<Url>,
     /// Where clients are told to find this member [default: --listen-client-urls]
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub advertise_client_urls: Vec<Url>,
@@ -64,6 +73,12 @@ pub struct AddressArgs {
     pub initial_cluster_state: Option<String>,
 }
 
+impl AddressArgs {
+    pub(crate) fn client_listeners(&self) -> Vec<Url> {
+        [&self.listen_client_urls[..], &self.listen_client_http_urls].concat()
+    }
+}
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Storage and recovery")]
 pub struct StorageArgs {
@@ -76,6 +91,16 @@ pub struct StorageArgs {
     /// How much log to keep
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
     pub retain_bytes: u64,
+    /// How much history clients may read: a time (a bare number is hours), or a count of revisions; 0 is all that
+    /// --retain-bytes holds
+    #[arg(long, value_name = "AMOUNT", default_value = "0")]
+    pub auto_compaction_retention: String,
+    /// Whether --auto-compaction-retention is a time or a count
+    #[arg(long, value_name = "MODE", value_parser = ["periodic", "revision"], default_value = "periodic")]
+    pub auto_compaction_mode: String,
+    /// How often to compact [default, as in etcd: the retention but at most 1h, or 5m for a count]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub auto_compaction_interval: Option<Duration>,
     /// The size of each file of the log
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "16MiB")]
     pub segment_bytes: u64,
@@ -111,7 +136,6 @@ pub struct TuningArgs {
     pub batch_interval: Duration,
     /// How often an idle watch that asked for it is told the current revision
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
-    #[arg(alias = "experimental-watch-progress-notify-interval")]
     pub watch_progress_notify_interval: Duration,
     /// The largest request
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1.5MiB")]
@@ -151,6 +175,9 @@ pub struct SecurityArgs {
     /// Clients' certificates that are revoked
     #[arg(long, value_name = "FILE", requires = "trusted_ca_file")]
     pub client_crl_file: Option<PathBuf>,
+    /// Clients' certificates must be valid for one of these host names or addresses
+    #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "trusted_ca_file")]
+    pub client_cert_allowed_hostname: Vec<String>,
     /// The common names of the client certificates that may run `init` and `recover`
     #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "root")]
     pub admin_cert_allowed_cn: Vec<String>,
@@ -172,9 +199,15 @@ pub struct SecurityArgs {
     /// Other members' certificates must bear one of these common names
     #[arg(long, value_name = "NAME", value_delimiter = ',', requires = "peer_cert_file")]
     pub peer_cert_allowed_cn: Vec<String>,
+    /// Other members' certificates must be valid for one of these host names or addresses
+    #[arg(long, value_name = "HOST", value_delimiter = ',', requires = "peer_cert_file")]
+    pub peer_cert_allowed_hostname: Vec<String>,
     /// The oldest version of TLS to accept
     #[arg(long, value_name = "VERSION", value_parser = ["TLS1.2", "TLS1.3"], default_value = "TLS1.2")]
     pub tls_min_version: String,
+    /// The newest version of TLS to accept
+    #[arg(long, value_name = "VERSION", value_parser = ["TLS1.2", "TLS1.3"], default_value = "TLS1.3")]
+    pub tls_max_version: String,
     /// The cipher suites allowed in TLS 1.2, by their IANA names [default: all that are supported]
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub cipher_suites: Vec<String>,
@@ -185,7 +218,7 @@ pub struct SecurityArgs {
 pub struct LoggingArgs {
     /// The least that is worth a line on standard error
     #[arg(long, value_name = "LEVEL", default_value = "info")]
-    #[arg(value_parser = PossibleValuesParser::new(["debug", "info", "warn", "error"]).try_map(|level| level.parse::<tracing::Level>()))]
+    #[arg(value_parser = log_level())]
     pub log_level: tracing::Level,
     /// Lines for people, or for programs
     #[arg(long, value_name = "FORMAT", value_parser = ["console", "json"], default_value = "console")]
@@ -210,6 +243,12 @@ pub(crate) fn parse_member(text: &str) -> Result<(String, Url), String> {
         Some((name, url)) if !name.trim().is_empty() => Ok((name.trim().into(), url.parse()?)),
         _ => Err("expected NAME=URL, such as n1=http://127.0.0.1:2380".into()),
     }
+}
+
+/// etcd has two levels above `error`, for which we have no lines of their own.
+fn log_level() -> impl TypedValueParser<Value = tracing::Level> {
+    let levels = PossibleValuesParser::new(["debug", "info", "warn", "error", "panic", "fatal"]);
+    levels.map(|level| level.parse().unwrap_or(tracing::Level::ERROR))
 }
 
 fn verify_on_start() -> impl TypedValueParser<Value = VerifyOnStart> {

@@ -1,11 +1,17 @@
 //! From a command line to settings that agree with each other, before anything is touched.
 
 mod args;
+mod compaction;
+mod config_file;
+mod etcd_flags;
+mod sources;
 pub mod units;
 mod url;
 
 pub use args::ServeArgs;
 pub(crate) use args::{LoggingArgs, SecurityArgs, parse_member};
+pub(crate) use compaction::{AutoCompaction, Retention};
+pub use sources::{CommandLine, Environment, misspelt_variables};
 pub use url::Url;
 
 use anyhow::{Context, Result, ensure};

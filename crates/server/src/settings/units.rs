@@ -15,16 +15,17 @@ const SIZES: [(&str, f64); 10] = [
     ("tib", (1u64 << 40) as f64),
 ];
 
-const NANOS: [(&str, f64); 5] = [("us", 1e3), ("ms", 1e6), ("s", 1e9), ("m", 60e9), ("h", 3600e9)];
+const NANOS: [(&str, f64); 6] =
+    [("ns", 1.0), ("us", 1e3), ("ms", 1e6), ("s", 1e9), ("m", 60e9), ("h", 3600e9)];
 
 /// `4096`, `64KB`, `1.5GB` or `16MiB`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     scale(text, &SIZES).ok_or_else(|| "expected a size such as 4096, 64KB, 16MiB or 2GB".into())
 }
 
-/// `0`, `500ms`, `1.5s` or `10m`.
+/// `0`, `500ms`, `1.5s` or, as Go prints them, `1h30m0s`.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    let nanos = if text == "0" { Some(0) } else { scale(text, &NANOS) };
+    let nanos = if text == "0" { Some(0) } else { sum_of_nanos(text) };
     nanos.map(Duration::from_nanos).ok_or_else(|| "expected a duration such as 0, 500ms, 2s or 10m".into())
 }
 
@@ -40,6 +41,13 @@ pub fn format_size(bytes: u64) -> String {
         Some((unit, name)) => format!("{:.1} {name}", bytes as f64 / unit),
         None => format!("{bytes} B"),
     }
+}
+
+fn sum_of_nanos(text: &str) -> Option<u64> {
+    let unit = text.find(|c: char| c.is_ascii_alphabetic())?;
+    let Some(next) = text[unit..].find(|c: char| c.is_ascii_digit()) else { return scale(text, &NANOS) };
+    let (first, rest) = text.split_at(unit + next);
+    scale(first, &NANOS)?.checked_add(sum_of_nanos(rest)?)
 }
 
 fn scale(text: &str, units: &[(&str, f64)]) -> Option<u64> {
@@ -70,7 +78,8 @@ mod tests {
     fn durations() {
         assert_eq!(parse_duration("0"), Ok(Duration::ZERO));
         assert_eq!(parse_duration("1.5s"), Ok(Duration::from_millis(1500)));
-        assert!(parse_duration("2").is_err(), "two what?");
+        assert_eq!(parse_duration("1h30m0s"), parse_duration("90m"));
+        assert!(parse_duration("2").is_err() && parse_duration("1h2").is_err(), "two what?");
         assert_eq!(parse_millis("100"), parse_duration("100ms"));
         assert_eq!(parse_millis("1s"), parse_duration("1000ms"));
     }
