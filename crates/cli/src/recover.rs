@@ -16,6 +16,12 @@ pub struct Recover {
     /// Give up what cannot be kept, and go on with the rest
     #[arg(long)]
     accept_loss: bool,
+    /// Go on from above this revision, which should be the highest that any client can have seen
+    ///
+    /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong,
+    /// or if an earlier recover said to
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..1 << 61))]
+    min_revision: u64,
     /// How long to wait for each step
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
     timeout: Duration,
@@ -25,6 +31,7 @@ impl Recover {
     pub async fn run(self) -> Result<()> {
         let opened = Inquiry::open(self.dial.dialer()?, &self.dial.endpoints).await;
         let mut inquiry = opened.map_err(|error| anyhow!("{error:#}. Nothing was changed."))?;
+        inquiry.plan = inquiry.plan.above(self.min_revision);
         for silence in &inquiry.silences {
             writeln!(stdout(), "{silence:#}")?;
         }
@@ -123,6 +130,11 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
     }
     let text = "and all before it is compacted, so watchers and caches start afresh.";
     say("Revision", format!("Jumps to {} or more, {text}", plan.first_revision().0));
+    if plan.revision_is_not_the_time() {
+        let text = "That revision is not taken from the clock, so only the disks remember it. Write it down, and give \
+                    any later recover a --min-revision well above it.";
+        say("Note", text.into());
+    }
     lines.join("\n")
 }
 

@@ -4,17 +4,16 @@
 //! belongs to the history if it is in the ruling's chain or of such a term, and a member that turns up
 //! later can sort its own disk.
 
+use crate::revision::{highest_used, revision_after};
 use crate::survey::{Answer, lacking_everywhere};
 use crate::{
     AckBound, Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members,
-    PerMember, Seats, Term,
+    PerMember, Seats, Term, TermIndex,
 };
 use serde::{Deserialize, Serialize};
 
 /// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
 pub(crate) const TERM_JUMP: u32 = 100_000;
-/// Nor can they have written this many entries that no one else has heard of.
-const UNHEARD_OF: u64 = 1_000_000_000;
 
 /// What one member tells `caulk recover`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +66,13 @@ impl MemberReport {
         self.forced_recovery.as_ref().filter(|forced_recovery| newest >= Some(forced_recovery.era.term))
     }
 
+    /// The last entry of everything that this member holds or can name.
+    fn last_entries(&self) -> impl Iterator<Item = TermIndex> {
+        let held = self.answer.intact().map(|range| range.last);
+        let entries = held.chain([self.answer.commit, self.chain.end()]).chain(self.applied);
+        entries.map(|entry| entry.term_index()).chain([self.answer.floor])
+    }
+
     /// Whether this member knows that `member`'s seat is at another address.
     pub fn seats_elsewhere(&self, member: Member, address: &str) -> bool {
         let mut seats = Seats::default();
@@ -96,6 +102,7 @@ pub struct RecoveryPlan {
 }
 
 /// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
+/// `time` is in microseconds since 1970.
 pub fn next_era(reports: &PerMember<Option<MemberReport>>, time: u64) -> LeaderId {
     let all = || reports.0.iter().flatten();
     let term = all().map(|report| report.term).max().unwrap_or_default();
@@ -125,10 +132,10 @@ pub fn plan_recovery(
         all().flat_map(|t| [t.answer.floor.index, t.answer.commit.index, t.applied.unwrap_or(end).index]);
     let strays = held.iter().filter(|range| !chain.allows(range.last)).map(|range| range.last.index);
     let discarded_to = named.filter(|&index| index > end.index).chain(strays).max();
-    let written = discarded_to.unwrap_or_default().max(end.index).0;
     let known = held.iter().map(|range| AckBound::of(range.last)).fold(AckBound::of(end), AckBound::max);
     let unbounded = |member: &Member| reports[*member].as_ref().is_none_or(|t| t.answer.head > known);
-    let earlier = all().filter_map(|t| Some(t.forced_recovery.as_ref()?.first_revision)).max().unwrap_or(0);
+    let earlier = Vec::from_iter(all().filter_map(|report| report.forced_recovery.as_ref()));
+    let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
     RecoveryPlan {
         discarded_to,
         supplanted: remains.commits_supplanted_by(&chain, all()),
@@ -139,7 +146,7 @@ pub fn plan_recovery(
         partial_checkpoints: remains.hopes_beyond(end),
         forced_recovery: ForcedRecovery {
             era,
-            first_revision: earlier.saturating_add(written).saturating_add(UNHEARD_OF),
+            first_revision: revision_after(used, era.nonce),
             seats: Seats::as_found(all().flat_map(|report| report.answer.seats.clone()), addresses),
             chain,
             trim,

@@ -16,9 +16,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The most replaced versions that one entry carries. A deletion of more gives up the history before it.
 const MAX_INLINE_BYTES: u64 = 64 << 20;
 
-/// The least by which a new era moves the revision.
-const ERA_JUMP: i64 = 1_000_000_000;
-
 /// All that execution depends on, apart from the store and the command.
 #[derive(Clone, Copy, Debug)]
 pub struct ExecContext {
@@ -72,9 +69,10 @@ impl Store {
         self.note(Action::TrimUnit { checkpoint, anchor }, context)
     }
 
-    /// The entry that begins an era, at revision `first` or later. Watchers and caches notice the jump.
+    /// The entry that begins an era, at revision `first`. Watchers and caches notice the jump.
     pub fn begin_era(&mut self, era: u32, first: Revision, context: ExecContext) -> Effects {
-        self.revision = first.max(Revision(self.revision.0 + ERA_JUMP));
+        assert!(first > self.revision, "an era begins above the state that it goes on from");
+        self.revision = first;
         self.note(Action::Era(era), context)
     }
 

@@ -10,7 +10,7 @@ use super::outcome::{Check, Stop, require};
 use super::process::Input;
 use super::trace::note;
 use super::world::World;
-use caulk_consensus::{EntryId, LeaderId, Member, Members};
+use caulk_consensus::{EntryId, LeaderId, Member, Members, PLAUSIBLE_CLOCK};
 use caulk_node::kv::{Command, Keys, Op, Put, Range};
 use caulk_node::{Error, Plan, RecoverError, RecoverReply, RecoverStep, Reply, Request, RequestId, State};
 use std::time::Duration;
@@ -136,7 +136,7 @@ impl World {
     /// One run, which stops short after `steps` requests that change something. The ruling goes to `told`.
     fn recover(&mut self, present: Members, told: Members, mut steps: usize) -> Check<Option<RecoverError>> {
         let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
-        let mut plan = match Plan::new(&statements, self.now.as_micros() as u64) {
+        let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
             Ok(plan) => plan,
             Err(refusal) => return Ok(Some(refusal)),
         };

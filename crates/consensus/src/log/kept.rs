@@ -12,7 +12,7 @@ pub struct ForcedRecovery {
     /// What is kept of the old history.
     pub chain: Chain,
     pub trim: EntryId,
-    /// More than all the entries of all earlier eras together, so a counter that goes on from here never falls.
+    /// Above every revision of every earlier era. `crate::revision` says how that is known.
     pub first_revision: u64,
     pub(crate) seats: Moves,
 }

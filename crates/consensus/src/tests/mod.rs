@@ -4,6 +4,7 @@ mod boot;
 mod history;
 mod names;
 mod quorums;
+mod revision;
 mod ruling;
 mod survey;
 

@@ -8,7 +8,7 @@ use crate::{
     plan_recovery,
 };
 
-fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
+pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
     let (forced_recovery, ruined_next, applied, fenced_for, may_forget_fence, inventory) = Default::default();
     Some(MemberReport {
         term: Term(2),

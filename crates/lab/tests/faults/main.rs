@@ -12,6 +12,7 @@ mod moved_disks;
 mod outages;
 mod recorded;
 mod replacement;
+mod revisions;
 mod rulings;
 mod running_damage;
 mod story;

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use tonic::Code;
 
 /// Whether it succeeded, and all that it printed.
-fn recover(story: &Story, flags: &[&str]) -> Result<(bool, String)> {
+pub fn recover(story: &Story, flags: &[&str]) -> Result<(bool, String)> {
     let output = caulk(["recover", "--endpoints", &story.endpoints().join(",")].iter().chain(flags))?;
     Ok((output.status.success(), String::from_utf8([output.stdout, output.stderr].concat())?))
 }
@@ -28,12 +28,12 @@ pub fn accept_loss(story: &Story) -> Result<String> {
     Ok(printed)
 }
 
-fn wait_for_state(story: &Story, nodes: &[usize], state: State) -> Result<()> {
+pub fn wait_for_state(story: &Story, nodes: &[usize], state: State) -> Result<()> {
     story.wait_for(nodes, &format!("{state:?}"), EVENTUALLY, |status| status.state == state).map(drop)
 }
 
 /// Every key, as that node has them at `revision`.
-fn read(story: &Story, node: usize, revision: i64) -> Result<RangeResponse> {
+pub fn read(story: &Story, node: usize, revision: i64) -> Result<RangeResponse> {
     let (key, range_end) = (vec![0].into(), vec![0].into());
     let request = RangeRequest { key, range_end, revision, serializable: true, ..Default::default() };
     BACKGROUND.block_on(async {
@@ -79,7 +79,7 @@ fn live_on(mut story: Story) -> Result<()> {
 }
 
 /// A story that has stopped for an entry with no copy, and the writes before, at and after that.
-fn lost() -> Result<(Story, [Landmark; 3])> {
+pub fn lost() -> Result<(Story, [Landmark; 3])> {
     let mut story = Story::begin()?;
     let all = story.cast::<5>()?;
     let landmarks = [story.landmark(&all)?, story.landmark(&all)?, story.landmark(&all)?];
@@ -283,9 +283,16 @@ fn the_last_copy_of_a_chunk_is_found_in_a_file_that_nothing_names() -> Result<()
 fn a_watch_that_resumes_after_a_ruling_is_told_to_start_afresh() -> Result<()> {
     let (story, _) = lost()?;
     accept_loss(&story)?;
-    let create = WatchCreateRequest { key: "k".into(), start_revision: 2, ..Default::default() };
+    let compacted = compaction_for_a_watch_from(&story, 2)?;
+    ensure!(compacted > 1_000_000_000, "compacted at {compacted}");
+    story.end()
+}
+
+/// Waits until a watch from that revision is cancelled, and returns the compaction that it is told of.
+pub fn compaction_for_a_watch_from(story: &Story, start_revision: i64) -> Result<i64> {
+    let create = WatchCreateRequest { key: "k".into(), start_revision, ..Default::default() };
     let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
-    let compacted = BACKGROUND.block_on(async {
+    BACKGROUND.block_on(async {
         let mut client = WatchClient::connect(story[0].endpoint()).await?;
         let mut responses =
             client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
@@ -295,9 +302,7 @@ fn a_watch_that_resumes_after_a_ruling_is_told_to_start_afresh() -> Result<()> {
                 return anyhow::Ok(response.compact_revision);
             }
         }
-    })?;
-    ensure!(compacted > 1_000_000_000, "compacted at {compacted}");
-    story.end()
+    })
 }
 
 /// One step of a recover that is never finished.

@@ -12,12 +12,15 @@ use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
 
+/// Leaves room to count on in an `i64`, whatever an operator asks for.
+const MAX_REVISION: u64 = 1 << 62;
+
 /// The history that a node is in. It is the default until there has been a ruling.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Era {
     pub leader_id: LeaderId,
-    /// Above any revision that a client can have seen before.
-    pub first_revision: Revision,
+    /// Above any revision that the members could account for when the recovery was planned.
+    first_revision: u64,
 }
 
 impl Era {
@@ -26,10 +29,15 @@ impl Era {
     }
 
     fn begun_by(recovery: &ForcedRecovery) -> Era {
-        Era {
-            leader_id: recovery.era,
-            first_revision: Revision(recovery.first_revision.min(1 << 62).cast_signed()),
-        }
+        Era { leader_id: recovery.era, first_revision: recovery.first_revision }
+    }
+
+    /// The revision at which this era begins, if `kept` is the state that it goes on from.
+    ///
+    /// The plan was made without reading that state, which may show a jump that every member's metadata has forgotten.
+    pub fn revision_after(&self, kept: &Store) -> Revision {
+        let above_kept = consensus::revision_after(kept.revision().0.cast_unsigned(), self.leader_id.nonce);
+        Revision(self.first_revision.min(MAX_REVISION).max(above_kept).cast_signed())
     }
 
     pub fn is_news_to(&self, store: &Store) -> bool {
@@ -56,10 +64,19 @@ pub enum RecoverStep {
 pub struct RecoverReply {
     pub member: Member,
     pub members: Vec<String>,
+    /// The member's wall clock, in microseconds since 1970.
+    clock: Option<u64>,
     address: String,
     outlook: Outlook,
     /// `None` from a blank node.
     report: Option<(ClusterId, MemberReport)>,
+}
+
+impl RecoverReply {
+    /// Adds the member's wall clock. A node has none of its own, so its driver does this.
+    pub fn at_time(self, clock: u64) -> RecoverReply {
+        RecoverReply { clock: Some(clock), ..self }
+    }
 }
 
 /// What would become of a member if it were left alone.
@@ -109,15 +126,21 @@ pub struct Plan {
     pub moved: Members,
     /// The end of the history that a person has accepted.
     foreseen: TermIndex,
+    /// A revision that the operator says clients may have seen.
+    min_revision: u64,
     /// What the members must be told, or asked again, before they have offered all that they hold and can be ruled on.
     search: Option<RecoverStep>,
 }
 
 impl Plan {
-    /// From the answers to `Ask`. `nonce` should be the time: of two rulings that know nothing of each other,
-    /// the earlier then never undoes what was written under the later.
-    pub fn new(replies: &[RecoverReply], nonce: u64) -> Result<Plan, RecoverError> {
-        let plan = Plan::for_era(replies, consensus::next_era(&reports(replies), nonce))?;
+    /// From the answers to `Ask`. `clock` is the caller's, in microseconds since 1970.
+    ///
+    /// The time gives the new revision, and puts two recoveries that know nothing of each other in order. It is
+    /// the median of the caller's clock and the members', so that one wrong clock does no harm.
+    pub fn new(replies: &[RecoverReply], clock: u64) -> Result<Plan, RecoverError> {
+        let mut clocks: Vec<u64> = replies.iter().filter_map(|reply| reply.clock).chain([clock]).collect();
+        clocks.sort_unstable();
+        let plan = Plan::for_era(replies, consensus::next_era(&reports(replies), clocks[clocks.len() / 2]))?;
         let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
         let has_blank = replies.iter().any(|reply| reply.report.is_none());
         let lacks_someone = has_blank || !plan.absent.is_empty() || !plan.moved.is_empty();
@@ -146,7 +169,19 @@ impl Plan {
             replies.iter_mut().flat_map(|s| &mut s.report).for_each(|(_, t)| t.applied = None);
             plan = Plan::for_era(&replies, era)?;
         }
-        Ok(Plan { foreseen: self.foreseen, ..plan })
+        Ok(Plan { foreseen: self.foreseen, ..plan }.above(self.min_revision))
+    }
+
+    /// Makes the new era begin above `min_revision`, so that a watch which resumes just after it is cancelled too.
+    pub fn above(mut self, min_revision: u64) -> Plan {
+        let first = &mut self.recovery.forced_recovery.first_revision;
+        *first = min_revision.saturating_add(2).max(*first);
+        Plan { min_revision, ..self }
+    }
+
+    /// If so, a later recovery whose disks have forgotten this one could come out lower, unless it is given a minimum.
+    pub fn revision_is_not_the_time(&self) -> bool {
+        self.recovery.forced_recovery.first_revision != self.recovery.forced_recovery.era.nonce
     }
 
     /// `None` once it is time to rule.
@@ -161,7 +196,7 @@ impl Plan {
 
     /// The revision goes on from here, or from higher.
     pub fn first_revision(&self) -> Revision {
-        Era::begun_by(&self.recovery.forced_recovery).first_revision
+        Revision(self.recovery.forced_recovery.first_revision.min(MAX_REVISION).cast_signed())
     }
 
     fn for_era(replies: &[RecoverReply], era: LeaderId) -> Result<Plan, RecoverError> {
@@ -196,6 +231,7 @@ impl Plan {
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
             foreseen: recovery.forced_recovery.chain.end().term_index(),
+            min_revision: 0,
             search: next_search(&heard, &recovery).or(must_age.then_some(RecoverStep::Ask)),
             recovery,
             absent,
@@ -264,6 +300,7 @@ impl Replica {
         Ok(RecoverReply {
             member: config.me,
             members: config.names.clone(),
+            clock: None,
             address: config.address.clone(),
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),

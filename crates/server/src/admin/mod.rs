@@ -55,7 +55,10 @@ async fn route(handle: &Handle, access: AdminAccess, request: Request<Incoming>)
     access.map_err(|reason| (StatusCode::FORBIDDEN, reason.into()))?;
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
-        (&Method::POST, RECOVER) => Ok(encode(&handle.recover(decode(request).await?).await)),
+        (&Method::POST, RECOVER) => {
+            let reply = handle.recover(decode(request).await?).await;
+            Ok(encode(&reply.map(|reply| reply.at_time(recover::wall_clock()))))
+        }
         _ => Err((StatusCode::NOT_FOUND, "no such route".into())),
     }
 }

@@ -47,37 +47,36 @@ impl Inquiry {
 
     async fn look(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
         let asked = endpoints.iter().map(|url| take_step(&dialer, url, &RecoverStep::Ask, ANSWER_TIME));
-        let (mut present, mut statements, mut silences) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut present, mut replies, mut silences) = (Vec::new(), Vec::new(), Vec::new());
         for (url, answer) in endpoints.iter().zip(join_all(asked).await) {
             match answer {
-                Ok(statement) => {
+                Ok(reply) => {
                     present.push(url.clone());
-                    statements.push(statement);
+                    replies.push(reply);
                 }
                 // It is there, so what it holds must not be given up.
                 Err(error) if error.is::<Forbidden>() => return Err(error),
                 Err(error) => silences.push(error),
             }
         }
-        if let ([], [first, ..]) = (&statements[..], &silences[..]) {
+        if let ([], [first, ..]) = (&replies[..], &silences[..]) {
             bail!("no member answers: {first:#}");
         }
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let plan = Plan::new(&statements, now.as_nanos() as u64)?;
-        Ok(Inquiry { dialer, present, silences, names: statements.swap_remove(0).members, plan })
+        let plan = Plan::new(&replies, wall_clock())?;
+        Ok(Inquiry { dialer, present, silences, names: replies.swap_remove(0).members, plan })
     }
 
     /// Halts the cluster, and revises the plan. Returns false if some state was only in memory and was not
     /// written out in time, so that the plan does without it.
     pub async fn fence(&mut self, timeout: Duration) -> Result<bool> {
-        let mut statements = self.tell_all(&self.plan.fence(), timeout).await?;
+        let mut replies = self.tell_all(&self.plan.fence(), timeout).await?;
         let mut retry = Retry::within(timeout);
         loop {
-            self.plan = self.plan.revise(&statements, true)?;
+            self.plan = self.plan.revise(&replies, true)?;
             let Some(step) = self.plan.next_step() else { return Ok(true) };
             if !retry.again().await {
                 let end = self.plan.recovery.forced_recovery.chain.end();
-                self.plan = self.plan.revise(&statements, false)?;
+                self.plan = self.plan.revise(&replies, false)?;
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(
                     is_ready,
@@ -85,7 +84,7 @@ impl Inquiry {
                 );
                 return Ok(self.plan.recovery.forced_recovery.chain.end() == end);
             }
-            statements = self.tell_all(&step, timeout).await?;
+            replies = self.tell_all(&step, timeout).await?;
         }
     }
 
@@ -102,6 +101,11 @@ impl Inquiry {
         let told = self.present.iter().map(|url| take_step(&self.dialer, url, step, timeout));
         join_all(told).await.into_iter().collect()
     }
+}
+
+/// In microseconds since 1970.
+pub(super) fn wall_clock() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 async fn take_step(

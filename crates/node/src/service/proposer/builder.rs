@@ -132,8 +132,11 @@ impl BatchBuilder {
     fn add_housekeeping(&mut self, cx: &Context) {
         let era = cx.replica.era();
         if era.is_news_to(&self.speculative) {
-            let effects =
-                self.speculative.begin_era(era.leader_id.term.0, era.first_revision, self.exec_context());
+            let effects = self.speculative.begin_era(
+                era.leader_id.term.0,
+                era.revision_after(&self.speculative),
+                self.exec_context(),
+            );
             self.push(effects);
             return;
         }

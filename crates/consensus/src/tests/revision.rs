@@ -1,0 +1,68 @@
+//! R10: the revision never falls, whatever the disks have forgotten or the clock says.
+
+use super::ruling::report;
+use super::survey::whole;
+use super::{chain, e};
+use crate::survey::Answer;
+use crate::{EntryId, ForcedRecovery, Index, PLAUSIBLE_CLOCK, PerMember, next_era, plan_recovery};
+
+const NOW: u64 = 1_800_000_000_000_000;
+const SECOND: u64 = 1_000_000;
+const MARGIN: u64 = 1_000_000_000;
+
+/// Recovers from one member, which holds four entries, knows that `commit` was committed, and remembers `earlier`.
+fn recover(commit: EntryId, earlier: Option<&ForcedRecovery>, clock: u64) -> ForcedRecovery {
+    let mut member = report(Answer { commit, ..whole(4) }, chain(4)).unwrap();
+    member.term = member.term.max(commit.leader_id.term);
+    member.forced_recovery = earlier.cloned();
+    let mut reports = PerMember::default();
+    reports.0[0] = Some(member);
+    plan_recovery(&reports, &[], next_era(&reports, clock)).forced_recovery
+}
+
+/// The entry that is written so many entries into an era.
+fn after(recovery: &ForcedRecovery, entries: u64) -> EntryId {
+    let end = recovery.chain.end();
+    EntryId { leader_id: recovery.era, index: Index(end.index.0 + entries), end: end.end + entries, ..end }
+}
+
+#[test]
+fn a_recovery_that_has_forgotten_the_last_is_above_it() {
+    let first = recover(e(4), None, NOW);
+    assert!(recover(e(4), None, NOW + SECOND).first_revision > first.first_revision + 100_000);
+}
+
+#[test]
+fn recoveries_in_quick_succession_do_not_run_ahead_of_the_clock() {
+    let mut last = recover(e(4), None, NOW);
+    for seconds in 1..10 {
+        let next = recover(after(&last, 100_000), Some(&last), NOW + seconds * SECOND);
+        assert!(next.first_revision > last.first_revision + 100_001);
+        last = next;
+    }
+    assert!(recover(e(4), None, NOW + 10 * SECOND).first_revision > last.first_revision + 100_001);
+}
+
+#[test]
+fn with_a_wrong_clock_the_disks_and_a_margin_decide() {
+    let first = recover(e(4), None, NOW);
+    let (never_set, behind, stopped, far_ahead) = (2 * MARGIN, NOW - 3600 * SECOND, NOW, 1 << 53);
+    for clock in [0, never_set, behind, stopped, far_ahead] {
+        let second = recover(after(&first, 500), Some(&first), clock);
+        assert_eq!(second.first_revision, NOW + 500 + MARGIN, "at {clock}");
+    }
+    assert_eq!(recover(e(4), None, never_set).first_revision, 4 + MARGIN);
+}
+
+#[test]
+fn a_cluster_that_was_restored_at_a_high_revision_stays_above_it_and_below_2_to_the_53() {
+    let restored = EntryId { index: Index(3 * NOW), ..e(5) };
+    let mut last = recover(restored, None, NOW);
+    assert!(last.first_revision >= 3 * NOW + MARGIN);
+    for _ in 0..100 {
+        let next = recover(restored, Some(&last), NOW);
+        assert!(next.first_revision >= last.first_revision + MARGIN);
+        last = next;
+    }
+    assert!(last.first_revision < 1 << 53 && PLAUSIBLE_CLOCK.end < 1 << 53);
+}

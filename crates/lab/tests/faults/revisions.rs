@@ -1,0 +1,75 @@
+//! The revision never falls, even after a second `caulk recover` whose disks have forgotten the first.
+
+use crate::rulings::{accept_loss, compaction_for_a_watch_from, lost, read, recover, wait_for_state};
+use crate::story::Story;
+use anyhow::{Context, Result, ensure};
+use caulk_node::State;
+
+/// Makes some writes, and returns the revision that a client has then seen.
+fn use_some_revisions(story: &Story, nodes: &[usize]) -> Result<i64> {
+    story.wait_until_serving(nodes)?;
+    (0..200).try_for_each(|_| story.clients.write(nodes[0]).map(drop))?;
+    story.landmark(nodes)?;
+    Ok(story[story.wait_for_leader()?].status()?.revision)
+}
+
+/// Recovers again. A client that has seen revision `seen` must see a higher one, and its watch must be cancelled.
+fn expect_a_recovery_above(story: Story, seen: i64) -> Result<()> {
+    wait_for_state(&story, &story.all(), State::Lost)?;
+    accept_loss(&story)?;
+    story.wait_until_serving(&story.all())?;
+    story.landmark(&story.all())?;
+    let revision = read(&story, 0, 0)?.header.context("no header")?.revision;
+    ensure!(revision > seen && revision < 1 << 53, "the revision went from {seen} to {revision}");
+    ensure!(compaction_for_a_watch_from(&story, seen + 1)? > seen + 1);
+    story.end()
+}
+
+#[test]
+fn two_miss_the_first_recovery_and_the_other_three_lose_their_disks() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let all @ [a, b, c, _, _] = story.cast()?;
+    let ruined = story.landmark(&all)?;
+    story.landmark(&all)?;
+    story.power_loss(&all)?;
+    story.flip(&all, &ruined)?;
+    story.start(&[a, b, c])?;
+    wait_for_state(&story, &[a, b, c], State::Waiting)?;
+    accept_loss(&story)?;
+    let seen = use_some_revisions(&story, &[a, b, c])?;
+
+    story.power_loss(&[a, b, c])?;
+    story.wipe(&[a, b, c])?;
+    story.start(&all)?;
+    expect_a_recovery_above(story, seen)
+}
+
+#[test]
+fn all_five_lose_their_metadata_and_an_early_entry_between_two_recoveries() -> Result<()> {
+    let (mut story, [early, ..]) = lost()?;
+    let all = story.all();
+    accept_loss(&story)?;
+    let seen = use_some_revisions(&story, &all)?;
+
+    story.power_loss(&all)?;
+    story.flip(&all, &early)?;
+    all.iter().try_for_each(|&node| story[node].ruin_metadata(&mut fastrand::Rng::with_seed(0)))?;
+    story.start(&all)?;
+    expect_a_recovery_above(story, seen)
+}
+
+/// The minimum is far ahead of the clock, so the second recovery has only the metadata to go by.
+#[test]
+fn an_operators_minimum_is_obeyed_and_remembered() -> Result<()> {
+    let (mut story, [early, ..]) = lost()?;
+    let (all, minimum) = (story.all(), 8_000_000_000_000_000_i64);
+    let (succeeded, printed) = recover(&story, &["--accept-loss", "--min-revision", &minimum.to_string()])?;
+    ensure!(succeeded && printed.contains("not taken from the clock"), "{printed}");
+    let seen = use_some_revisions(&story, &all)?;
+    ensure!(seen > minimum);
+
+    story.power_loss(&all)?;
+    story.flip(&all, &early)?;
+    story.start(&all)?;
+    expect_a_recovery_above(story, seen)
+}
