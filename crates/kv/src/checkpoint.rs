@@ -1,9 +1,9 @@
 //! The store as a sequence of chunks, byte for byte the same wherever the same entries were applied.
 //!
 //! ```text
-//! first chunk  1 revision compacted era clock leases keys epochs
+//! first chunk  1 revision compacted era clock leases keys trim_units
 //! then         2 (lease ttl deadline fresh?)*      in order of id
-//! then         3 (revision place body)*            in order of key
+//! then         3 (revision offset body)*            in order of key
 //! ```
 //!
 //! A chunk ends where the hash of an id or key says, so a stretch of keys that has not changed gives the same
@@ -83,6 +83,7 @@ pub struct Loader {
 }
 
 impl Loader {
+    /// Takes the next chunk.
     pub fn push(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         let (&kind, rest) = chunk.split_first().ok_or(Malformed)?;
         let (from, store) = (&mut Source(rest), &mut self.store);
@@ -112,6 +113,7 @@ impl Loader {
         if from.is_empty() { Ok(()) } else { Err(Malformed) }
     }
 
+    /// The store, unless chunks are missing.
     pub fn finish(self) -> Result<Store, Malformed> {
         let whole = self.expected == Some((self.store.lease_count(), self.store.key_count()));
         if whole { Ok(self.store) } else { Err(Malformed) }

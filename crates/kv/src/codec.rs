@@ -5,7 +5,7 @@
 #[error("the bytes are not in a format that this version of caulk writes")]
 pub struct Malformed;
 
-/// No count, revision, place or time comes near this, so sums of a few of them cannot overflow.
+/// No count, revision, offset or time comes near this, so sums of a few of them cannot overflow.
 const LARGEST: u64 = 1 << 60;
 
 pub(crate) trait Sink {

@@ -19,8 +19,8 @@ impl Command {
         Ok(())
     }
 
-    /// Whether [`Store::read`](crate::Store::read) can answer it. A time to live changes nothing either, but
-    /// only the copy that executes knows the time.
+    /// Whether [`Store::read`](crate::Store::read) can answer it. `TimeToLive` changes nothing either, but only
+    /// the leader knows the lease clock's present reading.
     pub fn is_read(&self) -> bool {
         match self {
             Command::Op(op) => !op.any(&|op| matches!(op, Op::Put(_) | Op::Delete(_))),
@@ -29,7 +29,7 @@ impl Command {
         }
     }
 
-    /// Whether it is to be refused while the disks are full.
+    /// Whether it can make the store larger, and so is refused while the disks are full.
     pub fn may_grow(&self) -> bool {
         match self {
             Command::Op(op) => op.any(&|op| matches!(op, Op::Put(_))),

@@ -1,12 +1,12 @@
 //! What one entry of the log does to the store, and its bytes.
 //!
 //! ```text
-//! payload  revision clock place deed change*
-//! deed     0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
-//!          | 5 checkpoint? anchor (epoch) | 6 bytes (a record of the log service) | 7 era
-//! change   body prior
+//! payload  revision clock offset action change*
+//! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
+//!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
+//! change   body prev
 //! body     key 0 (a deletion) | key version created lease value
-//! prior    0 (none) | 1 place | 2 revision place body | 3 (forgotten)
+//! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten)
 //! ```
 
 use crate::api::{LeaseId, Revision};
@@ -15,12 +15,14 @@ use crate::leases::MAX_TTL_SECONDS;
 use crate::record::{LogOffset, Record};
 use bytes::Bytes;
 
+/// What one entry does to the store. These, and not requests, are what the log holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Effects {
     /// The store's revision afterwards. Every entry says it, so that the log can be searched by revision.
     pub(crate) revision: Revision,
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
+    /// Where the entry lies. A later change to one of its keys refers to it by this.
     pub(crate) offset: LogOffset,
     pub(crate) action: Action,
     pub(crate) changes: Vec<(Record, PrevVersion)>,
@@ -29,44 +31,60 @@ pub struct Effects {
 /// What an entry does apart from changing keys.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
+    /// Nothing but move the lease clock on.
     None,
+    /// Creates a lease.
     Grant {
+        /// Its id.
         lease: LeaseId,
+        /// Its time to live.
         ttl_seconds: i64,
     },
+    /// Restarts a lease's countdown.
     Renew(LeaseId),
+    /// Ends a lease. The entry's changes delete its keys.
     Revoke(LeaseId),
+    /// Gives up the history before this revision.
     Compact(Revision),
+    /// Begins a [`TrimUnit`](crate::TrimUnit).
     TrimUnit {
+        /// Whether this is a checkpoint point: every member writes a checkpoint of the state after this entry.
         checkpoint: bool,
+        /// See [`TrimUnit::anchor`](crate::TrimUnit::anchor).
         anchor: Bytes,
     },
+    /// Carries a record of the log service, which the store ignores.
     LogRecord(Bytes),
-    /// An operator gave up whatever once followed the entry before. The revision jumps, and history ends.
+    /// Begins an era: a forced recovery gave up whatever once followed the entry before. The revision jumps,
+    /// and all earlier history counts as compacted.
     Era(u32),
 }
 
-/// How the log tells what a change replaced.
+/// Where to find the version that a change replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PrevVersion {
     /// The key did not exist.
     None,
-    /// The entry at this place put it, and is kept for as long as this change counts as history.
+    /// In the entry at this offset, which is kept for as long as this change can be read as history.
     At(LogOffset),
+    /// Here, as a copy, because the entry that put it may be trimmed too soon.
     Inline(Record),
-    /// There was too much to carry along. History before this change has ended.
+    /// Nowhere, because the copies would have made the entry too large. History before this change has ended.
     Forgotten,
 }
 
 impl Effects {
+    /// The store's revision after this entry.
     pub fn revision(&self) -> Revision {
         self.revision
     }
 
+    /// What the entry does apart from changing keys.
     pub fn action(&self) -> &Action {
         &self.action
     }
 
+    /// Each put or deletion, in the order in which it was made.
     pub fn changes(&self) -> &[(Record, PrevVersion)] {
         &self.changes
     }
@@ -76,11 +94,13 @@ impl Effects {
         if let Action::LogRecord(record) = &self.action { Some(record) } else { None }
     }
 
-    /// Whether this entry marks where a checkpoint is to be cut.
+    /// Whether this entry is a checkpoint point. All members checkpoint at the same entries, so that their
+    /// checkpoints are identical and each can repair another's.
     pub fn calls_for_checkpoint(&self) -> bool {
         matches!(self.action, Action::TrimUnit { checkpoint: true, .. })
     }
 
+    /// Appends the entry's payload to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.signed(self.revision.0);
         out.number(self.clock);
@@ -92,6 +112,7 @@ impl Effects {
         }
     }
 
+    /// Reads an entry's payload.
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
         let (revision, clock, offset) = (Revision(from.natural()?), from.number()?, from.number()?);

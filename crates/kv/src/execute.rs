@@ -1,4 +1,4 @@
-//! Runs a command for the first and only time, and notes its effects for every other copy of the store.
+//! Executes a command on the leader, and records its effects for every other copy of the store.
 //!
 //! Whatever could refuse a command is checked before its first change, so there is nothing to roll back.
 
@@ -21,13 +21,15 @@ const MAX_INLINE_BYTES: u64 = 64 << 20;
 pub struct ExecContext {
     /// Where the entry would be written.
     pub offset: LogOffset,
+    /// The leader's present reading of the lease clock.
     pub lease_clock: Duration,
     /// Makes the ids of leases differ between leaders and clusters.
     pub salt: u64,
 }
 
 impl Store {
-    /// A command that changed nothing has no effects, and needs no entry.
+    /// Runs a command. One that changed nothing has no effects, and needs no entry. `views` are the old
+    /// revisions that it reads; if one is missing, the error says which.
     pub fn execute(
         &mut self,
         command: &Command,
@@ -59,9 +61,12 @@ impl Store {
         self.note(Action::LogRecord(record), context)
     }
 
-    /// An entry that begins an epoch. It calls for a checkpoint once the log since the last is as large as the
-    /// state, so that checkpoints at most double what is written. One that would add over a quarter waits for a
-    /// second epoch, but no longer: a restart replays all that it waits for.
+    /// An entry that begins a trim unit.
+    ///
+    /// Checkpoints should at most double what is written, so it calls for one only once the log since the last
+    /// is as large as the state. After just one unit it asks for more, four times the state, since waiting for
+    /// a second unit costs little. It waits no longer than that, because a restart replays all the log since
+    /// the checkpoint.
     pub fn begin_trim_unit(&mut self, anchor: Bytes, context: ExecContext) -> Effects {
         let states_of_log = if self.trim_units.checkpointed == self.trim_units.start() { 4 } else { 1 };
         let checkpoint =
@@ -69,7 +74,8 @@ impl Store {
         self.note(Action::TrimUnit { checkpoint, anchor }, context)
     }
 
-    /// The entry that begins an era, at revision `first`. Watchers and caches notice the jump.
+    /// The entry that begins an era, at revision `first`. Clients may have seen revisions that the forced recovery
+    /// gave up, so the revision jumps past them, and watchers and caches notice that they must start again.
     pub fn begin_era(&mut self, era: u32, first: Revision, context: ExecContext) -> Effects {
         assert!(first > self.revision, "an era begins above the state that it goes on from");
         self.revision = first;

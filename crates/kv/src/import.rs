@@ -1,4 +1,4 @@
-//! A store that comes from somewhere else: another cluster's backup, or etcd.
+//! Builds a store from data that comes from somewhere else: another cluster's backup, or etcd.
 
 use crate::api::{KeyValue, LeaseId, Revision};
 use crate::codec::Malformed;
@@ -7,19 +7,20 @@ use crate::record::{Header, Record};
 use crate::store::Store;
 
 impl Store {
-    /// Cuts the store loose from the log that made it, so that a new cluster can begin with it at `revision`,
-    /// or where it stands if that is higher. Nothing before that can be read or watched.
+    /// Makes the store independent of the log that made it, so that a new cluster can begin with it. Its
+    /// revision is raised to `revision`, and nothing before that can be read or watched.
     pub fn detach_from_log(&mut self, revision: Revision) {
         self.revision = self.revision.max(revision);
         self.era = 0;
         self.end_history();
     }
 
-    /// The lease has its whole time to live before it.
+    /// Adds a lease, with its whole time to live before it.
     pub fn import_lease(&mut self, lease: LeaseId, ttl_seconds: i64) {
         self.leases.grant(lease, ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS), self.clock);
     }
 
+    /// Whether the lease exists.
     pub fn has_lease(&self, lease: LeaseId) -> bool {
         self.leases.get(lease).is_some()
     }

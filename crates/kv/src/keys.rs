@@ -7,6 +7,7 @@ use bytes::Bytes;
 use std::ops::Range;
 
 impl Keys {
+    /// Every key.
     pub fn all() -> Keys {
         Keys { key: Bytes::new(), end: Bytes::from_static(&[0]) }
     }
@@ -27,7 +28,8 @@ impl Keys {
         }
     }
 
-    /// May say no for a range that happens to hold one key or none.
+    /// Whether all of `other` lies within these keys. May say no for a range that happens to hold one key or
+    /// none.
     pub fn covers(&self, other: &Keys) -> bool {
         if other.is_single() {
             return self.contains(&other.key);
@@ -36,7 +38,8 @@ impl Keys {
         self.key <= other.key && reaches
     }
 
-    /// A copy that shares no buffer with the request that brought it, to be kept for long.
+    /// A copy to keep for long. The original shares, and would keep alive, the buffer of the request that
+    /// brought it.
     pub(crate) fn detached(&self) -> Keys {
         Keys { key: Bytes::copy_from_slice(&self.key), end: Bytes::copy_from_slice(&self.end) }
     }

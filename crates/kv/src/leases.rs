@@ -1,7 +1,8 @@
-//! Leases, and the keys that hang on them.
+//! Leases, and the keys that are attached to them.
 //!
-//! Deadlines are readings of the *lease clock*: milliseconds that are part of the replicated state and pass
-//! only while the cluster has a working leader. An outage therefore uses up none of a lease.
+//! A client cannot renew a lease during an outage, so an outage must not use the lease up. Deadlines are
+//! therefore readings of the *lease clock*: milliseconds that are part of the replicated state, and pass only
+//! while the cluster has a working leader.
 
 use crate::api::LeaseId;
 use crate::tree::{Item, Tree};
@@ -53,8 +54,9 @@ impl Leases {
         self.restart(id, clock, true);
     }
 
-    /// A holder may need a while to find the new leader, so its lease starts afresh; but only once for each
-    /// renewal, or a string of elections would keep a dead holder's lease alive.
+    /// A lease's holder may need a while to find the new leader, so its countdown restarts, as in etcd. Unlike
+    /// in etcd that happens only once for each renewal, or a string of elections would keep a dead holder's
+    /// lease alive.
     pub fn change_leader(&mut self, clock: u64) {
         let fresh: Vec<LeaseId> =
             self.by_id.iter().filter(|lease| lease.fresh).map(|lease| lease.id).collect();

@@ -1,11 +1,17 @@
-//! Revisions, transactions, leases and watches, with etcd's meanings.
+//! The replicated state machine: revisions, transactions, leases and watches, with etcd's meanings.
 //!
-//! One copy of the [`Store`] *executes* a [`Command`], which gives a response and the command's [`Effects`].
-//! Every other copy only *applies* those effects, read back from a log. The store holds the newest version
-//! of each key and nothing else: effects say what they replaced, so history is a read of the log, from which
-//! a [`Rewind`] makes a [`HistoricalView`] and [`Watchers`] catch up.
+//! etcd logs requests, and every member executes each one. Here only the leader *executes* a [`Command`], which
+//! gives a response and the command's [`Effects`]: the keys that it changed, with their new values. The log
+//! holds those effects, and every other copy of the [`Store`] only *applies* them. Members therefore cannot
+//! diverge by executing a request differently.
 //!
-//! This crate knows of the log only that an entry has a [`LogOffset`] in it.
+//! etcd also keeps old versions in its database. Here the store holds only the newest version of each key.
+//! Effects say which version they replaced, so the log itself is the history: a [`Rewind`] undoes changes to
+//! make a [`HistoricalView`] of an old revision, and [`Watchers`] that are behind catch up by reading it.
+//!
+//! This crate does no I/O. All that it knows of the log is that an entry has a [`LogOffset`].
+
+#![warn(missing_docs)]
 
 mod api;
 mod checkpoint;

@@ -11,8 +11,9 @@ use xxhash_rust::xxh3::Xxh3Default;
 /// Why a command did not run. It has changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NotRun {
+    /// The client gets this error.
     Refused(Error),
-    /// Try again, with a [`HistoricalView`] that covers this.
+    /// The command reads these keys at an old revision. Try again with a [`HistoricalView`] that covers them.
     Needs(Keys, Revision),
 }
 
@@ -22,7 +23,7 @@ impl From<Error> for NotRun {
     }
 }
 
-/// An operation with all its compares settled, which happens before any part of it runs.
+/// An operation with all its compares evaluated, which happens before any part of it runs.
 pub(crate) enum Plan<'a> {
     Range(&'a Range),
     Put(&'a Put),

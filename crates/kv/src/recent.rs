@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 /// How many changes are looked at from the end, before a search bisects them all.
 const NEWEST: usize = 64;
 
+/// The last few changes that were applied to a store.
 pub struct Recent {
     /// Every change above `floor`, in order.
     changes: VecDeque<Change>,
@@ -22,12 +23,14 @@ impl Recent {
         Recent { changes: VecDeque::new(), floor: revision, bytes: 0 }
     }
 
+    /// Adds the next change.
     pub fn push(&mut self, change: Change) {
         self.bytes += change.bytes();
         self.changes.push_back(change);
     }
 
-    /// Forgets the oldest revisions. Apart from `push`, so that watchers can be shown each change first.
+    /// Forgets the oldest revisions until `bytes` are left. This is not part of `push`, so that watchers can be
+    /// shown each change before it goes.
     pub fn shrink_to(&mut self, bytes: u64) {
         while let Some(change) =
             self.changes.pop_front_if(|change| self.bytes > bytes || change.record.revision() == self.floor)
@@ -55,7 +58,8 @@ impl Recent {
         self.holds_from(first).then(|| self.changes.range(start..))
     }
 
-    /// `store` must be the state after the last change pushed.
+    /// The keys at `revision`, if every change since then is here. `store` must be the state after the last
+    /// change pushed.
     pub fn rewind(&self, store: &Store, keys: &Keys, revision: Revision) -> Option<HistoricalView> {
         let mut rewind = Rewind::new(store, keys, revision);
         for change in self.from(Revision(revision.0 + 1))? {

@@ -1,10 +1,11 @@
-//! One version of one key.
+//! One version of one key, as the store holds it.
 //!
-//! A record is copied out of the request or entry that brought it, so the store never keeps a network buffer or a
-//! batch alive, and is then shared by snapshots, responses and events.
+//! A record is copied out of the request or entry that brought it, so that the store never keeps a network
+//! buffer or a batch alive. It is then shared by snapshots, responses and events.
 //!
-//! Most records are a single allocation. But values tend to be at or just under a round size, where the header and
-//! the key would push the record into a block that is a quarter larger. Such a value has a block of its own.
+//! Most records are a single allocation. But values tend to be at or just under a round size, and the header
+//! and the key would push such a record into the allocator's next size class, which is a quarter larger. Such a
+//! value gets an allocation of its own.
 
 use crate::api::{Event, KeyValue, LeaseId, Revision};
 use crate::codec::{Malformed, Sink, Source};
@@ -15,7 +16,7 @@ use std::sync::Arc;
 /// Where in the log an entry was written.
 pub type LogOffset = u64;
 
-/// A `Header`, the key's length, the key, the value.
+/// One version of one key, or its deletion. In memory it is a header, the key's length, the key and the value.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record(Body);
 
@@ -112,6 +113,7 @@ impl Record {
         }
     }
 
+    /// The key.
     pub fn key(&self) -> &[u8] {
         &self.front()[KEY_AT..self.value_at()]
     }
@@ -123,14 +125,17 @@ impl Record {
         }
     }
 
+    /// The revision that wrote it.
     pub fn revision(&self) -> Revision {
         self.header().modified
     }
 
+    /// Where the entry that wrote it lies.
     pub fn offset(&self) -> LogOffset {
         self.header().offset
     }
 
+    /// Whether it says that the key was deleted.
     pub fn is_deletion(&self) -> bool {
         self.header().version == 0
     }
@@ -140,7 +145,7 @@ impl Record {
         (self.value_at() + self.value().len()) as u64
     }
 
-    /// Shares the record's memory.
+    /// The record as clients see it. This shares its memory.
     pub fn to_key_value(&self) -> KeyValue {
         let Body::Whole(whole) = &self.0 else {
             return KeyValue { value: Bytes::from_owner(ValueOf(self.clone())), ..self.to_key_only() };
@@ -159,7 +164,7 @@ impl Record {
         KeyValue { key, value, create_revision: created, mod_revision: modified, version, lease }
     }
 
-    /// All but the revision and the place, which an entry states once for all its records.
+    /// All but the revision and the offset, which an entry states once for all its records.
     pub(crate) fn encode_body(&self, out: &mut Vec<u8>) {
         let header = self.header();
         out.bytes(self.key());
@@ -217,18 +222,21 @@ impl Item for Record {
 /// A put or a deletion, and the version that it replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
+    /// The new version, or the deletion.
     pub record: Record,
+    /// The version before it, if the key existed.
     pub previous: Option<Record>,
 }
 
 impl Change {
+    /// What both take up in memory.
     pub fn bytes(&self) -> u64 {
         self.record.bytes() + self.previous.as_ref().map_or(0, Record::bytes)
     }
 
-    /// As in etcd, what a change at or below `compacted` replaced is no longer to be seen.
-    /// And where one transaction changed a key twice, both events show what was there before it: `all` has
-    /// this change's revision, whole.
+    /// Follows etcd in two details. A change at or below `compacted` does not show what it replaced. And if one
+    /// transaction changed a key twice, both events show the version from before the transaction; to find that,
+    /// `all` must include every change of this revision.
     pub(crate) fn to_event<'a>(
         &'a self,
         compacted: Revision,

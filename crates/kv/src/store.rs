@@ -9,7 +9,8 @@ use crate::tree::Tree;
 use crate::trim_units::{TrimUnit, TrimUnits};
 use std::time::Duration;
 
-/// A clone is a snapshot, and costs O(1).
+/// The keys, the leases and the revision. Its trees are copy-on-write, so a clone is a snapshot that costs
+/// O(1).
 #[derive(Clone)]
 pub struct Store {
     pub(crate) keys: Tree<Record>,
@@ -20,10 +21,11 @@ pub struct Store {
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
     pub(crate) revision: Revision,
-    /// What clients have compacted: -1 at first, as in etcd. The log's own limit is `trim_units.floor`.
+    /// The revision of the clients' last compaction: -1 at first, as in etcd. Trimming the log also ends
+    /// history; that limit is `trim_units.floor`.
     pub(crate) compacted: Revision,
     pub(crate) trim_units: TrimUnits,
-    /// The last that was begun, or zero.
+    /// The last era that was begun, or zero.
     pub(crate) era: u32,
 }
 
@@ -47,18 +49,22 @@ impl Store {
     /// How many commands or entries to [`Store::prefetch`] at a time.
     pub const LOOK_AHEAD: usize = 32;
 
+    /// The revision of the last change.
     pub fn revision(&self) -> Revision {
         self.revision
     }
 
+    /// The last era that was begun, or zero. Each forced recovery (`caulk recover`) begins one.
     pub fn era(&self) -> u32 {
         self.era
     }
 
+    /// How many keys exist.
     pub fn key_count(&self) -> u64 {
         self.keys.len() as u64
     }
 
+    /// How many leases exist.
     pub fn lease_count(&self) -> u64 {
         self.leases.by_id.len() as u64
     }
@@ -68,11 +74,12 @@ impl Store {
         self.record_bytes + 32 * self.lease_count()
     }
 
-    /// The most that the entry for deleting every key would need to name them.
+    /// The most bytes that an entry which deletes every key would need in order to name them.
     pub fn deletion_bytes(&self) -> u64 {
         self.key_bytes + 16 * self.key_count()
     }
 
+    /// The lease clock as of the last entry. It counts only the time in which the cluster had a working leader.
     pub fn lease_clock(&self) -> Duration {
         Duration::from_millis(self.clock)
     }
@@ -82,11 +89,12 @@ impl Store {
         self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
     }
 
+    /// Where in the log the current trim unit began.
     pub fn trim_unit_start(&self) -> LogOffset {
         self.trim_units.start()
     }
 
-    /// The epochs to whose start the log may be trimmed, oldest first.
+    /// The trim units to whose start the log may be trimmed, oldest first.
     pub fn trim_points(&self) -> &[TrimUnit] {
         self.trim_units.trim_points()
     }
@@ -106,15 +114,15 @@ impl Store {
         }
     }
 
-    /// Makes the work that is about to be done on these keys quicker, and changes nothing.
+    /// Loads the paths to these keys into the processor's cache, so that the work which follows is quicker.
     pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
         for record in self.keys.warm(keys.take(2 * Store::LOOK_AHEAD)) {
             std::hint::black_box((record.header().created, record.key().last().copied()));
         }
     }
 
-    /// Does what the copy that executed the command did. Effects that do not follow on from this state
-    /// change nothing.
+    /// Repeats what the leader did when it executed a command, and shows `observe` each change. Effects whose
+    /// revision does not follow on from this state are an error, and change nothing.
     pub fn apply(&mut self, effects: &Effects, mut observe: impl FnMut(Change)) -> Result<(), Malformed> {
         let follows = match effects.action {
             Action::Era(_) => effects.revision > self.revision && effects.changes.is_empty(),
@@ -131,17 +139,17 @@ impl Store {
         Ok(())
     }
 
-    /// To be called at the first entry of each new leader.
+    /// Restarts the countdown of leases, as etcd does. Call it at the first entry of each new leader.
     pub fn apply_leader_change(&mut self) {
         self.leases.change_leader(self.clock);
     }
 
-    /// The log before `to` is no longer kept.
+    /// Notes that the log before `to` is no longer kept, and with it the history that it held.
     pub fn apply_trim(&mut self, to: LogOffset) {
         self.trim_units.trim(to, self.revision);
     }
 
-    /// Compacts all, and forgets the log: no later entry will point at one before.
+    /// Compacts every old revision, so that no later entry refers to an earlier one.
     pub(crate) fn end_history(&mut self) {
         self.compacted = self.revision;
         self.trim_units = TrimUnits::after(self.revision);
@@ -163,7 +171,7 @@ impl Store {
         previous
     }
 
-    /// All of an entry's effects but its changes to keys.
+    /// Applies all of an entry's effects but its changes to keys.
     pub(crate) fn conclude(&mut self, effects: &Effects) {
         self.revision = effects.revision;
         self.clock = effects.clock;

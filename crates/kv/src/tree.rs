@@ -48,7 +48,7 @@ enum Node<T: Item> {
 #[derive(Clone)]
 struct Branch<T: Item> {
     children: Vec<Child<T>>,
-    /// The fences of all children but the first begin with the same bytes, this many.
+    /// The separators of all children but the first begin with the same bytes, this many.
     shared: usize,
 }
 
@@ -56,7 +56,7 @@ struct Branch<T: Item> {
 struct Child<T: Item> {
     /// No key under this child is lower, unless it is the first of its whole level.
     separator: T::Separator,
-    /// The fence's [`head`] after the shared bytes.
+    /// The separator's [`head`] after the shared bytes.
     head: u64,
     len: usize,
     node: Arc<Node<T>>,

@@ -1,9 +1,10 @@
-//! How much history the log holds.
+//! How much history the log holds, and where the log may be trimmed.
 //!
-//! To undo a change one needs the version that it replaced. Copying that into every entry would double the
-//! log; only pointing at it would fail once the older entry is trimmed. So the log is divided into epochs,
-//! and a change points at what it replaced if that lies in its own epoch or the [`REACH`] before, and carries
-//! a copy otherwise. After a trim, history begins `REACH` epochs into what is left.
+//! To undo a change one needs the version that it replaced. Copying that version into every entry would double
+//! the log. Only pointing at it would fail once the older entry is trimmed. So the log is divided into *trim
+//! units*. A change points at the version that it replaced if that lies in its own unit or the [`REACH`]
+//! before, and carries a copy otherwise. After a trim, history begins `REACH` units into what is left, since
+//! the changes in the first units may point at entries that are gone.
 
 use crate::api::Revision;
 use crate::codec::{Malformed, Sink, Source};
@@ -11,15 +12,17 @@ use crate::record::LogOffset;
 use bytes::Bytes;
 use std::sync::Arc;
 
-/// How many epochs back a change may point.
+/// How many units back a change may point.
 const REACH: usize = 2;
 
+/// A stretch of the log that is trimmed as a whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrimUnit {
+    /// Where it begins.
     pub start: LogOffset,
-    /// The log's own name for that place. Opaque to the store.
+    /// The encoded id of the entry before it, which the log needs in order to trim here. Opaque to the store.
     pub anchor: Bytes,
-    /// The store's revision as the epoch began.
+    /// The store's revision as the unit began.
     pub(crate) revision: Revision,
 }
 
@@ -29,7 +32,7 @@ pub(crate) struct TrimUnits {
     list: Arc<Vec<TrimUnit>>,
     /// Every change above this revision can be read from the log and undone.
     pub floor: Revision,
-    /// The start of the last epoch that called for a checkpoint.
+    /// The start of the last unit that called for a checkpoint.
     pub checkpointed: LogOffset,
 }
 
@@ -48,7 +51,7 @@ impl TrimUnits {
         self.list.iter().nth_back(REACH).map_or(self.floor, |unit| unit.revision.max(self.floor))
     }
 
-    /// The epochs to whose start the log can be trimmed and still leave some history.
+    /// The units to whose start the log can be trimmed and still leave some history.
     pub fn trim_points(&self) -> &[TrimUnit] {
         &self.list[..self.list.len().saturating_sub(REACH)]
     }

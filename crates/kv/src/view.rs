@@ -6,7 +6,7 @@ use crate::store::Store;
 use crate::tree::Tree;
 use std::sync::Arc;
 
-/// A fact that never goes out of date. A clone costs O(1).
+/// A range of keys as it was at one revision. It never goes out of date, and a clone costs O(1).
 #[derive(Clone)]
 pub struct HistoricalView {
     revision: Revision,
@@ -16,6 +16,7 @@ pub struct HistoricalView {
 }
 
 impl HistoricalView {
+    /// Whether a read of `keys` at `revision` can be answered from this view.
     pub fn covers(&self, keys: &Keys, revision: Revision) -> bool {
         self.revision == revision && self.keys.covers(keys)
     }
@@ -29,6 +30,7 @@ pub struct Rewind {
 }
 
 impl Rewind {
+    /// Starts from `store`, to find `keys` as they were at `revision`.
     pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
         Rewind {
             view: HistoricalView { revision, keys: keys.detached(), tree: store.keys.clone() },
@@ -36,11 +38,13 @@ impl Rewind {
         }
     }
 
+    /// Whether a change to `key` matters: the key is in the range, and no earlier change to it has been undone.
     pub fn wants(&self, key: &[u8]) -> bool {
         self.view.keys.contains(key) && self.undone.get(key).is_none()
     }
 
-    /// For a key that it `wants`; or again for the same key, if `previous` was not at hand the first time.
+    /// Sets a key that it `wants` back to `previous`. May be called again for the same key, if `previous` was
+    /// not at hand the first time.
     pub fn undo(&mut self, key: &[u8], previous: Option<Record>) {
         self.undone.insert(key.into());
         match previous {
@@ -54,6 +58,7 @@ impl Rewind {
         self.view.keys.is_single() && self.undone.len() == 1
     }
 
+    /// The view, once every change has been shown.
     pub fn finish(self) -> HistoricalView {
         self.view
     }

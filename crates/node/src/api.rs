@@ -8,7 +8,7 @@ use caulk_kv as kv;
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
 
-/// Chosen by the driver, and never used twice in one process.
+/// Pairs a request with its reply. Chosen by the driver, and never used twice in one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -16,29 +16,38 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u64);
 
-/// Each gets exactly one [`Output::Reply`], on any node: one that cannot answer asks the leader.
+/// What a client can ask. Any node takes any request, and gives it exactly one [`Output::Reply`]: a node that
+/// cannot answer by itself forwards the request to the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// `serializable` lets a command that only reads see this node's state, however old.
+    /// A command for the key-value store.
     Kv {
+        /// The command.
         command: kv::Command,
+        /// Lets a command that only reads see this node's state, however old.
         serializable: bool,
     },
-    /// Appends an opaque record, unless `after` is contradicted.
+    /// Appends an opaque record to the log.
     Append {
+        /// The record.
         record: Bytes,
+        /// Append only if the history does not contradict this receipt.
         after: Option<Receipt>,
     },
-    /// Committed records from `from` on (from the oldest that is retained, if it is zero). With `wait`, an
-    /// empty answer is put off for a few seconds, in case a record arrives.
+    /// Reads committed records.
     ReadLog {
+        /// The first entry to read. Zero means the oldest that is retained.
         from: Index,
+        /// The most records to return. Zero means no limit but that on bytes.
         limit: usize,
+        /// Put off an empty answer for a few seconds, in case a record arrives.
         wait: bool,
     },
+    /// Asks whether the history still holds the entry that a receipt names.
     Check(Receipt),
     /// The whole state, as of a linearizable read.
     Snapshot,
+    /// Asks the leader to transfer leadership to this member.
     MoveLeader(Member),
 }
 
@@ -57,18 +66,27 @@ impl Request {
     }
 }
 
+/// The answer to a [`Request`] that succeeded.
 #[derive(Debug)]
 pub enum Reply {
+    /// To [`Request::Kv`].
     Kv(kv::Response),
+    /// To [`Request::Append`].
     Appended(Receipt),
-    /// `next` is where to go on reading. Without `more`, that is the end of what was committed.
+    /// To [`Request::ReadLog`].
     Records {
+        /// The records, in order.
         records: Vec<(Receipt, Bytes)>,
+        /// Where to go on reading.
         next: Index,
+        /// If false, `next` is the end of what was committed.
         more: bool,
     },
+    /// To [`Request::Check`].
     Checked(Verdict),
+    /// To [`Request::Snapshot`].
     Snapshot(Snapshot),
+    /// To [`Request::MoveLeader`].
     LeaderMoved,
 }
 
@@ -77,7 +95,9 @@ pub type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// The state at one revision, in the chunks of a checkpoint.
 pub struct Snapshot {
+    /// The revision.
     pub revision: kv::Revision,
+    /// The chunks.
     pub chunks: Chunks,
 }
 
@@ -90,13 +110,18 @@ impl std::fmt::Debug for Snapshot {
 /// A client's proof that an entry was committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
+    /// The entry's index.
     pub index: Index,
+    /// Its hash, which covers every entry before it too.
     pub hash: Hash,
 }
 
+/// What the history says of a [`Receipt`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
+    /// The entry is there.
     InHistory,
+    /// That part of the log is gone, so nobody can tell.
     Trimmed,
     /// The history has another entry there, or ends before it.
     Contradicted,
@@ -106,24 +131,36 @@ pub enum Verdict {
 /// and after any other it has not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
+    /// The store refused the command.
     #[error(transparent)]
     Kv(#[from] kv::Error),
+    /// This node has known no leader for too long to wait for one.
     #[error("no leader")]
     NoLeader,
+    /// Only the leader takes this request.
     #[error("not leader")]
     NotLeader,
     #[error("leader changed")]
     LeaderChanged,
+    /// There was no answer within the request timeout.
     #[error("request timed out")]
     TimedOut,
+    /// Too many requests are waiting.
     #[error("too many requests")]
     Overloaded,
+    /// Too few disks have room.
     #[error("mvcc: database space exceeded")]
     NoSpace,
+    /// The cluster has reported that committed entries may be lost, and waits for an operator.
     #[error("corrupt cluster")]
     Lost,
+    /// The log records that were asked for are gone.
     #[error("records before {} have been trimmed", oldest.0)]
-    Trimmed { oldest: Index },
+    Trimmed {
+        /// The oldest entry that is retained.
+        oldest: Index,
+    },
+    /// The history contradicts the receipt that an append came with.
     #[error("the receipt is contradicted by the history")]
     Contradicted,
     #[error(
@@ -137,61 +174,91 @@ pub enum Error {
 pub enum Founding {
     /// Succeeds on a node that has never promised anything.
     Reserve(ClusterId),
-    /// Succeeds where the reservation still stands. `addresses` are the members' own, in their order.
-    Found { cluster: ClusterId, addresses: Vec<String> },
+    /// Succeeds where the reservation still stands.
+    Found {
+        /// The id that was reserved.
+        cluster: ClusterId,
+        /// The members' peer addresses, in the order of their names.
+        addresses: Vec<String>,
+    },
 }
 
+/// Why a node refused a phase of `caulk init`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum FoundingError {
+    /// It belongs to a cluster that has been used.
     #[error("this node already belongs to a cluster; nothing was changed")]
     AlreadyFounded,
     /// An earlier `init` was interrupted. Start again with this id.
     #[error("an earlier init got half way")]
     Interrupted(ClusterId),
+    /// The second phase came without the first.
     #[error("another init, or a restart, came in between; run init again")]
     NotReserved,
+    /// Its disk failed, with this error.
     #[error("the disk failed: {0}")]
     Disk(String),
 }
 
+/// What the node asks its driver to do.
 pub enum Output {
-    /// A message may be lost, late or repeated. `bulk` ones should not hold up the others.
+    /// Send a message to a peer. It may be lost, late or repeated.
     Send {
+        /// The peer.
         to: Member,
+        /// The message.
         message: Outgoing,
+        /// It is repair or catch-up traffic, which should not hold up other messages.
         bulk: bool,
     },
     /// From now on, `member` is reached at `address` and not where the configuration says.
     Moved {
+        /// The member.
         member: Member,
+        /// Its new peer address.
         address: String,
     },
+    /// Answer a client.
     Reply {
+        /// The request.
         id: RequestId,
+        /// Its answer.
         result: Result<Reply, Error>,
     },
-    /// Report `weight` to `Node::handle_watch_sent` once the message has left the process.
+    /// Send a message on a watch stream.
     Watch {
+        /// The stream.
         stream: StreamId,
+        /// The message.
         response: kv::WatchResponse,
+        /// Report this to `Node::handle_watch_sent` once the message has left the process.
         weight: u64,
     },
     /// This node cannot keep the stream going. The client should resume on another.
     WatchClosed {
+        /// The stream.
         stream: StreamId,
+        /// What its client is told.
         error: Error,
     },
+    /// Run this on another thread, and hand its result back.
     Job(Job),
-    /// For the operator: each decision once, with its evidence.
+    /// Log this for the operator. Each decision is reported once, with its evidence.
     Notice {
+        /// How much it matters.
         level: Level,
+        /// What to log.
         text: String,
     },
 }
 
+/// How much an [`Output::Notice`] matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Level {
+    /// Part of normal operation.
     Info,
+    /// Something went wrong, and the node is dealing with it.
     Warning,
+    /// An operator may have to act.
     Error,
 }

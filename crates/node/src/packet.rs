@@ -11,18 +11,17 @@ const VERSION: u64 = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Packet {
-    /// From a blank node: which cluster is this?
-    Hello {
-        address: String,
-    },
+    /// From a node with an empty disk: which cluster is this?
+    Hello { address: String },
+    /// The answer to `Hello`. `None` if this node's disk is empty too.
     Welcome(Option<ClusterId>),
-    Consensus {
-        cluster: u64,
-        message: Box<Message>,
-    },
+    /// For the peer's consensus. It is dropped unless `cluster` is the peer's own.
+    Consensus { cluster: u64, message: Box<Message> },
+    /// For the peer's service: forwarded requests, and responses to the peer's.
     ForwardBatch {
         cluster: u64,
-        /// An index or a revision means nothing in another era.
+        /// After a forced recovery the same index or revision may name something else, so other eras are
+        /// ignored.
         era: LeaderId,
         /// The rest of the message, which is not copied out of it.
         #[serde(skip)]
@@ -30,19 +29,20 @@ pub enum Packet {
     },
 }
 
-/// A message for a peer. Entries are copied into it only by `into_bytes`, which any thread may call.
+/// A message for a peer. Copying entries into it is costly, so that is left to `into_bytes`, which any thread
+/// may call.
 pub struct Outgoing(Form);
 
 enum Form {
     Encoded(Bytes),
     ForwardBatch(Bytes),
-    Laden(Packet),
+    WithEntries(Packet),
 }
 
 impl Outgoing {
     pub(crate) fn new(packet: Packet) -> Outgoing {
         Outgoing(match &packet {
-            Packet::Consensus { message, .. } if message.batch().is_some() => Form::Laden(packet),
+            Packet::Consensus { message, .. } if message.batch().is_some() => Form::WithEntries(packet),
             Packet::ForwardBatch { .. } => Form::ForwardBatch(packet.encode()),
             _ => Form::Encoded(packet.encode()),
         })
@@ -58,14 +58,15 @@ impl Outgoing {
     pub fn size(&self) -> usize {
         match &self.0 {
             Form::Encoded(bytes) | Form::ForwardBatch(bytes) => bytes.len(),
-            Form::Laden(packet) => packet.size(),
+            Form::WithEntries(packet) => packet.size(),
         }
     }
 
+    /// The bytes to send.
     pub fn into_bytes(self) -> Bytes {
         match self.0 {
             Form::Encoded(bytes) | Form::ForwardBatch(bytes) => bytes,
-            Form::Laden(packet) => packet.encode(),
+            Form::WithEntries(packet) => packet.encode(),
         }
     }
 }
@@ -86,19 +87,19 @@ pub fn describe_message(message: &[u8]) -> String {
     }
 }
 
-/// The bytes that end a message.
+/// The checksum that ends a message.
 pub fn message_checksum(body: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(body, VERSION).to_le_bytes()
 }
 
 impl Packet {
     fn size(&self) -> usize {
-        let cargo = match self {
+        let payload = match self {
             Packet::Consensus { message, .. } => message.batch().map_or(0, |batch| batch.bytes.len()),
             Packet::ForwardBatch { forwarded, .. } => forwarded.len(),
             Packet::Hello { .. } | Packet::Welcome(_) => 0,
         };
-        cargo + 320
+        payload + 320
     }
 
     /// TCP's own checksum is too weak for a vote or an acknowledgement to rest on.

@@ -1,4 +1,4 @@
-//! How watchers that are behind become live again. Those that can share one pass over history do.
+//! How unsynced watchers become synced again. Those that can share one pass over history do.
 
 use super::index::Index;
 use super::{State, Watchers};
@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 /// A request for history. Read on from `first` as far as is convenient, and give it back to
 /// [`Watchers::finish_catch_up`].
 pub struct CatchUp {
+    /// The first revision to read.
     pub first: Revision,
     members: Vec<u64>,
     index: Index,
@@ -19,26 +20,29 @@ pub struct CatchUp {
 }
 
 impl CatchUp {
+    /// Whether any of its watchers watches `key`.
     pub fn wants(&self, key: &[u8]) -> bool {
         self.index.watchers_of(key).next().is_some()
     }
 
-    /// If not, the cost of finding `Change::previous` can be spared.
+    /// Whether any of them wants the previous versions of `key`. If not, the cost of finding them can be
+    /// spared.
     pub fn wants_previous(&self, key: &[u8]) -> bool {
         self.with_previous.watchers_of(key).next().is_some()
     }
 }
 
 impl Watchers {
-    /// For the watchers that `advance` had to leave behind. They take turns at choosing where the read begins,
-    /// so that one from long ago does not hold up the rest.
+    /// What to read from the log for the watchers that `advance` could not serve from memory. They take turns
+    /// at choosing where the read begins, so that one from long ago does not hold up the rest.
     pub fn start_catch_up(&mut self) -> Option<CatchUp> {
         self.turn = *self.ready.range(self.turn + 1..).next().or(self.ready.first())?;
         let first = self.watchers[&self.turn].next;
         self.enlist(|next| next >= first)
     }
 
-    /// `changes` are all those that it wants, from its `first` revision to the one before `next`.
+    /// Delivers what was read. `changes` are all those that it wants, from its `first` revision to the one
+    /// before `next`.
     pub fn finish_catch_up<'a>(
         &mut self,
         catch_up: CatchUp,

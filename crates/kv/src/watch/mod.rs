@@ -1,8 +1,9 @@
 //! Watches: which stream is told of which change, in what order, and how fast.
 //!
-//! A watcher is *live* while it has been told everything, and is then shown each change as it is applied. When
-//! its stream has too much unsent, it falls *behind*, which costs one number: the next revision that it needs.
-//! It later catches up from the changes in memory, or from a [`CatchUp`] that the caller reads from the log.
+//! As in etcd, a watcher is *synced* while it has been sent everything, and is then shown each change as it is
+//! applied. A slow client must not make events pile up in memory. So when a stream has too much unsent, its
+//! watchers become *unsynced*, and remember only the next revision that they need. They later catch up from the
+//! changes in memory, or from a [`CatchUp`] that the caller reads from the log.
 
 mod catch_up;
 mod index;
@@ -23,18 +24,23 @@ const MAX_WATCHERS: usize = 1 << 20;
 /// What any message counts for against its stream's window, apart from its events.
 const MESSAGE_WEIGHT: u64 = 64;
 
-/// Report `weight` to [`Watchers::handle_sent`] once the message has left.
+/// A message for a watch stream.
 #[derive(Debug)]
 pub struct Delivery {
+    /// The stream.
     pub stream: u64,
+    /// The message.
     pub response: WatchResponse,
+    /// What it counts for against the stream's window. Report this to [`Watchers::handle_sent`] once it has
+    /// left.
     pub weight: u64,
 }
 
+/// Every watch on one node.
 pub struct Watchers {
     /// A stream with this much unsent is given no further revision.
     window: u64,
-    /// Live watchers have been shown every change up to here.
+    /// Synced watchers have been shown every change up to here.
     revision: Revision,
     compacted: Revision,
     streams: BTreeMap<u64, Stream>,
@@ -64,7 +70,7 @@ struct Watcher {
     stream: u64,
     watch: Watch,
     state: State,
-    /// It needs nothing older. Not kept up while it is live.
+    /// It needs nothing older. Not kept up to date while it is synced.
     next: Revision,
     /// Whole revisions that are about to become a message, and their weight.
     gathered: (Vec<Arc<Event>>, u64),
@@ -81,6 +87,7 @@ enum State {
 }
 
 impl Watchers {
+    /// A stream with `window` bytes unsent is given no further revision.
     pub fn new(window: u64) -> Watchers {
         Watchers {
             window,
@@ -97,19 +104,22 @@ impl Watchers {
         }
     }
 
+    /// How many watches exist.
     pub fn count(&self) -> usize {
         self.watchers.len()
     }
 
-    /// How far live watchers have got.
+    /// How far synced watchers have got.
     pub fn revision(&self) -> Revision {
         self.revision
     }
 
+    /// The streams that are open.
     pub fn streams(&self) -> impl Iterator<Item = u64> {
         self.streams.keys().copied()
     }
 
+    /// The next message to send.
     pub fn poll(&mut self) -> Option<Delivery> {
         self.out.pop_front()
     }
@@ -134,7 +144,7 @@ impl Watchers {
         self.answer_progress_requests();
     }
 
-    /// "Now" is the revision of the last `advance`; call that again afterwards.
+    /// Acts on a client's message. "Now" is the revision of the last `advance`; call that again afterwards.
     pub fn handle_request(&mut self, stream: u64, request: WatchRequest) {
         let known = self.streams.entry(stream).or_default();
         match request {
@@ -153,7 +163,7 @@ impl Watchers {
         }
     }
 
-    /// Call `advance` afterwards.
+    /// A message has left the process, which makes room in its stream's window. Call `advance` afterwards.
     pub fn handle_sent(&mut self, stream: u64, weight: u64) {
         if let Some(stream) = self.streams.get_mut(&stream) {
             stream.unsent = stream.unsent.saturating_sub(weight);
@@ -163,6 +173,7 @@ impl Watchers {
         }
     }
 
+    /// Ends a stream and all its watches.
     pub fn close(&mut self, stream: u64) {
         self.asking.remove(&stream);
         for number in
@@ -248,7 +259,8 @@ impl Watchers {
         }
     }
 
-    /// The store has jumped ahead: the changes from `first` on are to be had only from the log.
+    /// The store has jumped ahead, as after loading a checkpoint. The changes from `first` on are only in the
+    /// log.
     fn unsync_all(&mut self, first: Revision) {
         let live = self.watchers.iter().filter(|(_, watcher)| watcher.state == State::Synced);
         for number in live.map(|(&number, _)| number).collect::<Vec<_>>() {
@@ -256,7 +268,8 @@ impl Watchers {
         }
     }
 
-    /// Shows whole revisions to those of `index` that are in `state`. One whose stream fills falls behind.
+    /// Shows whole revisions to the watchers of `index` that are in `state`. One whose stream fills becomes
+    /// unsynced.
     fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change> + Clone, index: &Index, state: State) {
         let mut told = Vec::new();
         for change in changes.clone() {

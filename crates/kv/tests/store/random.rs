@@ -1,4 +1,4 @@
-//! Random commands give the model's answers, through epochs, trims and reloads.
+//! Random commands give the model's answers, through trim units, trims and reloads.
 
 use crate::cluster::{Cluster, load};
 use crate::commands::Random;
@@ -37,7 +37,7 @@ impl Run {
         self.random.revision = self.model.revision();
     }
 
-    /// History must reach back to the third epoch in the log.
+    /// History must reach back to the third trim unit in the log.
     fn is_beyond_history(&self, command: &Command) -> bool {
         fn oldest(op: &Op) -> Option<Revision> {
             match op {

@@ -1,15 +1,17 @@
-//! Keeps the state up with the committed log.
+//! Applies committed entries to the state.
 //!
 //! Entries that are still in memory are applied on the node's own thread. Loading a checkpoint and replaying
-//! the log from disk are jobs, one at a time and each of bounded size, so that the next can take the priority
-//! that the node has by then.
+//! the log from disk are jobs. They run one at a time and each is of bounded size, so that the next can take
+//! the priority that the node has by then.
 //!
-//! A replay is much quicker than a checkpoint, whose snapshot would keep alive all that it replaces. So in a long replay
-//! of a large state, a follower waits for the checkpoint. The leader leaves it out, since the whole cluster would wait.
-//! A follower waits for the first only: if marks come faster than it writes checkpoints, it would never catch up.
+//! A checkpoint is written from a snapshot, which keeps alive every version that later entries replace. A
+//! replay is much quicker than that writing, so a long replay of a large state could double the memory in use.
+//! A follower therefore pauses its replay until the checkpoint is written, but only for the first: if
+//! checkpoint points came faster than it writes checkpoints, it would never catch up. A leader skips the
+//! checkpoint, since the whole cluster would wait for it.
 //!
-//! No write waits for applying, since its answer comes from the leader's tip. So a few entries can be put off for a
-//! few steps, to be applied while the node would otherwise wait for its peers.
+//! No write waits to be applied, since its reply comes from the leader's speculative store. So applying a few
+//! entries can be deferred for a few steps, until the node would otherwise be waiting for its peers.
 
 use super::Finished;
 use super::outbox::Outbox;
@@ -48,7 +50,7 @@ pub(super) struct Applier {
     offer_at: Time,
     complained: bool,
     steps_deferred: u32,
-    /// How many marks have been passed since the state was last `loaded`.
+    /// How many checkpoint points have been passed since the state was last `loaded`.
     checkpoint_points_passed: u32,
 }
 
@@ -109,7 +111,7 @@ impl Applier {
         self.recent.shrink_to(IO_UNITS_OF_RECENT_CHANGES * config.io_unit_bytes);
     }
 
-    /// Returns true if `step` may be left out this time. Another is then due at once.
+    /// Returns true if `step` may be skipped this time. Another step is then due at once.
     pub fn defer(&mut self, replica: &Replica) -> bool {
         let behind = self.state.as_ref().map_or(0, |state| replica.commit().end.saturating_sub(state.at.end));
         let can_wait = self.loaded
@@ -232,7 +234,8 @@ impl Applier {
         self.working = true;
     }
 
-    /// A state that the log no longer leads on from makes way first: there may not be memory for two.
+    /// If the log no longer leads on from the present state, that is dropped first: there may not be memory for
+    /// two.
     fn begin_loading(
         &mut self,
         reader: &Reader,
@@ -324,7 +327,8 @@ impl Loading {
                     return Progress { state: Some(Box::new(State::new(store, at))), ..Progress::default() };
                 }
             };
-            // A slice at a time: between small turns, less urgent work would take most of the budget.
+            // Claim a whole io unit at a time. Between small claims, less urgent work would take most of the
+            // budget.
             let units_paid = bytes.div_ceil(io_unit);
             bytes += chunk.len() as u64;
             if bytes > units_paid * io_unit {

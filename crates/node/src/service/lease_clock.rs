@@ -1,8 +1,9 @@
 //! The leader's reading of the lease clock.
 //!
-//! Every entry carries a reading, and a new leader resumes from the last one committed, so the clock never runs
-//! faster than real time and stands still while there is no leader. It also stands still soon after entries stop
-//! committing: a leader that has lost its quorum, or was paused, cannot have heard any renewals.
+//! A lease must not expire while its holder has no way to renew it. So every entry carries a reading of the
+//! clock, and a new leader resumes from the last one that was committed: the clock never runs faster than real
+//! time, and stands still while there is no leader. A leader that has lost its quorum, or was paused, cannot
+//! have taken renewals either, so the clock also stops soon after entries stop committing.
 
 use crate::config::Config;
 use caulk_consensus::Time;
@@ -15,7 +16,7 @@ const LONGEST_TICK: Duration = Duration::from_secs(30);
 pub(super) struct LeaseClock {
     pub reading: Duration,
     read_at: Time,
-    /// The reading when this reign began.
+    /// The reading when this leadership began.
     began: Duration,
     /// It stops here, until more is committed.
     limit: Duration,
@@ -41,7 +42,8 @@ impl LeaseClock {
         self.read_at = now;
     }
 
-    /// A lease whose time is up. A little grace covers the renewal's answer having taken time to arrive.
+    /// A lease whose time is up. A little grace allows for the time that the last renewal's reply took to
+    /// arrive.
     pub fn expired(&self, speculative: &Store) -> Option<LeaseId> {
         speculative
             .next_expiry()
@@ -66,8 +68,10 @@ impl LeaseClock {
         self.slack / 2
     }
 
-    /// When the reading should be logged even if nothing else is. Ticks grow rare while this leader lasts and no
-    /// lease is near its end, so an idle cluster stays idle, and an election loses at most a fifth of a reign.
+    /// When the reading should be logged even if nothing else is. Time that was not logged is lost at an
+    /// election, which makes leases last longer. Ticks grow rare while this leader lasts and no lease is near
+    /// its end, so an idle cluster stays idle, and an election loses at most a fifth of the time since the one
+    /// before.
     fn tick_after(&self, store: &Store) -> Duration {
         let logged = store.lease_clock();
         let left =

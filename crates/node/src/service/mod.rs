@@ -1,10 +1,14 @@
-//! The upper half of a node: requests become entries, and entries become state.
+//! The upper half of a node: requests become entries, and entries become state. It knows nothing of votes or
+//! repair.
 //!
-//! Any node takes any request, and keeps it in [`calls`] until it is answered. A write goes by [`forwarder`] to the
-//! [`leader`], whose [`proposer`] executes it ahead of the log, proposes its effects, and sends back the response
-//! once they are committed. Every node's [`applier`] applies committed effects to its [`state`]. A read asks
-//! the leader only how far the log is committed, and runs here; a node that cannot run it forwards that too.
-//! [`watches`] follow the state, and whatever is older than memory holds is read from [`history`].
+//! Any node takes any request, and keeps it in [`calls`] until it is answered.
+//!
+//! - A write goes through the [`forwarder`] to the [`leader`]. Its [`proposer`] executes the write at once,
+//!   proposes the effects as an entry, and sends back the response when that is committed.
+//! - Every node's [`applier`] applies committed effects to its [`state`].
+//! - A linearizable read asks the leader for a read index, as in Raft, and then runs on this node's state. A
+//!   node that cannot run the read forwards that too.
+//! - [`watches`] follow the state. Whatever is older than memory holds is read from the log, by [`history`].
 
 mod applier;
 mod calls;
@@ -40,7 +44,7 @@ use watches::{CaughtUp, Watches};
 
 pub struct Service {
     config: Config,
-    /// The replica's, as last seen.
+    /// The log's era, as last seen. A forced recovery changes it.
     era: Option<Era>,
     applier: Applier,
     calls: Calls,
@@ -171,7 +175,8 @@ impl Service {
         self.out.has_replied = false;
     }
 
-    /// Whether writes wait for this step to end: for an answer, an acknowledgement or a batch to go out.
+    /// Whether a reply, an acknowledgement or a batch goes out when this step ends. If so, applying entries now
+    /// would delay a write.
     fn has_urgent_work(&mut self, replica: &mut Replica) -> bool {
         let (handlers, cx) = self.enter(replica);
         cx.replica.has_output() || cx.out.has_replied || handlers.leader.has_urgent_work(&cx)
@@ -218,7 +223,7 @@ impl Service {
         )
     }
 
-    /// Once an operator has replaced the history, nothing that came from the old one may be used.
+    /// Once a forced recovery has replaced the history, nothing that came from the old one may be used.
     fn follow_era(&mut self, replica: &mut Replica) {
         let era = replica.era();
         if self.era.replace(era).is_none_or(|old| old == era) {
@@ -236,8 +241,8 @@ impl Service {
 }
 
 impl<'a> Context<'a> {
-    /// The state, if clients may see it. After a ruling they may not until it has applied the era's first
-    /// entry, for until then its revision is lower than some have seen.
+    /// The state, if clients may see it. After a forced recovery its revision is lower than some clients have
+    /// seen, so it is hidden until the new era's first entry has raised that.
     fn visible_state(&self) -> Option<&'a State> {
         self.applier.state().filter(|state| !self.replica.era().is_news_to(&state.store))
     }

@@ -9,9 +9,11 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub(super) struct Outbox {
     outputs: VecDeque<Output>,
-    /// Jobs started before this last changed worked on a history that has since been replaced.
+    /// Counts forced recoveries. A job of an earlier generation worked on a history that has since been
+    /// replaced, so its result is dropped.
     generation: u32,
-    /// The highest revision that a client has had from this node. It is never shown an older one.
+    /// The highest revision that a client has had from this node. Time must not go backwards on one connection,
+    /// so the node never shows an older one, even to a serializable read.
     pub shown: Revision,
     pub requests_failed: u64,
     /// A reply has been made since the last step.
@@ -47,7 +49,8 @@ impl Outbox {
         self.push(Output::Job(Job::new(name, priority, move |pace| (generation, work(pace)))));
     }
 
-    /// Freeing a snapshot can mean freeing every key, which is too slow for the node's own thread.
+    /// Drops a value on another thread. Freeing a snapshot can mean freeing every key, which is too slow for
+    /// this one.
     pub fn discard(&mut self, garbage: impl Send + 'static) {
         self.push(Output::Job(Job::new("discard", Priority::Client, move |_| drop(garbage))));
     }

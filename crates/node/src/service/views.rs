@@ -1,5 +1,5 @@
-//! Finds keys as they were at an old revision, and keeps the last few answers: the pages of one list all ask
-//! for the same revision, and only the first should pay for it.
+//! Finds keys as they were at an old revision, and caches the last few of these views. The pages of one list
+//! all ask for the same revision, and only the first should pay for it.
 
 use super::history::History;
 use super::outbox::Outbox;
@@ -12,7 +12,8 @@ use caulk_kv::{HistoricalView, Keys, Revision, Rewind};
 use caulk_storage::ReadError;
 use std::time::Duration;
 
-/// Each keeps alive the versions that have been replaced since it was made: at worst, a whole state.
+/// A view keeps alive the versions that have been replaced since it was made, at worst a whole state. So few
+/// are kept.
 const KEPT: usize = 4;
 const KEPT_UNUSED: Duration = Duration::from_secs(3);
 
@@ -20,7 +21,7 @@ const KEPT_UNUSED: Duration = Duration::from_secs(3);
 pub(super) struct ViewCache {
     /// With when each was last used, in that order.
     kept: Vec<(HistoricalView, Time)>,
-    /// One at a time: whoever else waits may well want the same.
+    /// A job is making a view. Only one runs at a time, since whoever else waits may well want the same view.
     reading: bool,
     /// After a failure, the log is left to be repaired until this.
     retry_at: Time,

@@ -1,4 +1,5 @@
-//! Joins the store's watchers to this node: when requests may be acted on, catching up from the log, and giving up.
+//! Connects the store's watchers to this node: when a watch request may be acted on, how watchers catch up from
+//! the log, and when a stream is closed so that its client tries another node.
 
 use super::history::{History, Versions};
 use super::{Context, Finished};
@@ -11,15 +12,15 @@ use caulk_storage::ReadError;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// How much a stream may have unsent before its watchers are left behind.
+/// How much a stream may have unsent before its watchers become unsynced.
 const IO_UNITS_PER_STREAM: u64 = 4;
 const MAX_DEFERRED: usize = 1 << 16;
 const KEEP_VERSIONS: Duration = Duration::from_secs(3);
 
 pub(super) struct Watches {
     watchers: Watchers,
-    /// Each waits for the state to reach the revision that this node had shown when it came, so that "now" is
-    /// never earlier than what its client has seen.
+    /// Each request waits for the state to reach the revision that this node had shown when it came. Otherwise
+    /// a watch "from now on" could begin before something that its client has already seen.
     deferred: VecDeque<(StreamId, WatchRequest, Revision)>,
     reading: bool,
     /// What the last catch-up left for the next, and until when it is kept.

@@ -1,14 +1,16 @@
 //! A write on its way to be executed.
 //!
-//! One that another node sent stays encoded until its turn has come. Decoded, a transaction is eight allocations, and
-//! under load they would leave the cache while it waits, and be freed by another thread than the one that made them.
+//! One that another node forwarded stays encoded until the leader is about to execute it. Decoded, a
+//! transaction is eight allocations. Under load they would leave the processor's cache while it waits, and be
+//! freed by another thread than the one that made them, and both are slow.
 
 use crate::api::Request;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Serde deals only with what the leader needs in order to queue it. The request travels behind the letter.
+/// Only what the leader needs in order to queue the write is serialized. The request itself follows the message
+/// in the batch: see `pack`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct WriteRequest {
     weight: u32,
@@ -21,7 +23,7 @@ pub(super) struct WriteRequest {
 #[derive(Debug, Default)]
 enum Form {
     Decoded(Arc<Request>),
-    /// A slice of the parcel.
+    /// A slice of the batch that brought it.
     Encoded(Bytes),
     #[default]
     Malformed,
@@ -49,7 +51,7 @@ impl WriteRequest {
         if let Form::Decoded(request) = &self.form { Some(request) } else { None }
     }
 
-    /// Adds the request to a parcel, after its length.
+    /// Adds the request to a forward batch, after its length.
     pub fn pack(&self, batch: &mut Vec<u8>) {
         let Form::Decoded(request) = &self.form else {
             unreachable!("a node sends only its own clients' writes")

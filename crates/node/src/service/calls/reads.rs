@@ -1,7 +1,9 @@
 //! Reads that run on this node.
 //!
-//! A read is linearizable if the state has reached the commit that the leader named, in answer to a question
-//! asked after the read arrived. One question is out at a time, and serves every read that came before it.
+//! A linearizable read must see every write that was acknowledged before it arrived. So the node asks the
+//! leader for a *read index* (its commit index, once a quorum has confirmed that it still leads), and waits for
+//! its own state to reach that. Only a request that was sent after the read arrived will do. One request is out
+//! at a time, and serves every read that came before it was sent.
 
 use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::History;
@@ -16,17 +18,19 @@ use caulk_kv::{Command, Keys, NotRun, Response, Revision};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
-/// A read that visits more keys than this is a job.
+/// A read that visits more keys than this would hold up the node's thread, so it runs as a job.
 const MAX_INLINE_COST: usize = 256;
 const MAX_JOBS: usize = 8;
 
-/// The lists may name calls that have since moved on: a call's own stage is what counts.
+/// The lists may name calls that have since moved on, so a call's own stage is what counts.
 #[derive(Default)]
 pub(super) struct Reads {
-    /// With the number of the first question that will do for each.
+    /// Calls that wait for a read index, each after the sequence number of the first request that will do for
+    /// it.
     asking: VecDeque<(u64, u64)>,
+    /// The sequence number of the last request for a read index,
     last_seq: u64,
-    /// When the last question was asked, while it is unanswered.
+    /// and when that was sent, while it is unanswered.
     asked_at: Option<Time>,
     applying: Vec<u64>,
     blocked: Vec<u64>,
@@ -36,7 +40,7 @@ pub(super) struct Reads {
     last_record: Index,
     /// The state was too slow in reaching this entry. Until it has, reads go straight to the leader.
     lagging: Index,
-    /// A new question, or a look at `applying`, is wanted without delay.
+    /// A new request for a read index, or a look at `applying`, is wanted without delay.
     due: bool,
     jobs: usize,
 }
@@ -62,12 +66,12 @@ impl Reads {
         self.due || self.woken
     }
 
-    /// The question that is out may never be answered.
+    /// The request that is out may never be answered, so the next need not wait for it.
     pub fn ask_afresh(&mut self) {
         self.asked_at = None;
     }
 
-    /// Questions keep their numbers, lest an old answer be taken for a new one.
+    /// Sequence numbers go on, so that an old response cannot be taken for a new one.
     pub fn reset(&mut self) {
         *self = Reads { last_seq: self.last_seq, ..Reads::default() };
     }
@@ -253,7 +257,8 @@ impl Calls {
         self.reads.blocked.push(number);
     }
 
-    /// The leader is asked at once. If that is this node, it tries again after a pause, in which it may step down.
+    /// This node cannot read what the call needs, so it forwards the call to the leader. If it is the leader
+    /// itself, it tries again after a pause, in which it may repair the damage or step down.
     fn fail_here(&mut self, number: u64, cx: &Context) {
         let call = self.calls.get_mut(&number).expect("it is being served");
         if std::mem::replace(&mut call.failed_here, true) {

@@ -1,7 +1,8 @@
 //! Changes to keys, read from the log together with the versions that they replaced.
 //!
-//! Most entries only point at the version that they replaced. Following each pointer with a read of its own
-//! is slower than the log grows, so pointers are gathered first, and where they lie thick the log is swept.
+//! Most entries only point at the version that they replaced. Following each pointer with a read of its own is
+//! slower than the log grows. So the pointers are gathered first, and where they lie close together the log
+//! between them is read in one sweep.
 
 use super::{History, effects};
 use caulk_consensus::Offset;
@@ -26,7 +27,7 @@ impl Versions {
     }
 }
 
-/// Versions still to be read: for each key, its place and whatever its reader needs to know.
+/// Versions still to be read: for each key, its offset and whatever its reader needs to know.
 type Missing<T> = BTreeMap<Box<[u8]>, (LogOffset, T)>;
 
 impl History {
@@ -140,7 +141,8 @@ impl History {
         Err(ReadError::Absent)
     }
 
-    /// An entry that did not fit into its segment lies after the seal that took its place.
+    /// An entry that did not fit into its segment begins the next one, and a seal lies at the offset that it
+    /// names.
     fn entry_written_at(&self, offset: LogOffset) -> Result<Entry, ReadError> {
         let entry = self.reader.entry_at(offset)?;
         if matches!(entry.content, Content::Seal) {

@@ -1,7 +1,8 @@
-//! One batch, from the queue to the log.
+//! Takes one batch from the queue to the log.
 //!
-//! Executing commands is a third of what a saturated leader does. So a large batch is made *aside*, by a job, while
-//! the node's thread writes, sends and applies the one before. A small one is not worth the two wake-ups.
+//! Executing commands is a third of what a saturated leader does. So a large batch is built in the background,
+//! by a job, while the node's thread writes, sends and applies the one before. A small one is not worth the two
+//! thread wake-ups.
 
 use super::super::forwarder::{ForwardResponse, WireReply};
 use super::super::views::{self, Found};
@@ -16,7 +17,7 @@ use caulk_storage::entries;
 use std::mem::take;
 
 impl Proposer {
-    /// Returns false if the replica would not start one.
+    /// Returns false if the log takes no batch just now.
     pub(super) fn make_batch(&mut self, cx: &mut Context) -> bool {
         let Some(draft) = cx.replica.draft() else { return false };
         let (speculative, clock) = self
@@ -46,15 +47,16 @@ impl Proposer {
         true
     }
 
-    /// Takes back a batch that was made aside, and begins the next if that is due.
+    /// Takes back a batch that was built in the background, and begins the next if that is due.
     pub fn finish_batch(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
-        let (_, weight) = self.queue.in_background.take().expect("each reign has one batch aside at a time");
-        // Meanwhile the replica may have added an entry of its own, or begun to hand over.
+        let (_, weight) =
+            self.queue.in_background.take().expect("a leadership has one batch in the background at a time");
+        // Meanwhile the log may have got an entry of its own, or a transfer of leadership may have begun.
         if cx.replica.end() != builder.after || cx.replica.draft().is_none() {
             self.queue.bytes -= weight;
             return builder.abandon(cx);
         }
-        // Old revisions can be looked for only from here.
+        // A job cannot look for old revisions, so the commands that need one run here.
         let mut unreached = std::mem::replace(&mut builder.ready, take(&mut builder.parked).into());
         builder.fill(|_, _| false, |keys, revision| find_view(keys, revision, cx));
         builder.ready.append(&mut unreached);
@@ -87,7 +89,8 @@ impl Proposer {
             self.effects.extend(effects);
             batch = Some(proposed);
         } else {
-            // The tip now holds what the log never will. A new one is made once all before is committed.
+            // The speculative store now holds changes that the log never will. A new one is cloned once all
+            // before them is committed.
             self.timer.rest_until(cx.now + cx.config.heartbeat_interval);
             let deposed = cx.replica.leader().is_none();
             for (id, ..) in results {

@@ -1,6 +1,8 @@
-//! A batch in the making: the log's housekeeping, the clients' commands, then the leases that have run out.
+//! Builds one batch of entries: first the log's housekeeping, then the clients' commands, then the leases that
+//! have expired.
 //!
-//! It owns the tip meanwhile, and needs nothing else of the node to execute commands. So that can be a job.
+//! The builder owns the speculative store meanwhile, and needs nothing else of the node to execute commands.
+//! That lets a large batch be built on another thread.
 
 use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
@@ -12,29 +14,30 @@ use caulk_kv::{Command, Effects, ExecContext, HistoricalView, Keys, NotRun, Revi
 use caulk_storage::Draft;
 use std::collections::VecDeque;
 
-/// Into how many epochs `retain_bytes` is divided. The log is trimmed an epoch at a time.
+/// Into how many trim units `retain_bytes` is divided.
 const TRIM_UNITS_RETAINED: u64 = 16;
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
 /// Bounds what a mass expiry adds to any one batch. A single lease's keys always go together.
 const MAX_EXPIRED_KEYS: usize = 64;
 
-/// A draft, and the tip that is kept in step with it.
+/// A draft of log entries, and the speculative store that is kept in step with it.
 pub(in crate::service) struct BatchBuilder {
     /// The end of the log, and the time, when it was begun.
     pub(super) after: EntryId,
     pub(super) began: Time,
     pub(super) draft: Draft,
     pub(super) speculative: Store,
-    /// The work that was not reached, and that which lacks an old revision.
+    /// The writes that were not reached, and those that wait for an old revision to be read.
     pub(super) ready: VecDeque<QueuedWrite>,
     pub(super) parked: Vec<QueuedWrite>,
     pub(super) effects: Vec<(Index, Effects)>,
-    /// Each with the entry that it wrote.
+    /// Each with the entry that it wrote, if any.
     pub(super) results: Vec<(CallId, Result<WireReply, Error>, Option<Index>)>,
-    /// Of the work that has a result.
+    /// Of the writes that have a result.
     pub(super) weight: usize,
-    /// As it read when the work was taken, so that no lease ends for a renewal that has come since.
+    /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
+    /// has arrived since.
     clock: LeaseClock,
     full_bytes: usize,
     payload: Vec<u8>,
@@ -88,7 +91,7 @@ impl BatchBuilder {
         }
     }
 
-    /// After the commands, so that renewals which were held up in the queue still count.
+    /// Call it after the commands, so that renewals which were held up in the queue still count.
     pub(super) fn expire_leases(&mut self) {
         let mut expired = 0;
         while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < MAX_EXPIRED_KEYS) {
@@ -103,7 +106,8 @@ impl BatchBuilder {
         }
     }
 
-    /// None of it has reached the log or been told to anyone, so all of it can be asked again.
+    /// Nothing of this batch has reached the log or been told to anyone, so every write in it may be sent
+    /// again.
     pub fn abandon(self, cx: &mut Context) {
         let waiting = self.ready.iter().chain(&self.parked).map(|work| work.id);
         for id in self.results.iter().map(|(id, ..)| *id).chain(waiting) {
@@ -128,7 +132,8 @@ impl BatchBuilder {
         index
     }
 
-    /// An epoch begins only with a batch, where the identity of the entry before is known. That is its anchor.
+    /// A trim unit's anchor is the id of the entry before it, which is known only between batches. So one can
+    /// begin only here.
     fn add_housekeeping(&mut self, cx: &Context) {
         let era = cx.replica.era();
         if era.is_news_to(&self.speculative) {
@@ -141,7 +146,7 @@ impl BatchBuilder {
             return;
         }
         let (end, trim) = (cx.replica.end(), trim_point(&self.speculative, cx));
-        // A batch that only trims begins no epoch, or with small epochs each would call for another.
+        // A batch that trims begins no unit. With small units, each trim would otherwise call for another.
         if trim.is_none()
             && end.end - self.speculative.trim_unit_start() >= cx.config.retain_bytes / TRIM_UNITS_RETAINED
         {
@@ -186,7 +191,7 @@ impl BatchBuilder {
     }
 }
 
-/// The newest start of an epoch that leaves `retain_bytes` of log, and that a quorum's checkpoints allow.
+/// The newest start of a trim unit that leaves `retain_bytes` of log, and that a quorum's checkpoints allow.
 pub(super) fn trim_point(speculative: &Store, cx: &Context) -> Option<EntryId> {
     let wanted = cx.replica.end().end.checked_sub(cx.config.retain_bytes)?;
     // The first is where the log already begins, or too near to that to be worth an entry.

@@ -1,7 +1,8 @@
-//! Whether commits are slow because the followers are far away, or because disks or processors are busy.
+//! Tells whether commits are slow because the followers are far away, or because disks or processors are busy.
 //!
-//! The two call for opposite things: a network carries several batches at once, while a disk or a processor only gets
-//! slower. A queue is empty now and then, and a distance never shrinks. So the *quickest* of many commits tells them apart.
+//! The two call for opposite things. A long network path can carry several batches at once, while more batches
+//! only make a busy disk or processor slower. A busy one is idle now and then, but a distance never shrinks. So
+//! the *quickest* of many commits tells them apart.
 
 use caulk_consensus::{Index, Time};
 use std::time::Duration;

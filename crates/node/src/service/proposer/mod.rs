@@ -1,7 +1,10 @@
-//! One reign of this node: the queue of writes, the pace of batches, and the answers that wait for commits.
+//! The write path of one leadership: the queue of writes, the pace of batches, and the replies that wait for
+//! commits.
 //!
-//! Commands are executed against the *tip*, a second store that runs ahead of the committed state by whatever
-//! has been proposed. Nothing that came from the tip is told to anyone until the entries behind it are committed.
+//! Entries hold effects, so a command must be executed before it is proposed, and must see the commands before
+//! it, committed or not. It is therefore executed against the *speculative store*: a second store that runs
+//! ahead of the committed state by whatever has been proposed. Those entries may never commit, so nothing that
+//! came from the speculative store is told to anyone until they have.
 
 mod batch;
 mod builder;
@@ -27,22 +30,23 @@ const IO_UNITS_PER_BATCH: u64 = 2;
 
 pub(super) struct Proposer {
     pub leader_id: LeaderId,
-    /// Missing until the committed state has reached `proposed`, from which it is cloned, and while it is aside.
+    /// Cloned from the committed state once that has reached `proposed`. Missing until then, and while a job
+    /// has it.
     speculative: Option<Store>,
     clock: Option<LeaseClock>,
-    /// The last entry that the tip takes account of.
+    /// The last entry that the speculative store includes.
     proposed: Index,
     queue: Queue,
     /// In the order of execution.
     pending: VecDeque<PendingReply>,
-    /// What the entries proposed and not yet applied do.
+    /// The effects of entries that are proposed and not yet applied, so that the applier need not decode them.
     effects: VecDeque<(Index, Effects)>,
-    /// Questions about the commit, with the confirmation that each waits for once that has been requested.
+    /// Each with the confirmation of leadership that it waits for, once that has been requested.
     read_index_requests: VecDeque<(CallId, Option<u64>)>,
     timer: BatchTimer,
     distance: FollowerDistance,
-    /// The last batch was for one request, and none came while it was under way. That is a client that waits
-    /// for each answer, and holding its next request back would gain nothing.
+    /// The last batch was for one request, and none came while it was under way. That suggests one client that
+    /// waits for each reply, and holding its next request back to fill a batch would gain nothing.
     lone_client: bool,
     wake: Time,
 }
@@ -54,7 +58,7 @@ struct Queue {
     parked: Vec<QueuedWrite>,
     /// When they are next tried, if no job finishes before.
     retry_at: Time,
-    /// How many commands a job has, and their weight, which is still part of `bytes`.
+    /// How many commands a job is executing, and their weight, which is still part of `bytes`.
     in_background: Option<(usize, usize)>,
     bytes: usize,
 }
@@ -76,20 +80,22 @@ struct QueuedWrite {
     arrived: Time,
 }
 
-/// An answer that may not be given yet.
+/// A reply that may not be sent yet, because it rests on entries that are not committed.
 pub(super) struct PendingReply {
     pub id: CallId,
     pub result: Result<WireReply, Error>,
-    /// It may be given once this entry, which was proposed after the request came, is committed.
+    /// It may be sent once this entry is committed. The entry was proposed after the request came, so its
+    /// commit also shows that this node still led then.
     pub index: Index,
     /// Whether that entry is the request's own.
     wrote: bool,
-    /// If no such entry has been proposed, the commit of the one before and this confirmation will do.
+    /// For a batch that wrote nothing. The commit of the entry before `index`, with this confirmation of
+    /// leadership, shows the same.
     confirmation: Option<u64>,
 }
 
 impl Proposer {
-    /// As the reign is first noticed.
+    /// Call it as soon as the leadership is noticed.
     pub fn new(leader_id: LeaderId, cx: &Context) -> Proposer {
         Proposer {
             leader_id,
@@ -145,14 +151,15 @@ impl Proposer {
         self.wake
     }
 
-    /// Whether this step will give answers, or make a batch.
+    /// Whether this step will send replies, or make a batch.
     pub fn has_urgent_work(&self, cx: &Context) -> bool {
         let commit = cx.replica.commit().index;
         self.pending.front().is_some_and(|pending| pending.index <= commit) || cx.now >= self.batch_due(cx)
     }
 
     pub fn step(&mut self, cx: &mut Context) {
-        // Answers leave when the step ends, so a small batch waits for the next step. It takes in more that way, too.
+        // Replies leave only when the step ends, so a small batch waits for the next step. It takes in more
+        // that way, too.
         let gives_way = self.release(cx) && self.queue.log_bytes() < SMALL_BYTES;
         self.distance.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time());
         self.follow_state(cx);
@@ -167,7 +174,7 @@ impl Proposer {
         let starts = !gives_way && cx.now >= self.batch_due(cx);
         let held_back = !starts && !self.queue.ready.is_empty();
         if starts && !self.make_batch(cx) {
-            // The replica takes no draft just now. What ends that will also cause a step.
+            // The log takes no batch just now. Whatever ends that will also cause a step.
             self.wake = cx.now + cx.config.heartbeat_interval;
         } else {
             self.wake = self.batch_due(cx);
@@ -175,7 +182,8 @@ impl Proposer {
         if !self.queue.parked.is_empty() {
             self.wake = self.wake.min(self.queue.retry_at);
         }
-        // A batch that is about to go out carries the confirmation for nothing.
+        // A batch's acknowledgements confirm the leadership anyway, so reads wait for one that is about to go
+        // out.
         if !(held_back && self.wake <= cx.now + self.timer.longest_wait()) {
             let unasked = self.read_index_requests.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());

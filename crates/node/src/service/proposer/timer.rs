@@ -1,11 +1,13 @@
-//! When a busy leader starts its next batch, and where that ends.
+//! When a busy leader starts its next batch, and where that batch ends.
 //!
-//! A batch is padded to whole blocks, and one cut off by the clock alone wastes half a block on every disk. So it
-//! starts at the moment when a request arrives that no longer fits into its last block, and leaves that request for
-//! the next. Batches then come at uneven times, but on average no more often than the interval.
+//! A batch is padded to whole disk blocks, so one that a timer alone cuts off wastes half a block on every
+//! disk, on average. A batch therefore starts when a request arrives that no longer fits into its last block,
+//! and leaves that request for the next. Batches then come at uneven times, but on average no more often than
+//! the batch interval.
 //!
-//! A lightly loaded leader has the opposite trouble: a sync for every write. Thousands of those keep a shared disk's
-//! queue full, and everyone's syncs slow. So while its own syncs wait in a queue, it leaves gaps between small batches.
+//! A lightly loaded leader has the opposite trouble: a sync for every write. Thousands of those keep a shared
+//! disk's queue full, which slows the syncs of every node on it. So while its own syncs have to queue, it
+//! leaves gaps between small batches.
 
 use caulk_consensus::Time;
 use caulk_storage::HEADER_BYTES;
@@ -13,11 +15,13 @@ use std::time::Duration;
 
 /// About what an entry takes beyond its keys and values. A wrong guess costs only padding.
 const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
-/// A queue of less than this waits for the commit of the last batch, for at most so many intervals if followers are near.
+/// A queue of less than this waits for the last batch to commit,
 pub(super) const SMALL_BYTES: usize = 64 << 10;
+/// but for at most this many batch intervals.
 const PATIENCE: u32 = 8;
 /// A batch of this many requests is worth its sync on any disk.
 const WORTH_A_SYNC: usize = 16;
+/// The gap between small batches, as a multiple of the time that a sync spends in the disk's queue.
 const GAP_PER_WAIT: u32 = 5;
 
 pub(super) struct BatchTimer {
@@ -45,8 +49,9 @@ impl BatchTimer {
         if self.has_spilled { self.earliest } else { self.latest }
     }
 
-    /// While the last batch is uncommitted, a small one waits for that: where disks are slow or shared its syncs
-    /// would hold up all others. If followers are far, that would add a round trip, so it waits one interval at most.
+    /// When the next batch is due while the last is uncommitted. A small one waits for that commit, because on
+    /// a slow or shared disk its syncs would hold up all others. If followers are far away, waiting would add a
+    /// round trip, so it waits one interval at most.
     pub fn due_behind_another(&self, queued_bytes: usize, is_far: bool) -> Time {
         let patience = if is_far { self.interval } else { self.interval * PATIENCE };
         if queued_bytes < SMALL_BYTES { self.due() + patience } else { self.due() }
