@@ -10,6 +10,7 @@ pub mod demo;
 pub mod full_log;
 pub mod harm;
 pub mod history;
+pub mod hostile;
 pub mod load;
 pub mod node;
 pub mod page;

@@ -1,7 +1,7 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, harm, node, rack, record};
+use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, harm, hostile, node, rack, record};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -28,6 +28,7 @@ enum Command {
     Demo(demo::Args),
     FullLog(full_log::Args),
     Harm(harm::Args),
+    Hostile(hostile::Args),
     Node(Box<node::Args>),
     RackOutage(rack::OutageArgs),
     RackShare(rack::ShareArgs),
@@ -46,6 +47,7 @@ fn main() -> Result<ExitCode> {
         Command::Demo(args) => conclude(&demo::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
         Command::Harm(args) => harm::run(&args).map(|()| ExitCode::SUCCESS),
+        Command::Hostile(args) => conclude(&hostile::run(args)?, json),
         Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),
         Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),
         Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),

@@ -7,6 +7,7 @@ mod address;
 mod children;
 mod link;
 mod node;
+pub mod tls;
 
 pub use address::Subnet;
 pub use children::{Circuit, caulk, program};

@@ -4,7 +4,6 @@ mod figure;
 mod scenario;
 mod summary;
 mod system;
-mod tls;
 
 use crate::load::Threads;
 use anyhow::{Context, Result, ensure};

@@ -1,9 +1,10 @@
 //! The work that both systems are given, and what goes wrong while they do it.
 
+use super::Args;
 use super::figure::{Figure, Goal, Run};
 use super::system::{Setting, System};
-use super::{Args, tls};
 use crate::cluster::Cluster;
+use crate::cluster::tls;
 use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads};
 use crate::usage::{ThreadTimes, Usage, stolen_seconds};
 use anyhow::Result;

@@ -1,7 +1,7 @@
 //! The systems: how each is installed, tuned and started.
 
-use super::{Args, tls};
-use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program};
+use super::Args;
+use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, tls};
 use crate::load::{self, Endpoint};
 use anyhow::{Context, Result, ensure};
 use caulk_server::admin;

@@ -15,14 +15,13 @@ mod watch;
 
 pub use bulk::{fill_log, first_read, gather, leader, plant, populate, reachable};
 pub use checks::Checks;
-pub use grpc::{Endpoint, plain};
+pub use grpc::{Endpoint, Pool, plain};
 pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};
 pub use mix::{Blend, Mix, State};
 pub use threads::Threads;
 
 use calls::Client;
-use grpc::Pool;
 use meter::{Pulse, Tally};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
