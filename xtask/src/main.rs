@@ -20,7 +20,7 @@ enum Task {
     },
     /// Check formatting, clippy's lints, the core crates' rustdoc, and our dependencies' licences and duplicates
     Lint,
-    /// Put known bugs into a copy of the tree, one at a time, and see that the simulator catches each
+    /// Put known bugs into a copy of the tree, one at a time, and see that the simulator or a named test catches each
     PlantedBugs(planted::Args),
     /// Check and test deploy/alerts.yml with Debian's promtool
     Alerts,
