@@ -213,6 +213,12 @@ impl Message {
         }
     }
 
+    /// The sender's leadership, if this is an append of `era`.
+    pub fn leader_id(&self, era: LeaderId) -> Option<LeaderId> {
+        let Body::Request { request: Request::Append(append), .. } = &self.body else { return None };
+        (self.era == era).then_some(append.leader_id)
+    }
+
     /// Whether it may be large and in no hurry.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Note(Note::Fetched(_)))

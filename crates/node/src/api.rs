@@ -127,8 +127,9 @@ pub enum Verdict {
     Contradicted,
 }
 
-/// After `TimedOut` and `LeaderChanged` a write may or may not have happened. After `TooLargeToForward` it has,
-/// and after any other it has not.
+/// Why a request failed. Most texts are etcd's, and etcd's clients conclude from the text whether a write took
+/// effect: after "no leader" or "leader changed", some send it again. So a write whose outcome is unknown must get
+/// one of the two "request timed out" errors. See [`Error::may_have_taken_effect`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The store refused the command.
@@ -140,11 +141,15 @@ pub enum Error {
     /// Only the leader takes this request.
     #[error("not leader")]
     NotLeader,
+    /// Ends the watch streams of a history that a forced recovery has replaced.
     #[error("leader changed")]
     LeaderChanged,
     /// There was no answer within the request timeout.
     #[error("request timed out")]
     TimedOut,
+    /// The write went to a leader that failed, and this node cannot find out whether it was committed.
+    #[error("request timed out, possibly due to previous leader failure")]
+    OutcomeUnknown,
     /// Too many requests are waiting.
     #[error("too many requests")]
     Overloaded,
@@ -163,10 +168,20 @@ pub enum Error {
     /// The history contradicts the receipt that an append came with.
     #[error("the receipt is contradicted by the history")]
     Contradicted,
+    /// The request succeeded, but its response is lost. etcd's clients get the same gRPC code, after the same
+    /// effect, when a response exceeds their own limit.
     #[error(
         "the request was carried out, but its response is too large to pass from the leader to this node; send such requests to the leader, or ask for less"
     )]
     TooLargeToForward,
+}
+
+impl Error {
+    /// If not, the request has had no effect and never will, so it is safe to send again. The one exception is
+    /// harmless: a lease may have been renewed by an earlier attempt.
+    pub fn may_have_taken_effect(&self) -> bool {
+        matches!(self, Error::TimedOut | Error::OutcomeUnknown | Error::TooLargeToForward)
+    }
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

@@ -31,15 +31,6 @@ const IMPATIENCE: Duration = Duration::from_secs(1);
 const BULK_IN_FLIGHT: usize = 128;
 const VIOLATIONS_SHOWN: usize = 10;
 
-/// The errors after which a write is promised not to have happened.
-const REFUSALS: [&str; 5] = [
-    "etcdserver: no leader",
-    "etcdserver: not leader",
-    "etcdserver: too many requests",
-    "etcdserver: mvcc: database space exceeded",
-    "etcdserver: corrupt cluster",
-];
-
 pub struct Clients {
     /// Whether the load compacts the store, which would cut short the watches of any other load.
     pub compacts: bool,
@@ -254,7 +245,7 @@ fn no_answer() -> Status {
 }
 
 fn outcome_of<T>(error: &Status) -> Outcome<T> {
-    if REFUSALS.contains(&error.message()) { Outcome::Refused } else { Outcome::Unknown }
+    if crate::history::denies_effect(error.message()) { Outcome::Refused } else { Outcome::Unknown }
 }
 
 fn channel(endpoint: String) -> Result<Channel> {

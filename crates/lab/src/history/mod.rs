@@ -86,6 +86,15 @@ pub enum Outcome<T> {
     Unknown,
 }
 
+/// Whether etcd's clients conclude from an error's text that the write did not happen, and may send it again. They do
+/// for every error of the server's but those below, and the checks hold the server to that.
+pub fn denies_effect(message: &str) -> bool {
+    const UNKNOWN: [&str; 3] = ["request timed out", "server stopped", "request cancel"];
+    message
+        .strip_prefix("etcdserver: ")
+        .is_some_and(|text| !UNKNOWN.iter().any(|start| text.starts_with(start)))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call {
     pub node: usize,

@@ -167,3 +167,17 @@ fn a_record_that_was_never_read_back() {
 fn a_check_that_timed_out() {
     assert!(linearizable::complaint(CheckResult::Unknown).is_some());
 }
+
+#[test]
+fn only_a_timeout_or_a_broken_connection_leaves_a_writes_outcome_open() {
+    let denies = |text| super::denies_effect(&format!("etcdserver: {text}"));
+    assert!(
+        ["no leader", "leader changed", "too many requests", "requested lease not found"]
+            .into_iter()
+            .all(denies)
+    );
+    assert!(
+        !denies("request timed out") && !denies("request timed out, possibly due to previous leader failure")
+    );
+    assert!(!super::denies_effect("h2 protocol error"));
+}

@@ -69,12 +69,9 @@ pub enum Failure {
 impl Failure {
     /// False only if a write that ended so certainly did not happen.
     pub fn leaves_doubt(&self) -> bool {
-        const RESOURCE_EXHAUSTED: u8 = 8;
         match self {
             Failure::NotSent => false,
-            Failure::Status { message, code } => {
-                *code != RESOURCE_EXHAUSTED || !message.ends_with("too many requests")
-            }
+            Failure::Status { message, .. } => !crate::history::denies_effect(message),
             _ => true,
         }
     }

@@ -29,18 +29,14 @@ impl Replica {
 
     /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.
     pub fn send_forward_batch(&mut self, to: Member, forwarded: Bytes) {
-        let Life::Open(open) = &mut self.life else { return };
-        if let Some(news) = open.consensus.commit_news(to) {
+        let Some(cluster) = self.cluster() else { return };
+        if let Life::Open(open) = &mut self.life
+            && let Some(news) = open.consensus.commit_news(to)
+        {
             open.send(&mut self.context, to, news);
         }
-        self.context.send(
-            to,
-            Packet::ForwardBatch {
-                cluster: open.storage.cluster().public(),
-                era: open.consensus.era(),
-                forwarded,
-            },
-        );
+        let era = self.era().leader_id;
+        self.context.send(to, Packet::ForwardBatch { cluster, era, forwarded });
     }
 
     /// The end of this node's log.

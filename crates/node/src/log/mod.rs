@@ -7,6 +7,7 @@
 mod founding;
 mod interface;
 mod open;
+mod overheard;
 mod recover;
 mod report;
 mod restore;
@@ -27,6 +28,7 @@ use caulk_consensus::{
 };
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Storage};
 use founding::Blank;
+use overheard::Overheard;
 use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -58,6 +60,9 @@ pub struct Replica {
     lost: Option<(Time, Time)>,
     /// R6: between two openings of the disk, the most that this process knows it may have acknowledged.
     known_bound: Option<AckBound>,
+    /// The public id of the cluster that the disk was last seen to be of.
+    last_cluster: Option<u64>,
+    overheard: Option<Overheard>,
 }
 
 /// What outlasts a failure of the disk.
@@ -131,6 +136,8 @@ impl Replica {
             links: PerMember::default(),
             lost: None,
             known_bound: None,
+            last_cluster: None,
+            overheard: None,
         };
         match replica.open_disk(Occasion::Start) {
             Err(storage::OpenError::OtherMember { owner }) => return Err(OpenError::OtherMember { owner }),
@@ -150,6 +157,9 @@ impl Replica {
             Packet::Hello { address } => self.on_hello(from, &address),
             Packet::Welcome(cluster) => self.on_welcome(from, cluster),
             Packet::Consensus { cluster, message } if self.is_of(cluster) => {
+                if self.opened().is_none() {
+                    self.overhear(from, &message);
+                }
                 self.with_open(|open, context| open.on_message(context, from, *message));
             }
             Packet::ForwardBatch { cluster, era, forwarded }
@@ -231,7 +241,12 @@ impl Replica {
     }
 
     fn is_of(&self, cluster: u64) -> bool {
-        self.opened().is_some_and(|open| open.storage.cluster().public() == cluster)
+        self.cluster() == Some(cluster)
+    }
+
+    /// The cluster's public id. A failed disk is still taken to be of the cluster that it was of.
+    fn cluster(&self) -> Option<u64> {
+        self.last_cluster.filter(|_| !matches!(self.life, Life::Blank(_)))
     }
 
     /// Does something with the disk, if there is one. If that fails, there no longer is.
@@ -287,11 +302,16 @@ impl Replica {
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);
                 }
+                self.last_cluster = Some(open.storage.cluster().public());
                 self.life = Life::Open(open);
                 self.with_open(Open::flush);
             }
             Ok(None) => self.life = Life::Blank(Blank::default()),
             Err(error) => {
+                if self.last_cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
+                    self.last_cluster =
+                        Storage::cluster_of(&*machine.disk, config.name(config.me)).map(ClusterId::public);
+                }
                 self.fail(&error);
                 return Err(error);
             }

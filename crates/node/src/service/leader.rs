@@ -40,7 +40,7 @@ impl Leader {
                 cx.forwarder.respond(id, ForwardResponse::NotExecuted)
             }
             // An earlier process may have had another copy of this question.
-            _ => cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::LeaderChanged))),
+            _ => cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::OutcomeUnknown))),
         }
     }
 

@@ -269,7 +269,7 @@ impl Clients {
         let call = call
             .ok_or_else(|| Stop::Violation(format!("nobody wrote {:?}", String::from_utf8_lossy(value))))?;
         require!(call.effect.is_none(), "{id:?} took effect twice");
-        let is_open = matches!(call.answer, None | Some(Err(Error::TimedOut | Error::LeaderChanged)));
+        let is_open = matches!(call.answer, None | Some(Err(Error::TimedOut | Error::OutcomeUnknown)));
         require!(is_open, "{id:?} took effect after its client was told that it had not");
         Ok(call)
     }

@@ -129,7 +129,8 @@ impl Clients {
     }
 
     fn judge_error(&self, call: &Call, error: &Error) -> Result<(), String> {
-        let is_unsure = matches!(error, Error::TimedOut | Error::LeaderChanged);
+        // etcd's clients take any error but its two timeouts to mean that nothing happened.
+        let is_unsure = matches!(error, Error::TimedOut | Error::OutcomeUnknown);
         expect(is_unsure || call.effect.is_none(), "it took effect")?;
         let (revision, serializable) = match &call.request {
             Request::Kv { command: Command::Op(Op::Range(range)), serializable } => {

@@ -130,7 +130,7 @@ impl Story {
 /// Which of the errors that mean "try later" a client gets is a matter of timing.
 fn refusal(error: &caulk_node::Error) -> String {
     use caulk_node::Error::*;
-    if matches!(error, NoLeader | TimedOut | LeaderChanged) {
+    if matches!(error, NoLeader | TimedOut | OutcomeUnknown) {
         "unavailable".into()
     } else {
         error.to_string()

@@ -61,6 +61,9 @@ impl Story {
             "move-disk" => world.move_disk(member),
             "knock-once" => self.knock_once(member)?,
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
+            "read-only" => {
+                world.steer(member, |faults| Faults { write_errors: 1.0, sync_errors: 1.0, ..faults })
+            }
             "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
             "readable" => world[member].host.state().unreadable.clear(),
             "unwrite" => {

@@ -66,6 +66,12 @@ impl Storage {
         Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &member))?))
     }
 
+    /// The cluster that a disk says it is of. This only reads, so it can succeed where `open` fails.
+    pub fn cluster_of(disk: &dyn Disk, member: &str) -> Option<ClusterId> {
+        let copies = (0..COPIES).filter_map(|copy| metadata::read(disk, copy)).collect();
+        identify(&disk.list().ok()?, copies, member).ok()?.0
+    }
+
     fn boot(
         segments: Segments,
         memory: &dyn Memory,

@@ -187,7 +187,7 @@ impl Calls {
             self.calls.iter().filter(|(_, call)| test(call)).map(|(&number, _)| number).collect();
         for number in numbers {
             if self.calls[&number].is_in_doubt() {
-                self.finish(number, Err(Error::LeaderChanged), cx);
+                self.finish(number, Err(Error::OutcomeUnknown), cx);
             } else {
                 self.try_again(number, cx);
             }
@@ -213,7 +213,7 @@ impl Calls {
             }
             _ if !awaited => {}
             ForwardResponse::Done(Err(error))
-                if !call.is_repeatable() || !matches!(error, Error::TimedOut | Error::LeaderChanged) =>
+                if !call.is_repeatable() || !matches!(error, Error::TimedOut | Error::OutcomeUnknown) =>
             {
                 self.finish(id.number, Err(error), cx);
             }
@@ -225,7 +225,7 @@ impl Calls {
     }
 
     pub fn step(&mut self, cx: &mut Context) {
-        let leader = cx.replica.leader();
+        let leader = cx.replica.forwarding_target();
         if leader != self.leader || self.leader_since.is_none() {
             (self.leader, self.leader_since, self.sweep_at) = (leader, Some(cx.now), Time::ZERO);
             self.reads.ask_afresh();
@@ -252,7 +252,7 @@ impl Calls {
         if cx.replica.is_lost() {
             return self.finish(
                 number,
-                Err(if call.is_in_doubt() { Error::LeaderChanged } else { Error::Lost }),
+                Err(if call.is_in_doubt() { Error::OutcomeUnknown } else { Error::Lost }),
                 cx,
             );
         }
@@ -266,7 +266,7 @@ impl Calls {
                 // A deposed leader that is alive settles its answers as soon as its successor has committed.
                 let grace = config.election_timeout * if self.leader.is_some() { 1 } else { PATIENCE };
                 if self.leader != Some((to, leader_id)) && self.leader_age(cx) >= grace {
-                    self.finish(number, Err(Error::LeaderChanged), cx);
+                    self.finish(number, Err(Error::OutcomeUnknown), cx);
                 }
             }
             Stage::Sent(to, leader_id) if self.leader != Some((to, leader_id)) => self.try_again(number, cx),

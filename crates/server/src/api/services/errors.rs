@@ -6,7 +6,7 @@ use tonic::{Code, Status};
 pub fn status(error: Error) -> Status {
     let code = match error {
         Error::Kv(error) => kv_code(error),
-        Error::NoLeader | Error::LeaderChanged | Error::TimedOut => Code::Unavailable,
+        Error::NoLeader | Error::LeaderChanged | Error::TimedOut | Error::OutcomeUnknown => Code::Unavailable,
         Error::NotLeader => Code::FailedPrecondition,
         Error::Overloaded | Error::NoSpace => Code::ResourceExhausted,
         Error::Lost => Code::DataLoss,
@@ -17,6 +17,14 @@ pub fn status(error: Error) -> Status {
         Error::Contradicted => return Status::failed_precondition(format!("caulk: {error}")),
     };
     etcd(code, error)
+}
+
+/// For a call of several steps, one of which has already written. If a later step finds no leader, the call must not
+/// say so: that tells its client that nothing happened.
+pub fn after_a_write(failure: Status) -> Status {
+    let denials = [Error::NoLeader, Error::LeaderChanged, Error::Overloaded].map(status);
+    let denies_effect = denials.iter().any(|denial| denial.message() == failure.message());
+    if denies_effect { status(Error::TimedOut) } else { failure }
 }
 
 fn kv_code(error: kv::Error) -> Code {
@@ -33,4 +41,23 @@ fn kv_code(error: kv::Error) -> Code {
 
 pub fn etcd(code: Code, text: impl std::fmt::Display) -> Status {
     Status::new(code, format!("etcdserver: {text}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// From etcd's `rpctypes/error.go`. Its Go client finds an error by its text, and by nothing else.
+    #[test]
+    fn an_unknown_outcome_is_one_of_etcds_timeouts() {
+        let told = |status: Status| (status.code(), status.message().to_owned());
+        let unavailable = |text: &str| (Code::Unavailable, format!("etcdserver: {text}"));
+        assert_eq!(told(status(Error::TimedOut)), unavailable("request timed out"));
+        assert_eq!(
+            told(status(Error::OutcomeUnknown)),
+            unavailable("request timed out, possibly due to previous leader failure")
+        );
+        assert_eq!(told(after_a_write(status(Error::NoLeader))), unavailable("request timed out"));
+        assert_eq!(after_a_write(status(Error::Lost)).code(), Code::DataLoss);
+    }
 }

@@ -4,7 +4,7 @@
 //! services and those who run the recipe themselves, as etcdctl does, wait in the same queue.
 
 use super::watch::receive;
-use super::{Answer, Backend, mismatch};
+use super::{Answer, Backend, errors, mismatch};
 use crate::WatchReceiver;
 use bytes::Bytes;
 use caulk_node::kv::{
@@ -65,7 +65,7 @@ impl Queue {
             // If this fails too, the key goes with its lease.
             drop(place.leave(&self.backend).await);
         }
-        Ok((place, result?))
+        Ok((place, result.map_err(errors::after_a_write)?))
     }
 
     /// A lease that has a place already keeps it, and only its value changes.
