@@ -40,14 +40,17 @@ pub struct Args {
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub first_seed: u64,
-    pub is_harsh: bool,
+    pub climate: Climate,
     pub seeds: u64,
     pub crashes: u64,
     pub violations: u64,
     pub needless_refusals: u64,
     pub correct_refusals: u64,
-    /// Runs that met one of the limits that come with the promises.
-    pub excused: BTreeMap<&'static str, Cases>,
+    /// The seeds that met one of the limits that come with the promises.
+    pub excused: u64,
+    /// Of those, the seeds in which the cluster went on without a commit. In the rest it refused.
+    pub excused_lost_writes: u64,
+    pub excuses: BTreeMap<&'static str, Cases>,
     pub refusals: BTreeMap<&'static str, Cases>,
     pub failures: Vec<Failure>,
     pub slowest_recovery_s: f64,
@@ -72,8 +75,7 @@ pub struct Failure {
 pub fn run(args: &Args) -> Report {
     let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (next, done, start) = (AtomicU64::new(0), AtomicBool::new(false), Instant::now());
-    let mut report =
-        Report { first_seed: args.first_seed, is_harsh: args.climate == Climate::Harsh, ..Report::default() };
+    let mut report = Report { first_seed: args.first_seed, climate: args.climate, ..Report::default() };
     std::thread::scope(|scope| {
         let (sender, runs) = mpsc::sync_channel(threads);
         for sender in std::iter::repeat_n(sender, threads) {
@@ -129,7 +131,11 @@ impl Report {
             None => {}
             Some(Stop::Violation(_)) => self.violations += 1,
             Some(Stop::NeedlessRefusal(_)) => self.needless_refusals += 1,
-            Some(Stop::Excused(excuse)) => count(&mut self.excused, excuse.text()),
+            Some(Stop::Excused(excuse)) => {
+                self.excused += 1;
+                self.excused_lost_writes += u64::from(!excuse.is_refusal());
+                count(&mut self.excuses, excuse.text());
+            }
             Some(Stop::CorrectRefusal(why)) => {
                 self.correct_refusals += 1;
                 count(&mut self.refusals, why);
@@ -142,10 +148,11 @@ impl Report {
     }
 
     fn headline(&self) -> String {
-        let Report { seeds, crashes, violations, needless_refusals, correct_refusals, .. } = self;
+        let Report { seeds, crashes, violations, excused, excused_lost_writes, .. } = self;
         format!(
-            "{seeds} seeds, {crashes} crashes: {violations} violations, {needless_refusals} needless refusals, \
-             {correct_refusals} correct refusals"
+            "{seeds} seeds, {crashes} crashes: {violations} violations, {excused} seeds excused \
+             ({excused_lost_writes} for a lost write), {} needless refusals, {} correct refusals",
+            self.needless_refusals, self.correct_refusals
         )
     }
 }
@@ -155,7 +162,7 @@ impl fmt::Display for Report {
         for (what, count) in &self.tally {
             writeln!(f, "{count:>12} {what}")?;
         }
-        for (heading, cases) in [("refused correctly", &self.refusals), ("excused", &self.excused)] {
+        for (heading, cases) in [("refused correctly", &self.refusals), ("excused", &self.excuses)] {
             for (why, Cases { count, first_seed }) in cases {
                 writeln!(f, "{count:>12} {heading}: {why} (first in seed {first_seed})")?;
             }
@@ -163,10 +170,10 @@ impl fmt::Display for Report {
         let Report { slowest_recovery_s: seconds, slowest_seed: seed, .. } = self;
         writeln!(f, "The slowest recovery took {seconds:.1} simulated seconds, in seed {seed}.")?;
         if let Some(Failure { seed, .. }) = self.failures.first() {
-            let climate = if self.is_harsh { " --climate harsh" } else { "" };
+            let climate = format!("{:?}", self.climate).to_lowercase();
             writeln!(
                 f,
-                "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 --trace{climate}"
+                "To replay the first failure: caulk-lab sim --first-seed {seed} --seeds 1 --climate {climate} --trace"
             )?;
         }
         write!(f, "From seed {} on, in {:.1} s: {}.", self.first_seed, self.seconds, self.headline())

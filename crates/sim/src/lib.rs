@@ -28,6 +28,7 @@ mod oracle;
 mod outcome;
 mod panics;
 mod process;
+mod rack;
 mod ruling;
 mod schedule;
 #[cfg(test)]
@@ -83,19 +84,10 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
     let result = panics::capture(|| {
         world.found()?;
         let episodes = world.rng.pick(climate.episodes());
-        world.be_hostile(episodes)?;
-        world.tally.add("steps under faults", world.steps);
-        // Chosen without the dice, so that it adds to the other seeds and changes none of them.
-        match seed % 32 {
-            13 | 29 => world.wander_and_wipe()?,
-            14 => world.tear_repairs()?,
-            15 | 31 => world.destroy_newest_commit()?,
-            _ => {}
-        }
-        let result = world.demand_service().and_then(|()| match seed % 32 {
-            12 | 28 => world.wiped_majority_waits_for_recover(),
-            _ => Ok(()),
-        });
+        let result = match climate {
+            Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),
+            Climate::Rack => world.suffer_rack_outages(episodes).map_err(Stop::allowing_no_lost_write),
+        };
         if result.as_ref().is_err_and(Stop::is_due_refusal) {
             operator(&mut world)?;
         }
@@ -109,6 +101,23 @@ impl World {
     fn from_seed(seed: u64, climate: Climate, detail: Detail) -> World {
         let mut rng = Rng::with_seed(seed);
         World::new(Setup::draw(climate, &mut rng), rng, detail)
+    }
+
+    fn suffer_mixed_faults(&mut self, seed: u64, episodes: u32) -> Check {
+        self.be_hostile(episodes)?;
+        self.tally.add("steps under faults", self.steps);
+        // Chosen without the dice, so that it adds to the other seeds and changes none of them.
+        match seed % 32 {
+            13 | 29 => self.wander_and_wipe()?,
+            14 => self.tear_repairs()?,
+            15 | 31 => self.destroy_newest_commit()?,
+            _ => {}
+        }
+        self.demand_service()?;
+        match seed % 32 {
+            12 | 28 => self.wiped_majority_waits_for_recover(),
+            _ => Ok(()),
+        }
     }
 
     fn conclude(mut self, stop: Option<Stop>) -> Run {

@@ -103,6 +103,11 @@ impl World {
                 self.run_for(time)?;
             }
         }
+        self.two_survivors_and_one_more_resume(rack)
+    }
+
+    pub fn two_survivors_and_one_more_resume(&mut self, rack: Members) -> Check {
+        let everyone = self.setup.everyone();
         let mut promises = self.rng.u32(1..10);
         self.run_until(self.patience(), |_, deed| {
             promises -= u32::from(matches!(deed, Deed::Promised(_) | Deed::Committed));
@@ -215,7 +220,7 @@ impl World {
     }
 
     /// Until all follow one leader and hold no permit, and no power loss could bring back a wiped or copied disk.
-    fn await_normal_operation(&mut self) -> Check {
+    pub fn await_normal_operation(&mut self) -> Check {
         self.await_no_permits()?;
         self.run_for(self.setup.config.fsync_window * 10 / 9 + self.setup.config.heartbeat_interval)
     }
@@ -318,7 +323,7 @@ impl World {
     }
 
     /// The last word: clients are owed nothing, and every disk holds exactly what was committed.
-    fn audit(&mut self) -> Check {
+    pub fn audit(&mut self) -> Check {
         note!(self, Story, "== audit");
         let (everyone, start) = (self.setup.everyone(), self.now);
         self.clients.wind_down(self.rng.percent(25));

@@ -68,6 +68,19 @@ impl Stop {
             || matches!(self, Stop::Excused(excuse) if excuse.is_refusal())
     }
 
+    /// For a run whose faults cannot take every copy of a commit.
+    pub fn allowing_no_lost_write(self) -> Stop {
+        let lost_a_write = match self {
+            Stop::Excused(excuse) => !excuse.is_refusal(),
+            _ => matches!(self, Stop::CorrectRefusal(_)),
+        };
+        if lost_a_write {
+            Stop::Violation(format!("two survivors did not keep every commit ({self})"))
+        } else {
+            self
+        }
+    }
+
     pub fn is_failure(&self) -> bool {
         matches!(self, Stop::Violation(_) | Stop::NeedlessRefusal(_))
     }

@@ -207,7 +207,7 @@ impl World {
     }
 
     /// Runs until some deed has been done a few times, or for a while.
-    fn work(&mut self) -> Check<Option<(Member, Deed)>> {
+    pub fn work(&mut self) -> Check<Option<(Member, Deed)>> {
         use Deed::*;
         let anyone = Member::new(0);
         let (promised, voted, served) = (Promised(anyone), Voted(anyone), Served(anyone));
@@ -307,7 +307,7 @@ impl World {
     }
 
     /// Gives the fuses a little time, and then strikes those that are left.
-    fn burn_fuses(&mut self, victims: Members) -> Check {
+    pub fn burn_fuses(&mut self, victims: Members) -> Check {
         let slice = self.setup.config.heartbeat_interval / 2 + millis(1);
         for _ in 0..6 {
             if victims.iter().any(|member| self[member].doom.is_some() && self[member].process.is_some()) {
@@ -319,7 +319,7 @@ impl World {
             .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |blow| self.strike(member, blow)))
     }
 
-    fn damage_disks(&mut self, members: Members, rot: u32, wipe: u32) {
+    pub fn damage_disks(&mut self, members: Members, rot: u32, wipe: u32) {
         // Damage that strikes the same place on several disks is the kind that is hard to mend.
         let shared = self.rng.percent(30).then(|| self.rng.u64(..));
         for member in members.iter() {

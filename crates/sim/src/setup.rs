@@ -20,13 +20,16 @@ pub struct Setup {
     pub load: Load,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Climate {
     /// Long runs, mostly of crashes and partitions
     #[default]
     Usual,
     /// Short runs, in which disks rot, fail, move and are wiped far more often
     Harsh,
+    /// Only rack outages: any three of five lose power, drop fsyncs and suffer any damage. No lost write is excused
+    Rack,
 }
 
 impl Climate {
@@ -34,6 +37,7 @@ impl Climate {
         match self {
             Climate::Usual => &[3, 10, 30, 60, 100],
             Climate::Harsh => &[2, 3, 5, 10, 20],
+            Climate::Rack => &[1, 3, 6, 12],
         }
     }
 }
@@ -86,7 +90,7 @@ pub struct Load {
 
 impl Setup {
     pub fn draw(climate: Climate, rng: &mut Rng) -> Setup {
-        let config = draw_config(rng);
+        let config = draw_config(climate, rng);
         let beat = config.heartbeat_interval;
         let timing = Timing {
             message: rng.pick(&[millis(1), millis(1), millis(4), beat / 4]),
@@ -105,7 +109,11 @@ impl Setup {
             compaction: rng.percent(30),
         };
         let hazards = draw_hazards(&config, rng);
-        let hazards = if climate == Climate::Harsh { harshen(hazards, rng) } else { hazards };
+        let hazards = match climate {
+            Climate::Usual => hazards,
+            Climate::Harsh => harshen(hazards, rng),
+            Climate::Rack => rack_hazards(rng),
+        };
         Setup { hazards, config, timing, load }
     }
 
@@ -179,12 +187,13 @@ fn small_config(size: usize) -> Config {
     }
 }
 
-fn draw_config(rng: &mut Rng) -> Config {
-    let size = rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]);
+fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
+    let is_rack = climate == Climate::Rack;
+    let size = if is_rack { 5 } else { rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]) };
     let election_timeout = millis(rng.pick(&[150, 300, 300, 1000]));
     let config = Config {
-        fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]) / 2,
-        strict_recovery: rng.percent(10),
+        fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]).max(is_rack.into()) / 2,
+        strict_recovery: rng.percent(10) && !is_rack,
         heartbeat_interval: election_timeout / rng.pick(&[4, 5, 10]),
         election_timeout,
         request_timeout: election_timeout * rng.pick(&[2, 7]),
@@ -231,5 +240,16 @@ fn harshen(hazards: Hazards, rng: &mut Rng) -> Hazards {
         full_disk: rng.pick(&[0, 0, 20]),
         move_disk: rng.pick(&[0, 10, 30]),
         ..hazards
+    }
+}
+
+/// Nothing is taken back to spare a last copy, since the two survivors are to have one.
+fn rack_hazards(rng: &mut Rng) -> Hazards {
+    Hazards {
+        lies: true,
+        garbles: rng.percent(60),
+        rot: rng.pick(&[0, 30, 60, 100]),
+        wipe: rng.pick(&[0, 10, 30]),
+        ..Hazards::default()
     }
 }

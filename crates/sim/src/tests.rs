@@ -3,9 +3,9 @@
 use super::{Args, Climate, Detail, run, run_seed};
 use std::io::Write;
 
-fn simulate(first_seed: u64, seeds: u64) -> super::Report {
+fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
     let report = run(&Args {
-        climate: Climate::Usual,
+        climate,
         seeds,
         first_seed,
         crashes: None,
@@ -19,7 +19,7 @@ fn simulate(first_seed: u64, seeds: u64) -> super::Report {
 
 #[test]
 fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
-    let report = simulate(0, 1500);
+    let report = simulate(Climate::Usual, 0, 1500);
     let marks = [
         "ambushes",
         "checks that a bare healthy majority resumes",
@@ -50,11 +50,20 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
 }
 
 #[test]
+fn rack_outages_lose_no_write() {
+    let report = simulate(Climate::Rack, 0, 200);
+    assert_eq!((report.excused_lost_writes, report.correct_refusals), (0, 0));
+    for mark in ["power losses that undid a sync", "disks wiped", "older copies put back"] {
+        assert!(report.tally.contains_key(mark), "there were no {mark}");
+    }
+}
+
+#[test]
 fn fresh_seeds_keep_the_promises() {
     let first_seed = fastrand::u64(1 << 32..1 << 48);
     // Past the harness's capture, so that it shows even if the run is cut short.
     _ = writeln!(std::io::stderr(), "caulk-lab sim --first-seed {first_seed} --seeds 500");
-    simulate(first_seed, 500);
+    simulate(Climate::Usual, first_seed, 500);
 }
 
 #[test]

@@ -109,8 +109,10 @@ impl Oracle {
             let first = self.ledger.fork(end).ok()?.unwrap_or(Index(end.index.0 + 1));
             (first <= self.ledger.top().index).then_some(first)
         };
-        let lacked: Vec<_> = self.proven().iter().filter_map(first_lacked).collect();
-        let has_gone_on = lacked.len() >= self.setup.majority() && lacked.iter().any(|&first| from <= first);
+        let lacking = self.proven().filter(|member| first_lacked(member).is_some());
+        let has_gone_on = lacking.len() >= self.setup.majority()
+            && lacking.iter().any(|member| self.nodes[member].leads.is_some())
+            && lacking.iter().any(|member| Some(from) <= first_lacked(member));
         if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }
     }
 

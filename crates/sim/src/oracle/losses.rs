@@ -234,14 +234,13 @@ impl Oracle {
 
     /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
     pub(super) fn forgive_the_traceless(&mut self) {
-        // What a node has failed to read is damaged, as far as anyone can tell.
-        let readers = self.setup.everyone().filter(|member| !self.nodes[member].misread);
-        let is_gone = |entry: &Written| !readers.iter().any(|member| self.holds(member, entry));
+        let is_gone = |entry: &Written| self.copies(entry).is_empty();
         let is_dropped = |entry: &&Rc<Written>| entry.fate.get().dropped && is_gone(entry);
         if !self.ledger.committed_after(self.ledger.trim.index).iter().any(|entry| is_dropped(&entry)) {
             return;
         }
-        let witnessed = readers.iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
+        let witnessed =
+            self.setup.everyone().iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
         let committed = self.ledger.committed_after(Index(0));
         let unwitnessed =
             &committed[committed.partition_point(|entry| entry.identity.term_index() <= witnessed)..];
@@ -262,7 +261,7 @@ impl Oracle {
         let first =
             unwitnessed.iter().find(was_deleted).map_or(dropped.identity.index, |entry| entry.identity.index);
         let from = self.ledger.first_resting_on(first.min(dropped.identity.index));
-        let is_mixed = dropped.fate.get().destroyed || !self.copies(dropped).is_empty();
+        let is_mixed = dropped.fate.get().destroyed;
         let excuse = if is_mixed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
         self.forgiven = self.forgiven.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
     }

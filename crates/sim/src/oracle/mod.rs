@@ -247,7 +247,6 @@ impl Oracle {
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
             self.nodes[member].misread = true;
-            self.forgive_the_traceless();
         }
         if activity.memo_deleted {
             self.handle_memo_lost(member);
@@ -341,7 +340,10 @@ impl Oracle {
     /// An excuse is for what may lie past the newest commit. It does not cover a report that names a committed entry.
     pub fn judge_refusal(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
         let names_a_commit = loss.is_some_and(|loss| loss.first <= self.ledger.top().index.0);
-        if matches!(reason, Stop::Excused(_)) && names_a_commit {
+        // Nor may a node call a loss certain when all that it has is doubt about where logs ended.
+        let overstates =
+            loss.is_some_and(|loss| loss.certain) && reason != Stop::Excused(Excuse::FinishedEntryGone);
+        if matches!(reason, Stop::Excused(_)) && (names_a_commit || overstates) {
             self.deny_loss(loss, context)
         } else {
             reason
