@@ -1,20 +1,22 @@
-//! What the world remembers once an operator has begun to rule. `ruling` judges by it.
+//! What the world remembers once an operator has begun a forced recovery.
 
 use caulk_consensus::{EntryId, LeaderId, Member};
-use caulk_node::kv::{Response, Revision};
+use caulk_node::RequestId;
+use caulk_node::kv::Revision;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 #[derive(Default)]
 pub struct Aftermath {
     /// The era that each node was last seen in.
     pub eras: BTreeMap<Member, LeaderId>,
+    /// The newest commit of each era.
     pub commits: BTreeMap<LeaderId, EntryId>,
     /// The highest revision that a client has had from each era.
     pub shown: BTreeMap<LeaderId, Revision>,
-    /// For each request, its node's era and the time when it was sent, and its answer.
-    pub calls: Vec<(LeaderId, Duration, Option<Response>)>,
-    pub newest_write: Option<Duration>,
-    /// The last entry that each ruling keeps.
+    /// The era that each request's node was in when it was sent.
+    pub sent_in: BTreeMap<RequestId, LeaderId>,
+    /// The era whose history the clients are judged by, and the last entry of it that they have been given.
+    pub judged: (LeaderId, EntryId),
+    /// The last entry that each forced recovery keeps.
     pub kept: Vec<EntryId>,
 }

@@ -309,7 +309,7 @@ impl World {
         Ok(false)
     }
 
-    fn probe(&mut self, group: Members) {
+    pub fn probe(&mut self, group: Members) {
         if let Some(member) = self.rng.one_of(group) {
             let input = self.clients.probe(member, self.now);
             self.submit(member, input);

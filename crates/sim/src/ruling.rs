@@ -5,25 +5,15 @@
 
 use super::aftermath::Aftermath;
 use super::dice::Dice;
-use super::oracle::Sighting;
 use super::outcome::{Check, Stop, require};
-use super::process::Input;
 use super::trace::note;
 use super::world::World;
 use caulk_consensus::{EntryId, LeaderId, Member, Members, PLAUSIBLE_CLOCK};
-use caulk_node::kv::{Command, Keys, Op, Put, Range};
-use caulk_node::{Error, Plan, RecoverError, RecoverReply, RecoverStep, Reply, Request, RequestId, State};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, RequestId, State};
 use std::time::Duration;
 
 /// For all the rulings that hidden damage may call for, one after another.
 const RESUME_WITHIN: Duration = Duration::from_secs(60);
-/// Above the ids of the clients that went before.
-const FIRST_ID: u64 = 1 << 32;
-
-fn everything(serializable: bool) -> Request {
-    let range = Range { keys: Keys { key: "a".into(), end: "z".into() }, ..Range::default() };
-    Request::Kv { command: Command::Op(Op::Range(range)), serializable }
-}
 
 impl World {
     /// Returns a failure, or `Ok` once service is back, or if every disk is empty.
@@ -39,7 +29,7 @@ impl World {
     pub fn overrule_false_loss(&mut self) -> Check {
         let owed = self.oracle.newest_commit();
         let mut ends = self.overrule(self.setup.everyone(), 0)?;
-        ends.push(self.judge().commits.values().next_back().copied().unwrap_or(EntryId::GENESIS));
+        ends.push(self.aftermath().commits.values().next_back().copied().unwrap_or(EntryId::GENESIS));
         for end in ends {
             require!(
                 self.oracle.leads_to(owed, end),
@@ -73,7 +63,7 @@ impl World {
             self.tally.add("refusals that recover brought back", 1);
             self.audit_era()?;
         }
-        Ok(self.judge().kept.clone())
+        Ok(self.aftermath().kept.clone())
     }
 
     /// A run that is interrupted as soon as these members are fenced. Returns whether they all are.
@@ -94,7 +84,8 @@ impl World {
 
     fn retire_the_judges(&mut self) {
         let shown = [(LeaderId::default(), self.clients.seen())].into();
-        self.aftermath.get_or_insert(Aftermath { shown, ..Aftermath::default() });
+        let judged = (LeaderId::default(), self.oracle.newest_commit());
+        self.aftermath.get_or_insert(Aftermath { shown, judged, ..Aftermath::default() });
     }
 
     fn interrupted_recover(&mut self, present: Members) -> Check {
@@ -123,7 +114,7 @@ impl World {
         let start = self.now;
         while self.now < start + RESUME_WITHIN {
             self.run_and_ask(self.patience(), present)?;
-            if goal(self) && self.judge().newest_write >= Some(start) {
+            if goal(self) && self.clients.newest_acknowledged_write() >= Some(start) {
                 return Ok(true);
             }
             if self.recover(present, present, usize::MAX)? == Some(RecoverError::AllBlank) {
@@ -159,8 +150,8 @@ impl World {
         }
         note!(self, Story, "== RULING {:?}", plan.recovery);
         self.tally.add("rulings", 1);
-        self.judge().kept.push(plan.recovery.forced_recovery.chain.end());
-        if self.judge().kept.len() == 1 {
+        self.aftermath().kept.push(plan.recovery.forced_recovery.chain.end());
+        if self.aftermath().kept.len() == 1 {
             self.oracle.judge_plan(&plan)?;
         }
         self.tell(told, &plan.apply(), &mut steps).map(|_| None)
@@ -195,82 +186,39 @@ impl World {
     fn run_and_ask(&mut self, time: Duration, members: Members) -> Check {
         let end = self.now + time;
         while self.now < end {
-            let key = format!("k{:02}", self.rng.u32(..self.setup.load.keys)).into();
-            let put = Op::Put(Put { key, value: format!("{:?}", self.now).into(), ..Put::default() });
-            let (write, read) = (super::clients::linearizable(put), everything(self.rng.percent(70)));
-            for (pool, request) in [(members, write), (self.running(), read)] {
-                self.rng.one_of(pool).into_iter().for_each(|member| _ = self.ask(member, request.clone()));
+            self.probe(members.filter(|member| self.running().contains(member)));
+            let serializable = self.rng.percent(70);
+            if let Some(member) = self.rng.one_of(self.running()) {
+                self.read_everything(member, serializable);
             }
             self.run_for((self.setup.config.heartbeat_interval * 2).min(end - self.now))?;
         }
         Ok(())
     }
 
-    fn ask(&mut self, member: Member, request: Request) -> usize {
-        let now = self.now;
-        let judge = self.judge();
-        judge.calls.push((judge.eras.get(&member).copied().unwrap_or_default(), now, None));
-        let number = judge.calls.len() - 1;
-        self.submit(member, Input::Request(RequestId(FIRST_ID + number as u64), request));
-        number
+    fn read_everything(&mut self, member: Member, serializable: bool) -> RequestId {
+        let (id, input) =
+            (self.clients.next_id(), self.clients.read_everything(member, serializable, self.now));
+        self.submit(member, input);
+        id
     }
 
-    /// Every node has the state that the era's log gives, and a whole disk.
+    /// Every node answers a read, which is judged like any other, and clients are owed nothing.
     fn audit_era(&mut self) -> Check {
+        let was_winding_down = self.clients.winding_down;
+        self.clients.wind_down(false);
         self.run_for(self.patience())?;
         for member in self.setup.everyone().iter() {
-            let call = self.ask(member, everything(false));
+            let id = self.read_everything(member, false);
             self.run_for(self.patience())?;
-            let judge = self.judge();
-            let (era, _, answer) = judge.calls[call].clone();
-            let top = judge.commits.get(&era).copied().unwrap_or(EntryId::GENESIS);
-            let answer =
-                answer.ok_or_else(|| Stop::Violation(format!("in the end {member:?} does not answer")))?;
-            self.oracle.judge_state(top, &everything(false), &answer)?;
+            require!(matches!(self.clients.answer(id), Some(Ok(_))), "in the end {member:?} does not answer");
         }
-        Ok(())
-    }
-
-    fn judge(&mut self) -> &mut Aftermath {
-        self.aftermath.as_mut().expect("an operator is at work")
-    }
-
-    pub(super) fn judge_ruled_step(&mut self, member: Member, seen: &Sighting) -> Check {
-        self.judge().eras.insert(member, seen.era);
-        let top = self.judge().commits.entry(seen.era).or_insert(EntryId::GENESIS);
-        let (low, high) =
-            if top.index < seen.commit.index { (*top, seen.commit) } else { (seen.commit, *top) };
-        *top = high;
-        require!(
-            self.oracle.leads_to(low, high),
-            "{member:?} is in {:?}, where both {low:?} and {high:?} are committed",
-            seen.era
-        );
-        Ok(())
-    }
-
-    pub(super) fn judge_ruled_reply(
-        &mut self,
-        member: Member,
-        id: RequestId,
-        result: Result<Reply, Error>,
-    ) -> Check {
-        let (Some(number), Ok(Reply::Kv(response))) = (id.0.checked_sub(FIRST_ID), result) else {
-            return Ok(());
-        };
-        let judge = self.judge();
-        let (era, sent, _) = judge.calls[number as usize];
-        let before = judge.shown.range(..era).map(|(_, &revision)| revision).max();
-        require!(
-            Some(response.revision) > before,
-            "{member:?} in {era:?} shows {response:?} after {before:?}"
-        );
-        let shown = judge.shown.entry(judge.eras[&member]).or_default();
-        *shown = response.revision.max(*shown);
-        if matches!(response.outcome, caulk_node::kv::Outcome::Put { .. }) {
-            judge.newest_write = judge.newest_write.max(Some(sent));
+        let start = self.now;
+        while let Some(debt) = self.clients.debt() {
+            require!(self.now < start + RESUME_WITHIN, "after a forced recovery, {debt}");
+            self.run_for(self.setup.config.heartbeat_interval)?;
         }
-        judge.calls[number as usize].2 = Some(response);
+        self.clients.winding_down = was_winding_down;
         Ok(())
     }
 }

@@ -22,6 +22,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
     let report = simulate(Climate::Usual, 0, 1500);
     let marks = [
         "ambushes",
+        "answers checked after a forced recovery",
         "checks that a bare healthy majority resumes",
         "checks that a follower recovers without an election",
         "checks that a wiped majority waits for recover, which keeps every commit",
@@ -31,6 +32,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "crashes between two calls to the disk",
         "disks moved",
         "disks wiped",
+        "histories by which clients were judged afresh",
         "injuries to a running node",
         "leases ended",
         "older copies put back",

@@ -47,7 +47,7 @@ impl World {
     pub fn wiped_majority_waits_for_recover(&mut self) -> Check {
         note!(self, Story, "== a majority is wiped, and keeps its power");
         self.tally.add("checks that a wiped majority waits for recover, which keeps every commit", 1);
-        self.run_for(self.patience())?;
+        self.clients.winding_down = false;
         for member in self.rng.subset(self.setup.everyone(), self.setup.majority()).iter() {
             self.strike(member, Blow::Crash)?;
             self.injure(member, Injury::Wipe);

@@ -1,4 +1,7 @@
 //! A lease never ends before the time that an acknowledged grant or renewal promised.
+//!
+//! Time without a leader does not count, since nobody could have renewed the lease then. So every time here is the
+//! world's, less [`super::Clients::leaderless`].
 
 use crate::outcome::{Check, require};
 use caulk_node::kv::LeaseId;
@@ -25,6 +28,10 @@ struct Lease {
 impl Leases {
     pub fn new(drift_percent: u32) -> Leases {
         Leases { all: BTreeMap::new(), drift_percent }
+    }
+
+    pub fn forget_history(&mut self) {
+        self.all.values_mut().for_each(|lease| *lease = Lease { revoked: lease.revoked, ..Lease::default() });
     }
 
     pub fn held(&self) -> Vec<LeaseId> {

@@ -18,8 +18,8 @@ use super::process::Input;
 use super::setup::{Load, Setup};
 use crate::disk::Rng;
 use bytes::Bytes;
-use caulk_consensus::{Member, Members};
-use caulk_node::kv::{Action, Command, Effects, LeaseId, Op, PrevVersion, Put, Response, Revision};
+use caulk_consensus::{Member, Members, PerMember};
+use caulk_node::kv::{Action, Command, Effects, LeaseId, Op, PrevVersion, Put, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId};
 use caulk_storage::Content;
 use leases::Leases;
@@ -27,7 +27,7 @@ use model::{Model, Version};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use watches::Watcher;
-pub use workload::{linearizable, signed};
+pub use workload::{LONGEST_TTL, linearizable, signed};
 
 /// The most requests that the background load leaves unanswered on one node.
 const MAX_PENDING: usize = 6;
@@ -42,6 +42,8 @@ pub struct Clients {
     seen: Revision,
     /// The newest compaction that a client has been told of.
     seen_compacted: Revision,
+    /// The newest revision in any answer of each running process.
+    shown: PerMember<Revision>,
     receipts: Vec<Receipt>,
     newest_acknowledged_write: Option<Duration>,
     watchers: Vec<Watcher>,
@@ -60,6 +62,10 @@ pub struct Clients {
     /// By a client's request, or by trimming.
     compacted: Revision,
     pub trimmed: Index,
+    /// The first revision after the last forced recovery.
+    era_began: Revision,
+    /// How long there has been no leader that could hear renewals. Leases are judged by a clock that leaves this out.
+    pub leaderless: Duration,
 }
 
 struct Call {
@@ -69,6 +75,10 @@ struct Call {
     /// `seen` and `seen_compacted` when it was sent.
     floor: Revision,
     compacted_floor: Revision,
+    /// What its node had `shown` by then. Not even a serializable read may be older.
+    node_floor: Revision,
+    /// When it was sent, by the leases' clock.
+    lease_time: Duration,
     /// What became of it in the log.
     effect: Option<Effect>,
 
@@ -89,6 +99,7 @@ impl Clients {
             pending: BTreeSet::new(),
             seen: Revision(1),
             seen_compacted: Revision(0),
+            shown: PerMember::default(),
             receipts: Vec::new(),
             newest_acknowledged_write: None,
             watchers: Vec::new(),
@@ -103,6 +114,8 @@ impl Clients {
             trim_units: Vec::new(),
             compacted: Revision(0),
             trimmed: Index(0),
+            era_began: Revision(0),
+            leaderless: Duration::ZERO,
         }
     }
 
@@ -130,6 +143,11 @@ impl Clients {
         self.send(member, linearizable(Op::Put(put)), now)
     }
 
+    pub fn read_everything(&mut self, member: Member, serializable: bool, now: Duration) -> Input {
+        let range = Op::Range(Range { keys: workload::every_key(), ..Range::default() });
+        self.send(member, Request::Kv { command: Command::Op(range), serializable }, now)
+    }
+
     pub fn seen(&self) -> Revision {
         self.seen
     }
@@ -138,7 +156,6 @@ impl Clients {
         RequestId(self.calls.len() as u64)
     }
 
-    #[cfg(test)]
     pub fn answer(&self, id: RequestId) -> Option<&Result<Reply, Error>> {
         self.calls[id.0 as usize].answer.as_ref()
     }
@@ -156,6 +173,8 @@ impl Clients {
             sent,
             floor,
             compacted_floor,
+            node_floor: self.shown[member],
+            lease_time: sent - self.leaderless,
             effect,
             answer,
         });
@@ -171,6 +190,7 @@ impl Clients {
     /// Requests that it had not answered may still take effect.
     pub fn handle_death(&mut self, member: Member) {
         self.pending.retain(|&(on, _)| on != member);
+        self.shown[member] = Revision(0);
         self.disconnect_watchers(|(on, _)| on == member);
     }
 
@@ -194,6 +214,24 @@ impl Clients {
     /// Whether the history from `revision` on may be incomplete, by compaction or by trimming.
     fn may_be_compacted(&self, revision: Revision) -> bool {
         revision <= self.compacted
+    }
+
+    /// A forced recovery has given up some commits. The history that it kept is to be handed in again, from its start.
+    ///
+    /// What clients were told of the old history binds the new one in one way only: revisions never fall.
+    pub fn forget_history(&mut self) {
+        (self.model, self.records, self.trim_units) = (Model::new(), Vec::new(), Vec::new());
+        self.committed = Index(0);
+        self.leases.forget_history();
+        for call in &mut self.calls {
+            call.effect = None;
+            call.answer.take_if(|answer| answer.is_ok());
+        }
+    }
+
+    /// For a reply that belongs to another history than the one that is judged. It counts as if it never arrived.
+    pub fn ignore_reply(&mut self, id: RequestId) {
+        self.pending.remove(&(self.calls[id.0 as usize].member, id));
     }
 
     /// Takes the committed entries in order.
@@ -222,10 +260,16 @@ impl Clients {
                     changes.iter().find(|kv| kv.version > 0).map(|kv| self.execute(&kv.value)).transpose()?
             }
             Action::Grant { lease, .. } => self.leases.handle_granted(*lease)?,
-            Action::Renew(_) | Action::Era(_) => {}
+            Action::Renew(_) => {}
+            Action::Era(_) => {
+                let (first, last) = (effects.revision(), self.model.latest().revision);
+                require!(first > last, "a forced recovery begins at {first:?}, after {last:?}");
+                self.model.jump_to(first);
+                (self.compacted, self.seen_compacted, self.era_began) = (first, first, first);
+            }
             Action::Revoke(lease) => {
                 self.tally.add("leases ended", 1);
-                self.leases.handle_ended(*lease, now)?;
+                self.leases.handle_ended(*lease, now - self.leaderless)?;
                 next = Some(self.model.latest().without_lease(*lease));
             }
             Action::Compact(revision) => self.compacted = self.compacted.max(*revision),

@@ -8,7 +8,7 @@ use caulk_node::kv::{
 use std::collections::BTreeMap;
 
 pub struct Model {
-    /// The first is revision 1.
+    /// In order, from revision 1. A forced recovery leaves a gap.
     revisions: Vec<Version>,
 }
 
@@ -32,7 +32,13 @@ impl Model {
     }
 
     pub fn at(&self, revision: Revision) -> Option<&Version> {
-        self.revisions.get(usize::try_from(revision.0 - 1).ok()?)
+        let position = self.revisions.binary_search_by_key(&revision, |version| version.revision);
+        self.revisions.get(position.ok()?)
+    }
+
+    /// The revision moves ahead, and no key changes.
+    pub fn jump_to(&mut self, revision: Revision) {
+        self.revisions.push(Version { revision, ..self.latest().successor() });
     }
 
     pub fn push(&mut self, next: Version) {
@@ -48,7 +54,8 @@ impl Model {
         first: Revision,
         last: Revision,
     ) -> impl Iterator<Item = &'a Event> {
-        let versions = (first.0.max(1)..=last.0).map_while(|revision| self.at(Revision(revision)));
+        let start = self.revisions.partition_point(|version| version.revision < first);
+        let versions = self.revisions[start..].iter().take_while(move |version| version.revision <= last);
         versions.flat_map(|version| &version.events).filter(|event| covers(keys, &event.kv.key))
     }
 }

@@ -18,12 +18,12 @@ impl Clients {
         };
         judged.map_err(|why| Stop::Violation(format!("{why}: {id:?} {:?} got {result:?}", call.request)))?;
         self.tally.add(if result.is_ok() { "answers checked" } else { "errors checked" }, 1);
-        self.learn(id, &result, now)?;
+        self.learn(id, &result, now - self.leaderless)?;
         self.calls[id.0 as usize].answer = Some(result);
         Ok(())
     }
 
-    /// What the clients know from now on.
+    /// What the clients know from now on. `now` is by the leases' clock.
     fn learn(&mut self, id: RequestId, result: &Result<Reply, Error>, now: Duration) -> Check {
         let call = &self.calls[id.0 as usize];
         if result.is_ok() && call.effect.is_some() {
@@ -37,6 +37,7 @@ impl Clients {
             }
             (Ok(Reply::Kv(response)), Some(command)) => {
                 self.seen = self.seen.max(response.revision);
+                self.shown[call.member] = self.shown[call.member].max(response.revision);
                 match (command, &response.outcome) {
                     (Command::Compact(revision), _) => {
                         self.seen_compacted = self.seen_compacted.max(*revision)
@@ -46,7 +47,7 @@ impl Clients {
                     }
                     (_, Outcome::Granted { ttl_seconds, .. } | Outcome::Renewed { ttl_seconds }) => {
                         self.tally.add("promises of leases checked", 1);
-                        self.leases.handle_promise(lease_of(command), call.sent, *ttl_seconds)?
+                        self.leases.handle_promise(lease_of(command), call.lease_time, *ttl_seconds)?
                     }
                     _ => {}
                 }
@@ -63,6 +64,7 @@ impl Clients {
                 match command {
                     Command::Op(op) => {
                         expect(*serializable || response.revision >= call.floor, "it is stale")?;
+                        expect(response.revision >= call.node_floor, "its node has gone back in time")?;
                         self.judge_op(call, op, response, *serializable)
                     }
                     Command::Compact(revision) => expect(self.compacted >= *revision, "it is not committed"),

@@ -71,6 +71,13 @@ impl Clients {
             return Ok(Duration::ZERO);
         };
         let watcher = &self.watchers[position];
+        // What it has seen may be of a history that was given up, so it must be told to start again.
+        let is_from_before = Revision(0) < watcher.next && watcher.next < self.era_began;
+        require!(
+            !is_from_before || !matches!(news, WatchNews::Events { .. } | WatchNews::Progress(_)),
+            "{stream:?} goes on from {:?}, across a forced recovery: {news:?}",
+            watcher.next
+        );
         let next = match news {
             WatchNews::Created(_) if watcher.next.0 == 0 => Revision(revision.0 + 1),
             WatchNews::Created(_) => watcher.next,

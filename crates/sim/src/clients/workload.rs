@@ -7,10 +7,12 @@ use caulk_node::kv::{
     Command, Compare, Delete, Keys, LeaseId, Op, Operand, Put, Range, Relation, Revision, Txn,
 };
 use caulk_node::{Index, Receipt, Request, RequestId};
+use std::time::Duration;
 
 const LOCK: Bytes = Bytes::from_static(b"lock");
 /// The leases in use at one time.
 const MAX_LEASES: usize = 4;
+pub const LONGEST_TTL: Duration = Duration::from_secs(3);
 
 /// The request that a value or record came from.
 pub fn author(value: &[u8]) -> Option<RequestId> {
@@ -118,7 +120,10 @@ impl Clients {
         let held = self.leases.held();
         if held.is_empty() || held.len() < MAX_LEASES && self.rng.percent(20) {
             let lease = LeaseId(self.next_id().0 as i64 + 1);
-            return Some(command(Command::Grant { lease, ttl_seconds: self.rng.i64(1..=3) }));
+            return Some(command(Command::Grant {
+                lease,
+                ttl_seconds: self.rng.i64(1..=LONGEST_TTL.as_secs() as i64),
+            }));
         }
         let lease = self.rng.pick(&held);
         Some(match self.rng.u32(..20) {

@@ -1,12 +1,12 @@
-//! Two rules that are checked for themselves, since breaking one loses a write only after a rare run of faults.
+//! Rules that are checked for themselves, since breaking one loses a write only after a rare run of faults.
 //!
-//! Both err towards silence: they follow a node only while its process lives, and on one machine.
+//! They err towards silence: they follow a node only while it stays proven, and on one machine.
 
 use super::Sighting;
 use crate::outcome::{Check, require};
 use crate::setup::Setup;
 use caulk_consensus::{EntryId, Member, Members, PerMember, TermIndex};
-use caulk_node::{Damage, Status};
+use caulk_node::{Damage, Role, State, Status};
 
 #[derive(Default)]
 pub struct Duties(PerMember<Duty>);
@@ -21,12 +21,33 @@ struct Duty {
     debt: Option<(EntryId, Members)>,
     /// A sync on its own thread has failed, and it has not opened its disk since.
     sync_failed: bool,
+    /// The last term in which it voted, for itself or another. This alone outlives a crash.
+    voted_in: Option<u32>,
 }
 
 impl Duties {
     pub fn handle_new_process(&mut self, member: Member) {
-        let reached = self.0[member].reached;
-        self.0[member] = Duty { reached, steady_above: reached, ..Duty::default() };
+        let Duty { reached, voted_in, .. } = self.0[member];
+        self.0[member] = Duty { reached, steady_above: reached, voted_in, ..Duty::default() };
+    }
+
+    pub fn forget_vote(&mut self, member: Member) {
+        self.0[member].voted_in = None;
+    }
+
+    /// Raft: a vote is synced before it is sent, and a node that crashes still knows that it has voted.
+    pub fn check_vote(&mut self, member: Member, seen: &Sighting, status: &Status) -> Check {
+        let (old, new, term) = (&seen.before.counters, &status.counters, status.term);
+        if !status.proven || !seen.before.proven || new.recoveries > old.recoveries {
+            self.forget_vote(member);
+        } else if new.votes_cast + new.campaigns > old.votes_cast + old.campaigns {
+            require!(seen.synced, "{member:?} voted in term {term}, and synced nothing");
+            let last = self.0[member].voted_in.take();
+            require!(last != Some(term), "{member:?} has forgotten that it voted in term {term}");
+            // A second message may have raised the term after the vote, which was then not of this term.
+            self.0[member].voted_in = Some(term).filter(|_| seen.senders_terms.len() <= 1);
+        }
+        Ok(())
     }
 
     /// R3: a node that helped a trio to commit an entry keeps that permit until a fourth has got as far.
@@ -86,4 +107,20 @@ impl Duties {
         duty.sync_failed = has_failed && (duty.sync_failed || seen.sync_failed);
         Ok(())
     }
+}
+
+/// R7: a follower takes news of a commit only from a term that it has reached itself. In a lower one it could still
+/// follow a stale leader who lacks that entry, and would take that for a broken promise, and halt.
+pub fn check_term_of_commit(member: Member, seen: &Sighting, status: &Status) -> Check {
+    let follows = |status: &Status| status.state == State::Serving && status.role == Role::Follower;
+    let has_learned =
+        follows(&seen.before) && follows(status) && status.commit_index > seen.before.commit_index;
+    let lowest = seen.senders_terms.iter().min().filter(|_| has_learned);
+    require!(
+        lowest.is_none_or(|&term| term <= status.term),
+        "{member:?} is in term {}, and has taken news of {:?} from a later one",
+        status.term,
+        seen.commit
+    );
+    Ok(())
 }

@@ -118,6 +118,9 @@ pub struct Sighting {
     pub commit: EntryId,
     pub end: EntryId,
     pub trim: EntryId,
+    /// For each message that it took, a term that the sender had reached.
+    pub senders_terms: Vec<u32>,
+    pub synced: bool,
     pub sync_failed: bool,
     /// When the step ended.
     pub time: Duration,
@@ -174,6 +177,10 @@ impl Oracle {
 
     pub fn handle_start(&mut self, member: Member) {
         self.duties.handle_new_process(member);
+        // It may be killed before it is seen to be unproven, and its terms may then be used again.
+        if self.nodes[member].unproven && (self.nodes[member].injured || !self.setup.trusts_disks()) {
+            self.duties.forget_vote(member);
+        }
         self.nodes[member].leads = None;
         self.forget_reign(member);
         let leaders =
@@ -200,6 +207,7 @@ impl Oracle {
     /// The member's other machine has taken its turn. For all that the oracle knows, that is a blank one.
     pub fn handle_other_machine(&mut self, member: Member, host: Arc<Host>) {
         self.duties.handle_new_process(member);
+        self.duties.forget_vote(member);
         self.hosts[member.position()] = host;
         self.nodes[member] = Known { unproven: true, memo_lost: true, end_hidden: true, ..Known::default() };
     }
@@ -299,6 +307,8 @@ impl Oracle {
         let entries = self.ledger.commit(seen.commit);
         let new_commit = entries.last().map(|entry| entry.identity);
         self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
+        self.duties.check_vote(member, seen, status)?;
+        duties::check_term_of_commit(member, seen, status)?;
         self.duties.check_memo(&self.setup, member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);
         // A commit on top of what was forgiven shows that it had a trace after all.

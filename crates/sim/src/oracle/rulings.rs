@@ -1,11 +1,10 @@
 //! Whether a ruling keeps what it could, says what it gives up, and leads to the state that it should.
 
-use super::{Oracle, format, platter};
-use crate::outcome::{Check, Stop, require};
+use super::{Oracle, Written, format, platter};
+use crate::outcome::{Check, require};
 use caulk_consensus::{EntryId, Index, Members};
-use caulk_node::kv::{Effects, Response, Store};
-use caulk_node::{Plan, Request};
-use caulk_storage::Content;
+use caulk_node::Plan;
+use std::rc::Rc;
 
 impl Oracle {
     /// For the first ruling, while the disks still hold the old history.
@@ -81,22 +80,12 @@ impl Oracle {
         entry == ancestor || ancestor == EntryId::GENESIS
     }
 
-    /// `answer` must be what a store gives that applies the entries up to `top`, as far as its revision.
-    pub fn judge_state(&self, top: EntryId, request: &Request, answer: &Response) -> Check {
-        let Request::Kv { command, .. } = request else { unreachable!("only keys are read") };
-        let chain: Vec<_> =
-            std::iter::successors(self.ledger.get(top), |e| self.ledger.get(e.parent)).collect();
-        let mut store = Store::default();
-        for entry in chain.iter().rev() {
-            let Content::Data(payload) = &entry.content else { continue };
-            let malformed = |_| Stop::Violation(format!("{:?} does not follow on", entry.identity));
-            let effects = Effects::decode(payload).map_err(malformed)?;
-            if effects.revision() <= answer.revision {
-                store.apply(&effects, drop).map_err(malformed)?;
-            }
-        }
-        let expected = store.read(command, &[]).ok();
-        require!(expected.as_ref() == Some(answer), "a node has {answer:?}, and its log says {expected:?}");
-        Ok(())
+    /// The entries after `ancestor` that lead to `top`, oldest first.
+    pub fn entries_between(&self, ancestor: EntryId, top: EntryId) -> Vec<Rc<Written>> {
+        let chain = std::iter::successors(self.ledger.get(top), |entry| self.ledger.get(entry.parent));
+        let mut entries: Vec<_> =
+            chain.take_while(|entry| entry.identity.index > ancestor.index).cloned().collect();
+        entries.reverse();
+        entries
     }
 }

@@ -144,7 +144,8 @@ impl Story {
         node.step();
         while let Some(output) = node.poll_output() {
             if let Output::Send { to, message, .. } = output {
-                world.deliver(to, Input::Message(Packet { from, to, message: message.into_bytes() }));
+                world
+                    .deliver(to, Input::Message(Packet { from, to, term: 0, message: message.into_bytes() }));
             }
         }
         Ok(())

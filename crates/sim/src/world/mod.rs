@@ -1,9 +1,10 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
+mod eras;
 mod turn;
 
 use super::aftermath::Aftermath;
-use super::clients::Clients;
+use super::clients::{Clients, LONGEST_TTL};
 use super::dice::Dice;
 use super::host::Host;
 use super::mishap::Blow;
@@ -42,6 +43,10 @@ pub struct World {
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
+    /// When an entry was last committed, or an election won.
+    last_commit_at: Duration,
+    /// A machine's time runs ahead of the world's while it syncs. This is as far as any leader's has got.
+    leader_busy_until: Duration,
 }
 
 /// A member's machine, and its process if one runs.
@@ -119,6 +124,8 @@ impl World {
             now: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
+            last_commit_at: Duration::ZERO,
+            leader_busy_until: Duration::ZERO,
             steps: 0,
             slowest_recovery: Duration::ZERO,
             aftermath: None,
@@ -222,19 +229,36 @@ impl World {
             let turn = awake.min().filter(|&(due, _)| due <= end);
             let before = turn.map_or(end, |(due, _)| due);
             if let Some(event) = self.events.first_entry().filter(|event| event.key().0 <= before) {
-                self.now = self.now.max(event.key().0);
-                let event = event.remove();
+                let ((due, _), event) = event.remove_entry();
+                self.advance_to(due);
                 self.handle(event)?;
             } else if let Some((due, member)) = turn {
-                self.now = self.now.max(due);
+                self.advance_to(due);
                 if let Some(deed) = self.turn(member, |_| {})?.into_iter().find(|&deed| stop(member, deed)) {
                     return Ok(Some((member, deed)));
                 }
             } else {
-                self.now = end;
+                self.advance_to(end);
                 return Ok(None);
             }
         }
+    }
+
+    /// Also counts the time for which the lease clock must stand still.
+    fn advance_to(&mut self, time: Duration) {
+        let sites = self.sites.iter().chain(self.twin.as_ref().map(|twin| &twin.site));
+        let has_leader =
+            sites.flat_map(|site| &site.process).any(|process| process.status.role == Role::Leader);
+        let stops_at = if has_leader { self.last_commit_at + self.lease_clock_overrun() } else { self.now };
+        self.clients.leaderless += time.saturating_sub(self.now.max(stops_at).max(self.leader_busy_until));
+        self.now = self.now.max(time);
+    }
+
+    /// How far a leader's lease clock may run on after a commit, if there is no other: to its next tick, and half an
+    /// election timeout more. Twice that, since one that wakes from a pause and commits at once may count both.
+    fn lease_clock_overrun(&self) -> Duration {
+        let slack = self.setup.config.election_timeout / 2;
+        ((LONGEST_TTL / 4).max(slack) + slack) * 2
     }
 
     fn handle(&mut self, event: Event) -> Check {
@@ -249,7 +273,6 @@ impl World {
                 _ => self.run_job(member, job)?,
             },
             Event::Input { .. } | Event::Job { .. } => {}
-            Event::Clients if self.aftermath.is_some() => {}
             Event::Clients => {
                 let awake = self.running().filter(|m| self[m].process.as_ref().is_some_and(|p| !p.paused));
                 let awake = self.twin.as_ref().map_or(awake, |twin| awake.without(twin.member));
@@ -266,6 +289,9 @@ impl World {
 
     /// Hands in what a client sent.
     pub fn submit(&mut self, member: Member, input: Input) {
+        if let (Some(aftermath), Input::Request(id, _)) = (&mut self.aftermath, &input) {
+            aftermath.sent_in.insert(*id, aftermath.eras.get(&member).copied().unwrap_or_default());
+        }
         match &input {
             Input::Request(id, request) => note!(self, Clients, "{member:?} <- {id:?} {request:?}"),
             Input::Watch(id, request) => note!(self, Clients, "{member:?} <- {id:?} {request:?}"),

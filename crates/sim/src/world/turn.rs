@@ -10,7 +10,7 @@ use crate::process::{Deed, Input, Process, deeds};
 use crate::setup::address;
 use crate::trace::{Detail, note, standing};
 use caulk_consensus::{Member, Members};
-use caulk_node::{Config, Job, Level, Node, Output, Priority};
+use caulk_node::{Config, Job, Level, Node, Output, Priority, Role};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -88,9 +88,14 @@ impl World {
         host.advance(self.now);
         host.activity.calls = (self.trace.detail == Detail::All).then(Vec::new);
         drop(host);
+        let leads = |process: &Process| process.status.role == Role::Leader;
+        let was_leader = site.process.as_ref().is_some_and(leads);
         let result = catch_unwind(AssertUnwindSafe(|| code(site.process.as_mut())));
         let mut host = site.host.state();
         let (activity, blown) = (std::mem::take(&mut host.activity), host.blown);
+        if was_leader || site.process.as_ref().is_some_and(leads) {
+            self.leader_busy_until = self.leader_busy_until.max(host.time);
+        }
         drop(host);
         for call in activity.calls.iter().flatten() {
             note!(self, All, "{member:?}   disk {call}");
@@ -117,7 +122,8 @@ impl World {
         process.due = host.when(process.due);
         process.busy_steps = if process.due <= process.busy_until { process.busy_steps + 1 } else { 0 };
         require!(process.busy_steps < MAX_BUSY_STEPS, "{member:?} spins: {}", standing(&process.status));
-        (sighting.time, sighting.sync_failed) = (host.time, activity.sync_failed);
+        (sighting.time, sighting.synced, sighting.sync_failed) =
+            (host.time, activity.synced, activity.sync_failed);
         drop(host);
         if self.trace.detail > Detail::Off {
             self.note_changes(member, &sighting, &outputs);
@@ -125,9 +131,14 @@ impl World {
         let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
         let mut deeds =
             deeds(&sighting.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
+        if after.role == Role::Leader
+            && (deeds.contains(&Deed::Won) || after.commit_index > sighting.before.commit_index)
+        {
+            self.last_commit_at = self.last_commit_at.max(sighting.time);
+        }
         if self.aftermath.is_some() {
-            self.judge_ruled_step(member, &sighting)?;
-            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
+            self.judge_step_in_era(member, &sighting)?;
+            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, &sighting))?;
             return Ok(deeds);
         }
         let committed = self.oracle.handle_step(member, &sighting, after)?;
@@ -140,20 +151,26 @@ impl World {
         if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
             self.network.remember(packet, &mut self.rng);
         }
-        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
+        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, &sighting))?;
         Ok(deeds)
     }
 
-    fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
+    fn carry_out(&mut self, member: Member, output: Output, step: &Sighting) -> Check {
+        let at = step.time;
         match output {
             Output::Moved { member: moved, address } => drop(self[member].dials.insert(moved, address)),
             Output::Send { to, .. } if !self.finds(member, to) => {}
             Output::Reply { id, result } if self.aftermath.is_some() => {
-                self.judge_ruled_reply(member, id, result)?
+                self.judge_reply_in_era(member, id, result)?
             }
-            Output::Watch { .. } if self.aftermath.is_some() => {}
+            // Its client hangs up without having read this, and tries another node.
+            Output::Watch { stream, .. } if !self.is_judged(member) => {
+                self.clients.handle_watch_closed(stream);
+                self.deliver(member, Input::WatchClosed(stream));
+            }
             Output::Send { to, message, .. } => {
-                let packet = Packet { from: member, to, message: message.into_bytes() };
+                let packet =
+                    Packet { from: member, to, term: step.before.term, message: message.into_bytes() };
                 for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
                     self.schedule(arrival, Event::Packet(packet.clone()));
                 }
