@@ -201,6 +201,16 @@ impl Calls {
         let Some(call) = self.calls.get_mut(&id.number) else { return };
         let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
         match response {
+            // A new leader answers a serializable read from a state that may be older than one that this node has shown.
+            ForwardResponse::Done(Ok(WireReply::Kv(response)))
+                if matches!(*call.request, Request::Kv { serializable: true, .. })
+                    && !call.is_write()
+                    && response.revision < call.shown =>
+            {
+                if awaited {
+                    self.enter(id.number, Stage::Held, cx);
+                }
+            }
             // A slow answer to a read is as good as the answer to its latest attempt.
             ForwardResponse::Done(Ok(reply)) if awaited || call.is_repeatable() => {
                 self.finish(id.number, Ok(reply), cx)
