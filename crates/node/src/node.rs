@@ -3,12 +3,13 @@
 use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
-use crate::log::{OpenError, RecoverError, RecoverReply, RecoverStep, Replica};
+use crate::log::{RecoverError, RecoverReply, RecoverStep, Replica};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, LeaderId, Member, Time};
 use caulk_kv::WatchRequest;
+use caulk_storage::Refusal;
 
 pub struct Node {
     replica: Replica,
@@ -18,7 +19,7 @@ pub struct Node {
 impl Node {
     /// Reads the disk and the memo. Damage is never an error; a directory that is someone else's is.
     /// `pace` holds back only the optional verification of `VerifyOnStart::Budget`, and may give up waiting.
-    pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Node, OpenError> {
+    pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Node, Refusal> {
         let service = Service::new(config.clone(), machine.seed);
         Ok(Node { replica: Replica::open(config, machine, pace)?, service })
     }

@@ -90,6 +90,12 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
 
 /// Locks it against other processes, and makes it if there is none.
 pub fn open_data_dir(path: &Path) -> Result<Arc<dyn Disk>> {
+    ensure!(
+        !holds_only_etcds_data(path),
+        "{} is an etcd data directory, which caulk cannot read; nothing was changed. Give caulk a directory of its \
+         own, and copy the keys over with `caulk import`",
+        path.display()
+    );
     match Directory::open(path) {
         Ok(directory) => Ok(Arc::new(directory)),
         Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Err(anyhow!(
@@ -100,6 +106,15 @@ pub fn open_data_dir(path: &Path) -> Result<Arc<dyn Disk>> {
             Err(error).with_context(|| format!("cannot open the data directory {}", path.display()))
         }
     }
+}
+
+/// Such a directory would pass for a blank one, and an empty cluster would be founded where the keys seem to be.
+fn holds_only_etcds_data(path: &Path) -> bool {
+    let has = |name: &str| path.join(name).is_dir();
+    let is_ours = |name: &str| name.starts_with("meta-") || name.starts_with("log-");
+    let mut files = path.read_dir().into_iter().flatten().flatten();
+    (has("member/wal") || has("member/snap") || has("wal") && has("snap"))
+        && !files.any(|file| is_ours(&file.file_name().to_string_lossy()))
 }
 
 fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: bool) -> Result<()> {

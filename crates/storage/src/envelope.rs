@@ -1,21 +1,32 @@
-//! The wrapping of every record that is not an entry: metadata, the memo, the mend journal, a manifest.
+//! The checksummed wrapper around everything that is not a log entry: the metadata, the memo, the repair journal, a
+//! checkpoint's manifest, and entries that were set aside.
+//!
+//! ```text
+//! hash (16 bytes)  magic (7)  format version (1)  length of the whole (8)  postcard record  zeros
+//! ```
+//!
+//! The first four fields, and how the hash is made, must stay the same in every format. That is how a program tells a
+//! file that a later version wrote, which it must leave alone, from a damaged one, which it must repair.
 
 use crate::{ClusterId, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// A change to any layout changes this.
-const MAGIC: &[u8; 8] = b"caulk\0\0\x01";
+/// The format of the whole directory. Once a version has been released, any change to any layout raises it.
+pub const VERSION: u8 = 1;
+
+const MAGIC: &[u8; 7] = b"caulk\0\0";
 const HASH_BYTES: usize = 16;
-/// The hash, then the magic, then the length of the whole envelope.
-const PREFIX_BYTES: usize = HASH_BYTES + MAGIC.len() + 8;
-/// No record comes near this. It keeps a garbled length or file from exhausting memory.
+const VERSION_AT: usize = HASH_BYTES + MAGIC.len();
+const LENGTH_AT: usize = VERSION_AT + 1;
+const RECORD_AT: usize = LENGTH_AT + 8;
+/// No record comes near this. It keeps a garbled length from exhausting memory.
 const MAX_BYTES: u64 = 256 << 20;
 
-/// What an envelope's hash is bound to, so that one record cannot pass for another.
+/// What an envelope is for. It seeds the hash, so that a block which lands in the wrong file fails its check.
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    /// It names its cluster inside, since it is read in order to learn that.
+    /// Not bound to a cluster, since the metadata is read in order to learn which cluster this is.
     MetadataFile {
         copy: usize,
     },
@@ -27,7 +38,7 @@ pub enum Purpose {
 
 impl Purpose {
     fn hash(self, bytes: &[u8]) -> [u8; HASH_BYTES] {
-        // Entries lie at multiples of eight, so none of these places is an entry's.
+        // An entry's hash is seeded with its offset, which is a multiple of eight. None of these seeds is.
         let (cluster, place) = match self {
             Purpose::MetadataFile { copy } => (ClusterId(0), 1 + 8 * copy as u64),
             Purpose::Memo => (ClusterId(0), 2),
@@ -39,50 +50,68 @@ impl Purpose {
     }
 }
 
+/// A bare postcard record, with no envelope.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types encode")
 }
 
-/// Pads with zeros to a multiple of `unit`. The hash covers the padding too.
+/// Wraps `value`, and pads it with zeros to a multiple of `unit`. The hash covers the padding too.
 pub fn seal(purpose: Purpose, value: &impl Serialize, unit: u64) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(value, vec![0; PREFIX_BYTES]).expect("our own types encode");
+    let mut bytes = postcard::to_extend(value, vec![0; RECORD_AT]).expect("our own types encode");
     let length = (bytes.len() as u64).next_multiple_of(unit);
     bytes.resize(length as usize, 0);
-    bytes[HASH_BYTES..PREFIX_BYTES - 8].copy_from_slice(MAGIC);
-    bytes[PREFIX_BYTES - 8..PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+    bytes[HASH_BYTES..VERSION_AT].copy_from_slice(MAGIC);
+    bytes[LENGTH_AT..RECORD_AT].copy_from_slice(&length.to_le_bytes());
+    stamp(purpose, VERSION, &mut bytes);
+    bytes
+}
+
+/// Gives an envelope its version, and then its hash.
+pub fn stamp(purpose: Purpose, version: u8, bytes: &mut [u8]) {
+    bytes[VERSION_AT] = version;
     let hash = purpose.hash(&bytes[HASH_BYTES..]);
     bytes[..HASH_BYTES].copy_from_slice(&hash);
-    bytes
 }
 
 /// The length that `seal` would give with a `unit` of 1.
 pub fn unpadded_length(value: &impl Serialize) -> u64 {
     let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    (PREFIX_BYTES + size.expect("our own types encode")) as u64
+    (RECORD_AT + size.expect("our own types encode")) as u64
 }
 
-/// The length of the envelope that `bytes` appear to begin with.
-pub fn length(bytes: &[u8]) -> Option<u64> {
-    let (magic, length) = bytes.get(HASH_BYTES..PREFIX_BYTES)?.split_last_chunk()?;
-    Some(u64::from_le_bytes(*length))
-        .filter(|length| magic == MAGIC && (PREFIX_BYTES as u64..MAX_BYTES).contains(length))
+/// The length of the envelope that `bytes` appear to begin with. Its hash has not been checked.
+fn length(bytes: &[u8]) -> Option<u64> {
+    let length = u64::from_le_bytes(*bytes.get(LENGTH_AT..)?.first_chunk()?);
+    (bytes[HASH_BYTES..VERSION_AT] == *MAGIC && (RECORD_AT as u64..MAX_BYTES).contains(&length))
+        .then_some(length)
 }
 
-/// Bytes after the envelope are ignored.
-pub fn open<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<T> {
+/// The envelope that `bytes` begin with, if its hash is right.
+fn intact(purpose: Purpose, bytes: &[u8]) -> Option<&[u8]> {
     let bytes = bytes.get(..length(bytes)? as usize)?;
-    (purpose.hash(&bytes[HASH_BYTES..]) == bytes[..HASH_BYTES])
-        .then(|| postcard::from_bytes(&bytes[PREFIX_BYTES..]).ok())?
+    (purpose.hash(&bytes[HASH_BYTES..]) == bytes[..HASH_BYTES]).then_some(bytes)
 }
 
-/// The bytes of the envelope at the start of `file`, unchecked.
-pub fn read(file: &dyn File, block_bytes: u64) -> Option<Vec<u8>> {
-    let mut bytes = read_exactly(file, 0, block_bytes)?;
+/// The format of the envelope that `bytes` begin with, if it is intact.
+pub fn version(purpose: Purpose, bytes: &[u8]) -> Option<u8> {
+    intact(purpose, bytes).map(|bytes| bytes[VERSION_AT])
+}
+
+/// The record in the envelope that `bytes` begin with, if that is intact and in this program's format.
+pub fn open<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<T> {
+    let bytes = intact(purpose, bytes).filter(|bytes| bytes[VERSION_AT] == VERSION)?;
+    postcard::from_bytes(&bytes[RECORD_AT..]).ok()
+}
+
+/// The bytes of the envelope at `offset` in `file`, unchecked.
+pub fn read(file: &dyn File, offset: u64, block_bytes: u64) -> Option<Vec<u8>> {
+    let mut bytes = read_exactly(file, offset, block_bytes)?;
     let rest = length(&bytes)?.checked_sub(block_bytes)?;
-    bytes.extend(read_exactly(file, block_bytes, rest)?);
+    bytes.extend(read_exactly(file, offset + block_bytes, rest)?);
     Some(bytes)
 }
 
+/// `None` if the read fails, or the file is too short.
 pub fn read_exactly(file: &dyn File, offset: u64, length: u64) -> Option<Vec<u8>> {
     let mut bytes = vec![0; length as usize];
     (length == 0 || file.read(offset, &mut bytes).ok()? == bytes.len()).then_some(bytes)

@@ -1,10 +1,10 @@
 //! `caulk inspect`: the same checks as a boot and the scrubber make, on a stopped node, changing nothing.
 
 use crate::checkpoint::{self, Checkpoints};
+use crate::identify;
 use crate::metadata::{self, COPIES, Copy};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::Segments;
-use crate::storage::identify;
 use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk};
@@ -42,10 +42,14 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     let files = disk.list()?;
     let mut report = Inspection::default();
     let copies = report.read_metadata(&*disk, &files);
-    let member =
-        copies.iter().map(|copy| copy.stored.member.clone()).find(|member| member != crate::ANY_MEMBER);
-    let member = member.unwrap_or_default();
-    let (cluster, copies) = identify(&files, copies, &member).unwrap_or_default();
+    let cluster = identify::cluster(&files, &copies);
+    identify::check_format(&*disk, &files, &copies, cluster).map_err(io::Error::other)?;
+    let member = identify::owner(&copies).unwrap_or_default().to_owned();
+    let (readable, copies) =
+        (copies.len(), identify::own_copies(copies, cluster, &member).unwrap_or_default());
+    if copies.len() < readable {
+        report.damage.push("some of the metadata is another member's, or another cluster's".into());
+    }
     let Some(cluster) = cluster else {
         report.damage = vec!["the directory holds no cluster's data".into()];
         return Ok(report);

@@ -60,7 +60,7 @@ pub fn name(copy: usize) -> String {
 
 pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let file = disk.open(&name(copy)).ok()?;
-    let bytes = envelope::read(&*file, disk.block_bytes())?;
+    let bytes = envelope::read(&*file, 0, disk.block_bytes())?;
     let stored: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(stored.origin);
     let overlong = match file.read(bytes.len() as u64, &mut [0]) {

@@ -233,7 +233,7 @@ impl Writer {
     pub fn replay_journal(&mut self) -> Result<(), Failure> {
         let disk = self.segments.disk.clone();
         let journal = disk.create(REPAIR_JOURNAL)?;
-        let blocks = envelope::read(&*journal, disk.block_bytes());
+        let blocks = envelope::read(&*journal, 0, disk.block_bytes());
         let blocks: Option<Vec<(Offset, Bytes)>> =
             blocks.and_then(|bytes| envelope::open(Purpose::RepairJournal(self.segments.cluster), &bytes));
         for (start, block) in blocks.into_iter().flatten() {

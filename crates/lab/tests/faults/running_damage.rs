@@ -29,6 +29,26 @@ fn mended_with_no_client_error(place: usize, harm: Harm) -> Result<u64> {
     Ok(after.bytes_fetched - before.bytes_fetched)
 }
 
+/// A disk that several members share can put one's block in another's file.
+#[test]
+fn another_members_bytes_in_the_metadata_never_make_the_process_exit() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [_, a, b, c, _] = story.cast()?;
+    story.crash(&[a, b, c]);
+    let metadata = |node: usize, copy: usize| story[node].data_dir.join(format!("meta-{copy}"));
+    for (node, copy) in [(a, 0), (a, 3), (b, 0), (b, 1), (b, 2), (b, 3)] {
+        std::fs::write(metadata(node, copy), std::fs::read(metadata(c, copy))?)?;
+    }
+    let all_of_bs = [0, 1, 2, 3].map(|copy| metadata(b, copy));
+    story.start(&[a, b, c])?;
+    story.wait_until_serving(&[a, c])?;
+    story.wait_for(&[b], "advice", EVENTUALLY, |status| status.detail.contains("move the meta-* files"))?;
+    story[b].pause();
+    all_of_bs.iter().try_for_each(std::fs::remove_file)?;
+    story[b].resume();
+    story.finish()
+}
+
 #[test]
 fn a_flipped_bit_on_a_follower_costs_kilobytes() -> Result<()> {
     let fetched = mended_with_no_client_error(1, Harm::Flip(0))?;

@@ -36,6 +36,19 @@ fn bad_flags_get_a_clear_error_and_leave_no_trace() -> Result<()> {
 }
 
 #[test]
+fn no_cluster_is_founded_or_joined_in_an_etcd_data_directory() -> Result<()> {
+    let cluster = Cluster::new(&lone(&[]))?;
+    let dir = &cluster[0].data_dir;
+    ["member/wal", "member/snap"].iter().try_for_each(|name| std::fs::create_dir_all(dir.join(name)))?;
+    for dir in [dir, &dir.join("member")] {
+        let flags = "--listen-client-urls 127.0.0.1:0 --listen-peer-urls 127.0.0.1:0";
+        fails(&format!("serve --data-dir {} {flags}", dir.display()), "is an etcd data directory")?;
+    }
+    ensure!(std::fs::read_dir(dir)?.count() == 1 && std::fs::read_dir(dir.join("member"))?.count() == 2);
+    Ok(())
+}
+
+#[test]
 fn the_environment_sets_flags_and_systemd_hears_when_it_listens() -> Result<()> {
     let cluster = Cluster::new(&lone(&[]))?;
     let (node, socket) = (&cluster[0], cluster.dir().join("notify"));

@@ -26,7 +26,7 @@ use bytes::Bytes;
 use caulk_consensus::{
     self as consensus, AckBound, Consensus, EntryId, Loss, Member, Metadata, PerMember, Rng, Term, Time,
 };
-use caulk_storage::{self as storage, ClusterId, Effort, Failure, Storage};
+use caulk_storage::{self as storage, ClusterId, Effort, Failure, Refusal, Storage};
 use founding::Blank;
 use overheard::Overheard;
 use scrub::Scrubber;
@@ -38,17 +38,6 @@ use work::{Checkpointer, Room};
 
 /// The shortest pause between two searches of the disk, while a loss is reported.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error("this data directory belongs to member {owner}; nothing was changed")]
-    OtherMember { owner: String },
-    #[error(
-        "this data directory belongs to a cluster of {}, and --initial-cluster must name just those; nothing was changed",
-        members.join(", ")
-    )]
-    OtherMembers { members: Vec<String> },
-}
 
 pub struct Replica {
     context: Context,
@@ -123,7 +112,7 @@ enum Occasion<'a> {
 }
 
 impl Replica {
-    pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, OpenError> {
+    pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, Refusal> {
         let rng = Rng::new(!machine.seed);
         let (output, counters, loaded, term, era, commit) = Default::default();
         let context =
@@ -140,11 +129,9 @@ impl Replica {
             overheard: None,
         };
         match replica.open_disk(Occasion::Start) {
-            Err(storage::OpenError::OtherMember { owner }) => return Err(OpenError::OtherMember { owner }),
-            Err(storage::OpenError::OtherMembers { members }) => {
-                return Err(OpenError::OtherMembers { members });
-            }
-            Ok(()) | Err(storage::OpenError::Disk(_)) => {}
+            Err(storage::OpenError::Refused(refusal)) if !refusal.may_be_damage() => return Err(refusal),
+            // The replica is left failed, and keeps trying the disk.
+            Ok(()) | Err(_) => {}
         }
         replica.with_open(|open, context| open.verify_on_start(context, pace));
         Ok(replica)
@@ -270,7 +257,7 @@ impl Replica {
     fn fail(&mut self, failure: &dyn std::error::Error) {
         let error = failure.to_string();
         if !matches!(&self.life, Life::Failed { error: known, .. } if *known == error) {
-            let text = format!("{error}; nothing more is promised until the disk has been read again");
+            let text = format!("{error}. This node acknowledges nothing until it can use its disk again");
             self.context.notice(Level::Error, text);
         }
         self.reserved = None;

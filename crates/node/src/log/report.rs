@@ -28,7 +28,7 @@ impl Replica {
             Life::Open(open) => open.describe(config, &mut status),
             Life::Failed { error, .. } => {
                 status.state = State::Repairing;
-                status.detail = format!("the disk is failing ({error}); the node keeps trying it");
+                status.detail = format!("the disk cannot be used ({error}); the node keeps trying it");
                 status.damage.push(Damage::Disk { error: error.clone() });
             }
             Life::Blank(blank) => {

@@ -3,24 +3,25 @@
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
+use crate::identify::{self, Refusal};
 use crate::memo::StoredMemo;
 use crate::metadata::{self, COPIES, Copy, MetadataFile};
 use crate::scan::{self, Depth, Scan};
-use crate::segments::{self, Segments, TEMPORARY};
+use crate::segments::{Segments, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, Memory};
 use caulk_consensus::{
     Checkpoint, ChunkSet, EntryRange, Found, Index, MemoMatch, Metadata, Offset, Rng, Stage,
 };
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// Why a directory was not opened. Damage is not among the reasons: it is reported in the [`Boot`].
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("this data directory belongs to member {owner}; nothing was changed")]
-    OtherMember { owner: String },
-    #[error("this data directory belongs to a cluster of {}; nothing was changed", members.join(", "))]
-    OtherMembers { members: Vec<String> },
+    /// It is not this node's to use.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// A call to the disk failed. Trying again may work.
     #[error(transparent)]
     Disk(#[from] Failure),
 }
@@ -51,10 +52,12 @@ impl Storage {
         let files = disk.list().map_err(Failure::Write)?;
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
         let memo = StoredMemo::load(memory, &settings.member);
-        let (cluster, copies) = identify(&files, copies, &settings.member)?;
+        let cluster = identify::cluster(&files, &copies);
+        identify::check_format(&*disk, &files, &copies, cluster)?;
+        let copies = identify::own_copies(copies, cluster, &settings.member)?;
         let mut lists = copies.iter().map(|copy| &copy.stored.members);
         if let Some(members) = lists.find(|&members| !members.is_empty() && *members != settings.members) {
-            return Err(OpenError::OtherMembers { members: members.clone() });
+            return Err(Refusal::OtherMembers { members: members.clone() }.into());
         }
         let Some(cluster) = cluster.or(memo.as_ref().map(|memo| memo.cluster)).or(join) else {
             return Ok(None);
@@ -293,29 +296,4 @@ fn has_moved(files: &[(String, u64)], copies: &[Copy], memory: &dyn Memory) -> b
         Some(copy) => copy.stored.machine != memory.machine(),
         None => (0..COPIES).any(|copy| scan::file_length(files, &metadata::name(copy)).is_some()),
     }
-}
-
-/// Which cluster the files are of, and the copies of the metadata that are this member's in it. One stray
-/// copy is a misplaced block; two of the same owner are that member's directory.
-pub(crate) fn identify(
-    files: &[(String, u64)],
-    copies: Vec<Copy>,
-    member: &str,
-) -> Result<(Option<ClusterId>, Vec<Copy>), OpenError> {
-    let (mut own, others): (Vec<Copy>, Vec<Copy>) =
-        copies.into_iter().partition(|c| [member, crate::ANY_MEMBER].contains(&c.stored.member.as_str()));
-    if let [first, second, ..] = &others[..]
-        && first.stored.member == second.stored.member
-    {
-        return Err(OpenError::OtherMember { owner: first.stored.member.clone() });
-    }
-    let in_names =
-        files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|(_, cluster)| cluster);
-    let mut votes = BTreeMap::<ClusterId, usize>::new();
-    for cluster in in_names.chain(own.iter().map(|copy| copy.stored.cluster)) {
-        *votes.entry(cluster).or_default() += 1;
-    }
-    let cluster = votes.into_iter().max_by_key(|&(_, votes)| votes).map(|(cluster, _)| cluster);
-    own.retain(|copy| Some(copy.stored.cluster) == cluster);
-    Ok((cluster, own))
 }

@@ -3,7 +3,6 @@
 mod boot;
 mod examine;
 
-pub(crate) use boot::identify;
 pub use boot::{Boot, OpenError};
 
 use crate::checkpoint::{self, Checkpoints};

@@ -4,7 +4,7 @@ use super::disk::{TestDisk, TestMemory};
 use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, each, open, reopen, settings};
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
-use crate::{Disk, Effort, OpenError, Settings, Storage, verify};
+use crate::{Disk, Effort, OpenError, Refusal, Settings, Storage, verify};
 use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, MemoMatch, Trios, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
@@ -132,9 +132,11 @@ fn a_directory_is_refused_to_another_member_and_under_another_list_of_members() 
     let node = filled(1);
     let before = node.disk.copy();
     let other = open(node.disk.clone(), Settings { member: "n2".into(), ..settings() });
-    assert!(matches!(other, Err(OpenError::OtherMember { owner }) if owner == "n1"));
+    assert!(matches!(other, Err(OpenError::Refused(Refusal::OtherMember { owner })) if owner == "n1"));
     let alone = open(node.disk.clone(), Settings { members: vec!["n1".into()], ..settings() });
-    assert!(matches!(alone, Err(OpenError::OtherMembers { members }) if members.len() == 3));
+    assert!(
+        matches!(alone, Err(OpenError::Refused(Refusal::OtherMembers { members })) if members.len() == 3)
+    );
     assert_eq!(node.disk.state().files, before.state().files);
 }
 

@@ -82,3 +82,15 @@ fn a_log_outlasts_a_restart_and_a_copy_of_it_is_known_for_one() {
         assert_eq!((&found.holdings, found.copied), (&node.metadata.holdings, copied));
     }
 }
+
+/// No test can cut the power to a real disk, so nothing else would notice if a sync never reached the kernel. These
+/// two cannot be synced, and only the kernel knows that.
+#[test]
+fn a_sync_reaches_the_kernel_and_reports_its_failure() {
+    let root = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("/dev/null", root.path().join("file")).unwrap();
+    let file = Directory::open(root.path()).unwrap().open("file").unwrap();
+    assert_eq!(file.sync().map_err(|error| error.kind()), Err(io::ErrorKind::InvalidInput));
+    let directory = Directory::open("/proc/self".as_ref()).unwrap();
+    assert_eq!(directory.sync().map_err(|error| error.kind()), Err(io::ErrorKind::InvalidInput));
+}

@@ -5,6 +5,7 @@ mod directory;
 mod disk;
 mod flips;
 mod format;
+mod identify;
 mod repair;
 mod tail;
 

@@ -1,0 +1,145 @@
+//! Whose files a directory holds, and whether this program can read them. Nothing here writes.
+//!
+//! A node repairs whatever it takes for damage, so it must first be sure that it is not looking at something else: another
+//! member's directory, or files in a later format. But it must not take damage for those either. A disk can put a block
+//! in the wrong file, and on a shared disk that block may be another member's metadata, with a valid checksum.
+//!
+//! Each copy of the metadata names the file that it was written to, which tells the two apart. A copy that is still
+//! in that file is *in place*, and is good evidence of whose directory this is. One that is not may be misplaced.
+
+use crate::envelope::{self, Purpose};
+use crate::metadata::{self, ANY_MEMBER, COPIES, Copy};
+use crate::scan::file_length;
+use crate::writer::REPAIR_JOURNAL;
+use crate::{ClusterId, Disk, checkpoint, segments};
+use std::collections::BTreeMap;
+
+/// The directory is not this node's to use. Nothing in it has been changed.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    /// Another member has run on these very files.
+    #[error("this data directory belongs to member {owner}; nothing was changed")]
+    OtherMember {
+        /// That member's name.
+        owner: String,
+    },
+    /// The member was started with a different list of members.
+    #[error(
+        "this data directory belongs to a cluster of {}, and --initial-cluster must name just those; nothing was changed",
+        members.join(", ")
+    )]
+    OtherMembers {
+        /// The list in the metadata.
+        members: Vec<String>,
+    },
+    /// A file is intact, but another version of caulk wrote it.
+    #[error(
+        "{file} is in format {version}, and this caulk reads only format {}; nothing was changed. Run the version \
+         of caulk that wrote it, or start this member on an empty directory and let it refill from its peers",
+        envelope::VERSION
+    )]
+    OtherFormat {
+        /// The first such file that was found.
+        file: String,
+        /// The format that it says it is in.
+        version: u8,
+    },
+    /// It is either a copy of another member's directory, or this member's with most of its metadata overwritten.
+    #[error(
+        "the meta-* files name member {owner}, so this is either that member's data or badly damaged; nothing was \
+         changed. If it is the right directory, move the meta-* files out of it, and the node recovers from its peers"
+    )]
+    UnclearOwner {
+        /// The member that most of the metadata names.
+        owner: String,
+    },
+}
+
+impl Refusal {
+    /// Whether damage could explain it. A node then stays up and reports it, where otherwise it exits.
+    pub fn may_be_damage(&self) -> bool {
+        matches!(self, Refusal::UnclearOwner { .. })
+    }
+}
+
+/// The evidence for one owner or cluster. What is in place outweighs any amount that is not.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Weight {
+    in_place: usize,
+    elsewhere: usize,
+}
+
+/// The claimant with the most evidence. Each claim says whether it is in place.
+fn heaviest<T: Ord>(claims: impl Iterator<Item = (T, bool)>) -> Option<(T, Weight)> {
+    let mut weights = BTreeMap::<T, Weight>::new();
+    for (claimant, is_in_place) in claims {
+        let weight = weights.entry(claimant).or_default();
+        *(if is_in_place { &mut weight.in_place } else { &mut weight.elsewhere }) += 1;
+    }
+    weights.into_iter().max_by_key(|&(_, weight)| weight)
+}
+
+/// The cluster that the files are of, by the segments' names and the copies of the metadata.
+pub fn cluster(files: &[(String, u64)], copies: &[Copy]) -> Option<ClusterId> {
+    let named = files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|(_, id)| (id, true));
+    heaviest(named.chain(copies.iter().map(|copy| (copy.stored.cluster, !copy.copied)))).map(|(id, _)| id)
+}
+
+/// The member that most of the evidence names. There is none in a restored directory that has not been used.
+pub fn owner(copies: &[Copy]) -> Option<&str> {
+    let claims = copies.iter().map(|copy| (copy.stored.member.as_str(), !copy.copied));
+    heaviest(claims.filter(|&(member, _)| member != ANY_MEMBER)).map(|(member, _)| member)
+}
+
+/// The copies of the metadata that are `member`'s in `cluster`. The rest count as damaged, unless they show that the
+/// directory is someone else's.
+pub fn own_copies(copies: Vec<Copy>, cluster: Option<ClusterId>, member: &str) -> Result<Vec<Copy>, Refusal> {
+    let (own, others): (Vec<Copy>, Vec<Copy>) = copies
+        .into_iter()
+        .filter(|copy| Some(copy.stored.cluster) == cluster)
+        .partition(|copy| [member, ANY_MEMBER].contains(&copy.stored.member.as_str()));
+    let ours = heaviest(own.iter().map(|copy| ((), !copy.copied))).unwrap_or_default().1;
+    let rival = heaviest(others.iter().map(|copy| (copy.stored.member.clone(), !copy.copied)));
+    let one_misplaced_block = Weight { in_place: 0, elsewhere: 1 };
+    match rival {
+        Some((owner, theirs)) if ours.in_place == 0 && theirs.in_place >= 2 => {
+            Err(Refusal::OtherMember { owner })
+        }
+        Some((owner, theirs)) if theirs > ours.max(one_misplaced_block) => {
+            Err(Refusal::UnclearOwner { owner })
+        }
+        _ => Ok(own),
+    }
+}
+
+/// Refuses a directory in which anything has a valid checksum and another format. `copies` are those that could be read.
+///
+/// Entries carry no version of their own: any change to them also changes the version of the metadata.
+pub fn check_format(
+    disk: &dyn Disk,
+    files: &[(String, u64)],
+    copies: &[Copy],
+    cluster: Option<ClusterId>,
+) -> Result<(), Refusal> {
+    let unread = (0..COPIES).filter(|&number| copies.iter().all(|copy| copy.number != number));
+    let mut places: Vec<_> =
+        unread.map(|copy| (metadata::name(copy), Purpose::MetadataFile { copy }, 0)).collect();
+    if let Some(cluster) = cluster {
+        places.push((REPAIR_JOURNAL.into(), Purpose::RepairJournal(cluster), 0));
+        for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
+            let last_block = length.saturating_sub(disk.block_bytes());
+            places.push((name.clone(), Purpose::Manifest(cluster), last_block));
+        }
+    }
+    places.retain(|(name, ..)| file_length(files, name) > Some(0));
+    for (file, purpose, offset) in places {
+        let bytes = disk.open(&file).ok().and_then(|open| envelope::read(&*open, offset, disk.block_bytes()));
+        match bytes.and_then(|bytes| envelope::version(purpose, &bytes)) {
+            Some(version) if version != envelope::VERSION => {
+                return Err(Refusal::OtherFormat { file, version });
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! Another member's directory, and files in another format, are left alone. Damage that resembles them is repaired.
+
+use super::{BLOCK, CLUSTER, Node, open, reopen, settings};
+use crate::envelope::{self, Purpose};
+use crate::metadata::{self, COPIES};
+use crate::writer::REPAIR_JOURNAL;
+use crate::{Boot, Directory, OpenError, Refusal, Settings, checkpoint, inspect};
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use tempfile::TempDir;
+
+/// A real directory, since only real files can be told from copies of themselves.
+struct Home(TempDir);
+
+impl Home {
+    fn of(member: &str) -> Home {
+        let home = Home(tempfile::tempdir().unwrap());
+        let mut node = Node::found((), home.start(member).unwrap().storage);
+        node.append(&[10]);
+        node.save();
+        home
+    }
+
+    fn start(&self, member: &str) -> Result<Boot, OpenError> {
+        let settings =
+            Settings { member: member.into(), segment_bytes: 1 << 14, io_unit_bytes: 1 << 12, ..settings() };
+        open(Directory::open(self.0.path()).unwrap(), settings)
+    }
+
+    fn metadata(&self, copy: usize) -> PathBuf {
+        self.0.path().join(metadata::name(copy))
+    }
+
+    fn overwrite_with(&self, other: &Home, copies: usize) {
+        (0..copies).for_each(|copy| {
+            fs::write(self.metadata(copy), fs::read(other.metadata(copy)).unwrap()).unwrap()
+        });
+    }
+
+    #[track_caller]
+    fn refusal_for(&self, member: &str) -> Refusal {
+        let contents = || {
+            let paths = fs::read_dir(&self.0).unwrap().map(|file| file.unwrap().path());
+            std::collections::BTreeMap::from_iter(paths.map(|path| (path.clone(), fs::read(path).unwrap())))
+        };
+        let before = contents();
+        let Err(OpenError::Refused(refusal)) = self.start(member) else { panic!("it was not refused") };
+        assert!(contents() == before);
+        refusal
+    }
+}
+
+#[test]
+fn another_members_bytes_in_some_of_the_metadata_files_are_damage() {
+    for copies in 1..COPIES {
+        let home = Home::of("n1");
+        home.overwrite_with(&Home::of("n2"), copies);
+        let boot = home.start("n1").unwrap();
+        assert_eq!((boot.found.record.is_some(), boot.local_damage), (true, copies));
+    }
+}
+
+#[test]
+fn with_another_members_bytes_in_all_of_them_the_node_neither_exits_nor_uses_the_directory() {
+    let home = Home::of("n1");
+    home.overwrite_with(&Home::of("n2"), COPIES);
+    assert!(home.refusal_for("n1").may_be_damage());
+    // The refusal's advice.
+    (0..COPIES).for_each(|copy| fs::remove_file(home.metadata(copy)).unwrap());
+    assert!(home.start("n1").unwrap().found.holdings.bytes() > 0);
+}
+
+#[test]
+fn another_members_directory_is_refused_even_if_it_is_damaged() {
+    for copies in 0..COPIES {
+        let (overwritten, ruined) = (Home::of("n2"), Home::of("n2"));
+        overwritten.overwrite_with(&Home::of("n1"), copies);
+        (0..copies).for_each(|copy| fs::write(ruined.metadata(copy), "ruined").unwrap());
+        for home in [overwritten, ruined] {
+            assert_eq!(home.refusal_for("n1").may_be_damage(), copies == COPIES - 1);
+        }
+    }
+}
+
+#[test]
+fn an_intact_file_in_a_later_format_is_refused_and_a_damaged_version_is_repaired() {
+    let mut node = Node::new();
+    let at = node.append(&[10]).range.last;
+    node.checkpoint(at, &["chunk"]);
+    node.save();
+    let journal = envelope::seal(Purpose::RepairJournal(CLUSTER), &(), BLOCK);
+    node.disk.change(REPAIR_JOURNAL, |file| *file = journal);
+    let pointer = node.disk.state().files[&checkpoint::name(at)].len() - BLOCK as usize;
+    for (name, purpose, offset) in [
+        (metadata::name(2), Purpose::MetadataFile { copy: 2 }, 0),
+        (REPAIR_JOURNAL.into(), Purpose::RepairJournal(CLUSTER), 0),
+        (checkpoint::name(at), Purpose::Manifest(CLUSTER), pointer),
+    ] {
+        let disk = node.disk.copy();
+        disk.change(&name, |file| envelope::stamp(purpose, envelope::VERSION + 1, &mut file[offset..]));
+        let before = disk.copy();
+        let error = open(disk.clone(), settings()).err().expect("it is refused").to_string();
+        assert!(error.contains(&format!("{name} is in format {}", envelope::VERSION + 1)), "{error}");
+        assert_eq!(inspect(Arc::new(disk.clone())).unwrap_err().to_string(), error);
+        assert!(disk.state().files == before.state().files);
+
+        disk.change(&name, |file| file[offset] ^= 1);
+        reopen(&disk);
+    }
+}
