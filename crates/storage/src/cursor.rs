@@ -29,11 +29,11 @@ pub struct Intact {
 
 impl Intact {
     pub fn range(&self) -> EntryRange {
-        EntryRange { after: self.parent, last: self.header.identity }
+        EntryRange { after: self.parent, last: self.header.id }
     }
 
     pub fn is_in(&self, range: &EntryRange) -> bool {
-        range.contains(self.header.identity) && (self.parent == range.after || range.contains(self.parent))
+        range.contains(self.header.id) && (self.parent == range.after || range.contains(self.parent))
     }
 }
 
@@ -90,12 +90,12 @@ impl<'a> Cursor<'a> {
 
     /// The entry's bytes, padding included.
     pub fn entry(&mut self, header: &Header) -> &[u8] {
-        self.bytes(header.start..header.identity.end)
+        self.bytes(header.start..header.id.end)
     }
 
     /// The intact entry that begins at `start` and ends by `limit`.
     pub fn intact(&mut self, start: Offset, limit: Offset) -> Option<Intact> {
-        let header = self.header(start).filter(|header| header.identity.end <= limit)?;
+        let header = self.header(start).filter(|header| header.id.end <= limit)?;
         let parent = header.verify(self.segments.cluster, self.entry(&header))?;
         Some(Intact { header, parent }).filter(|entry| entry.range().is_well_formed())
     }

@@ -64,7 +64,7 @@ impl Draft {
         for header in &mut self.headers {
             header.parent_hash = last.hash;
             header.write(self.cluster, &mut self.bytes[(header.start - self.after.end) as usize..]);
-            last = header.identity;
+            last = header.id;
         }
         Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into() }
     }
@@ -85,9 +85,9 @@ impl Draft {
     fn place(&mut self, kind: Kind, payload: &[u8]) -> Index {
         assert!(payload.len() <= MAX_PAYLOAD_BYTES);
         let index = Index(self.after.index.0 + self.headers.len() as u64 + 1);
-        let identity = EntryId { leader_id: self.leader_id, index, ..EntryId::GENESIS };
+        let id = EntryId { leader_id: self.leader_id, index, ..EntryId::GENESIS };
         let (start, payload_bytes) = (self.end(), payload.len());
-        self.headers.push(Header { start, kind, payload_bytes, identity, parent_hash: Default::default() });
+        self.headers.push(Header { start, kind, payload_bytes, id, parent_hash: Default::default() });
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         self.bytes.extend_from_slice(payload);
         self.pad_to(self.end().next_multiple_of(WORD as u64));
@@ -105,7 +105,7 @@ impl Draft {
     fn pad_to(&mut self, end: Offset) {
         self.bytes.resize((end - self.after.end) as usize, 0);
         if let Some(last) = self.headers.last_mut() {
-            last.identity.end = end;
+            last.id.end = end;
         }
     }
 }

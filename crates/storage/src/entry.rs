@@ -17,7 +17,7 @@ const HASHED_FROM: usize = 20;
 #[derive(Clone, Debug)]
 pub struct Entry {
     pub parent: EntryId,
-    pub identity: EntryId,
+    pub id: EntryId,
     pub content: Content,
 }
 
@@ -47,7 +47,7 @@ pub struct Header {
     pub kind: Kind,
     pub payload_bytes: usize,
     /// Its `end` takes in the padding, so it is where the next entry begins.
-    pub identity: EntryId,
+    pub id: EntryId,
     pub parent_hash: Hash,
 }
 
@@ -78,7 +78,7 @@ impl Header {
             kind: [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim]
                 [(kind_and_length >> KIND_SHIFT) as usize],
             payload_bytes,
-            identity: EntryId {
+            id: EntryId {
                 leader_id,
                 index,
                 end: start.checked_add(stride as u64)?,
@@ -93,18 +93,18 @@ impl Header {
         let kind_and_length = (self.kind as u32) << KIND_SHIFT | self.payload_bytes as u32;
         entry[20..24].copy_from_slice(&kind_and_length.to_le_bytes());
         entry[24..28].copy_from_slice(&(self.stride() as u32).to_le_bytes());
-        entry[28..32].copy_from_slice(&self.identity.leader_id.term.0.to_le_bytes());
-        entry[32..40].copy_from_slice(&self.identity.leader_id.nonce.to_le_bytes());
-        entry[40..48].copy_from_slice(&self.identity.index.0.to_le_bytes());
+        entry[28..32].copy_from_slice(&self.id.leader_id.term.0.to_le_bytes());
+        entry[32..40].copy_from_slice(&self.id.leader_id.nonce.to_le_bytes());
+        entry[40..48].copy_from_slice(&self.id.index.0.to_le_bytes());
         entry[48..64].copy_from_slice(&self.parent_hash.0);
-        self.identity.hash = cluster.hash(self.start, &entry[HASHED_FROM..self.padding_from()]);
-        entry[CHECKED_FROM..HASHED_FROM].copy_from_slice(&self.identity.hash.0);
+        self.id.hash = cluster.hash(self.start, &entry[HASHED_FROM..self.padding_from()]);
+        entry[CHECKED_FROM..HASHED_FROM].copy_from_slice(&self.id.hash.0);
         let check = cluster.short_hash(self.start, &entry[CHECKED_FROM..HEADER_BYTES]);
         entry[..CHECKED_FROM].copy_from_slice(&check.to_le_bytes());
     }
 
     pub fn stride(&self) -> usize {
-        (self.identity.end - self.start) as usize
+        (self.id.end - self.start) as usize
     }
 
     pub fn padding_from(&self) -> usize {
@@ -114,16 +114,16 @@ impl Header {
     /// If `entry` is intact, the entry before it. Its padding does not come into that.
     pub fn verify(&self, cluster: ClusterId, entry: &[u8]) -> Option<EntryId> {
         let hashed = entry.get(HASHED_FROM..self.padding_from())?;
-        (cluster.hash(self.start, hashed) == self.identity.hash).then(|| self.parent(entry))?
+        (cluster.hash(self.start, hashed) == self.id.hash).then(|| self.parent(entry))?
     }
 
     /// Each entry names its parent in full, so one that survives alone, past a gap, can still be placed.
     fn parent(&self, entry: &[u8]) -> Option<EntryId> {
         let leader_id = match self.kind {
             Kind::Opening => postcard::from_bytes(self.payload(entry)).ok()?,
-            _ => self.identity.leader_id,
+            _ => self.id.leader_id,
         };
-        let index = Index(self.identity.index.0 - 1);
+        let index = Index(self.id.index.0 - 1);
         Some(EntryId { leader_id, index, end: self.start, hash: self.parent_hash })
     }
 
@@ -146,12 +146,12 @@ pub fn verify(cluster: ClusterId, batch: &Batch) -> bool {
     while !rest.is_empty() {
         let Some(header) = Header::read(cluster, last.end, rest) else { return false };
         let Some((entry, after)) = rest.split_at_checked(header.stride()) else { return false };
-        let follows = header.verify(cluster, entry) == Some(last)
-            && header.identity.leader_id == batch.range.leader_id();
+        let follows =
+            header.verify(cluster, entry) == Some(last) && header.id.leader_id == batch.range.leader_id();
         if !follows || !header.has_clean_padding(entry) {
             return false;
         }
-        (last, rest) = (header.identity, after);
+        (last, rest) = (header.id, after);
     }
     batch.range.is_well_formed() && last == batch.range.last
 }
@@ -167,10 +167,6 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
             Kind::Seal | Kind::Trim => header.trim(&rest).map_or(Content::Seal, Content::Trim),
         };
         bytes::Buf::advance(&mut rest, header.stride());
-        Some(Entry {
-            parent: std::mem::replace(&mut parent, header.identity),
-            identity: header.identity,
-            content,
-        })
+        Some(Entry { parent: std::mem::replace(&mut parent, header.id), id: header.id, content })
     })
 }

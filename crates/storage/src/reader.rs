@@ -46,8 +46,7 @@ impl Reader {
     pub fn span(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
         let range = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
         let mut cursor = Cursor::new(&self.segments);
-        let first =
-            cursor.previous_in(&range, span.start).filter(|entry| entry.header.identity.end > span.start);
+        let first = cursor.previous_in(&range, span.start).filter(|entry| entry.header.id.end > span.start);
         let after = first.ok_or(ReadError::Suspect(Suspect::Log(span.start)))?.parent;
         read(&mut cursor, EntryRange { after, ..range }, range.last.end, |end| end >= span.end)
     }
@@ -104,12 +103,12 @@ fn read(
             error = ReadError::Suspect(Suspect::Log(last.end));
             break;
         };
-        if header.identity.end > until {
+        if header.id.end > until {
             break;
         }
         // The padding is made afresh, so that a smudge in it is not passed on.
         bytes.extend_from_slice(&cursor.entry(&header)[..header.padding_from()]);
-        last = header.identity;
+        last = header.id;
         bytes.resize((last.end - range.after.end) as usize, 0);
     }
     EntryRange::between(range.after, last).map(|range| Batch { range, bytes: bytes.into() }).ok_or(error)

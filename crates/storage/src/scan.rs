@@ -26,7 +26,7 @@ pub struct BadPadding {
 impl BadPadding {
     fn of(cursor: &mut Cursor, entry: &Intact) -> Option<BadPadding> {
         let header = &entry.header;
-        let padding = header.start + header.padding_from() as u64..header.identity.end;
+        let padding = header.start + header.padding_from() as u64..header.id.end;
         (!header.has_clean_padding(cursor.entry(header)))
             .then(|| BadPadding { entry: entry.range(), padding })
     }
@@ -67,7 +67,7 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
         findings.holes.extend(EntryRange::between(after, entry.parent));
         findings.bad_padding.extend(BadPadding::of(&mut cursor, &entry));
         findings.note_trim(&mut cursor, &entry);
-        after = entry.header.identity;
+        after = entry.header.id;
     }
 }
 
@@ -187,7 +187,7 @@ impl Scan {
         let ends = self.holdings.ranges().iter().map(|range| range.last);
         let named = ends.filter(|&end| self.holdings.after(end).is_none()).filter_map(|after| {
             let header = cursor.header(after.end).filter(|header| header.parent_hash == after.hash)?;
-            Some(EntryRange { after, last: header.identity }).filter(EntryRange::is_well_formed)
+            Some(EntryRange { after, last: header.id }).filter(EntryRange::is_well_formed)
         });
         named.max_by_key(|range| range.last.term_index())
     }
@@ -207,8 +207,8 @@ impl Scan {
                     Some(entry) => self.collect(cursor, &entry),
                     None => {
                         let corrupt = cursor.header(at).filter(|header| tail::is_corrupt(cursor, header));
-                        self.corrupt = corrupt
-                            .map_or(self.corrupt, |header| self.corrupt.max(AckBound::of(header.identity)));
+                        self.corrupt =
+                            corrupt.map_or(self.corrupt, |header| self.corrupt.max(AckBound::of(header.id)));
                         at + WORD as u64
                     }
                 };
@@ -223,8 +223,8 @@ impl Scan {
 
     /// Returns where the next entry could begin.
     fn collect(&mut self, cursor: &mut Cursor, entry: &Intact) -> Offset {
-        let identity = entry.header.identity;
-        self.written_to = self.written_to.max(identity.end);
+        let id = entry.header.id;
+        self.written_to = self.written_to.max(id.end);
         self.findings.note_trim(cursor, entry);
         match BadPadding::of(cursor, entry) {
             Some(bad) if bad.hides_an_entry(cursor) => {
@@ -234,12 +234,10 @@ impl Scan {
             bad => self.findings.bad_padding.extend(bad),
         }
         match self.unlisted.last_mut() {
-            Some(range) if range.last == entry.parent && range.leader_id() == identity.leader_id => {
-                range.last = identity
-            }
+            Some(range) if range.last == entry.parent && range.leader_id() == id.leader_id => range.last = id,
             _ => self.unlisted.push(entry.range()),
         }
-        identity.end
+        id.end
     }
 }
 

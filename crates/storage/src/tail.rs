@@ -59,7 +59,7 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBo
     let mut named = AckBound::default();
     loop {
         let (case, extent) = match cursor.header(start) {
-            Some(header) => (classify_entry(cursor, &header), AckBound::of(header.identity)),
+            Some(header) => (classify_entry(cursor, &header), AckBound::of(header.id)),
             None => {
                 let (case, end) = classify_gap(cursor, start);
                 let term = if end <= refilling.end { refilling.term } else { term.max(named.term) };
@@ -90,7 +90,7 @@ pub fn is_corrupt(cursor: &mut Cursor, header: &Header) -> bool {
 
 fn classify_entry(cursor: &mut Cursor, header: &Header) -> Case {
     // A tear inside an entry's last word leaves no whole word of fill in it, but does in the next.
-    let end = header.identity.end.min(cursor.segments.end());
+    let end = header.id.end.min(cursor.segments.end());
     let end = (end + WORD as u64).min(end.next_multiple_of(cursor.segments.block_bytes()));
     if cursor.intact(header.start, cursor.segments.end()).is_some() {
         Case::Intact

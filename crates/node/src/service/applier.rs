@@ -182,7 +182,7 @@ impl Applier {
                 follows = replica.end() == state.at && commit.end < enough;
                 break;
             };
-            let committed = entries(&batch).take_while(|entry| entry.identity.index <= commit.index);
+            let committed = entries(&batch).take_while(|entry| entry.id.index <= commit.index);
             if let Err(at) =
                 state.apply_all(committed, &mut known, &mut tasks, |change| self.recent.push(change))
             {

@@ -51,7 +51,7 @@ impl State {
     ) -> Result<(), EntryId> {
         let mut decoded = entries.map(|entry| {
             let effects = match &entry.content {
-                Content::Data(payload) => known(entry.identity).or_else(|| Effects::decode(payload).ok()),
+                Content::Data(payload) => known(entry.id).or_else(|| Effects::decode(payload).ok()),
                 _ => None,
             };
             (entry, effects)
@@ -65,7 +65,7 @@ impl State {
             let changes = group.iter().flat_map(|(_, effects)| effects).flat_map(Effects::changes);
             self.store.prefetch(changes.map(|(record, _)| record.key()));
             for (entry, effects) in group.drain(..) {
-                self.apply(&entry, effects, tasks, &mut observe).map_err(|Malformed| entry.identity)?;
+                self.apply(&entry, effects, tasks, &mut observe).map_err(|Malformed| entry.id)?;
             }
         }
     }
@@ -89,18 +89,18 @@ impl State {
                 let effects = effects.ok_or(Malformed)?;
                 self.store.apply(&effects, observe)?;
                 if effects.calls_for_checkpoint() {
-                    tasks.checkpoint = Some((entry.identity, self.store.clone()));
+                    tasks.checkpoint = Some((entry.id, self.store.clone()));
                 }
                 if effects.log_record().is_some() {
-                    self.last_record = entry.identity.index;
+                    self.last_record = entry.id.index;
                 }
             }
         }
-        if entry.identity.leader_id != self.at.leader_id {
+        if entry.id.leader_id != self.at.leader_id {
             self.leadership_ends.truncate(LEADERSHIPS_KEPT - 1);
             self.leadership_ends.push_front(self.at);
         }
-        self.at = entry.identity;
+        self.at = entry.id;
         Ok(())
     }
 

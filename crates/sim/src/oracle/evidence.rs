@@ -87,7 +87,7 @@ impl Oracle {
         // The ledger does not know an entry whose write was cut short.
         let is_unfinished = || {
             let header = Header::read(self.cluster(), end, &log[(end - start) as usize..]);
-            !self.nodes[member].injured && header.is_some_and(|header| fill < header.identity.end)
+            !self.nodes[member].injured && header.is_some_and(|header| fill < header.id.end)
         };
         fill < end + HEADER_BYTES as u64
             || is_unfinished()

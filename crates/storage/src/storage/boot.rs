@@ -71,8 +71,9 @@ impl Storage {
 
     /// The cluster that a disk says it is of. This only reads, so it can succeed where `open` fails.
     pub fn cluster_of(disk: &dyn Disk, member: &str) -> Option<ClusterId> {
-        let copies = (0..COPIES).filter_map(|copy| metadata::read(disk, copy)).collect();
-        identify(&disk.list().ok()?, copies, member).ok()?.0
+        let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(disk, copy)).collect();
+        let cluster = identify::cluster(&disk.list().ok()?, &copies);
+        identify::own_copies(copies, cluster, member).ok().and(cluster)
     }
 
     fn boot(

@@ -136,5 +136,5 @@ impl Node {
 
 /// Each entry of a batch, as a run of its own.
 fn each(batch: &Batch) -> Vec<EntryRange> {
-    entries(batch).map(|entry| EntryRange { after: entry.parent, last: entry.identity }).collect()
+    entries(batch).map(|entry| EntryRange { after: entry.parent, last: entry.id }).collect()
 }

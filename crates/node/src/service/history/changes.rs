@@ -145,11 +145,7 @@ impl History {
     /// names.
     fn entry_written_at(&self, offset: LogOffset) -> Result<Entry, ReadError> {
         let entry = self.reader.entry_at(offset)?;
-        if matches!(entry.content, Content::Seal) {
-            self.reader.entry_at(entry.identity.end)
-        } else {
-            Ok(entry)
-        }
+        if matches!(entry.content, Content::Seal) { self.reader.entry_at(entry.id.end) } else { Ok(entry) }
     }
 
     /// The entries of revision `first` and every later one, and where they end. It fails rather than skip one.
@@ -165,7 +161,7 @@ impl History {
                 if revision(&entry.content)? >= Some(wanted) {
                     let effects = effects(&entry.content)?
                         .filter(|effects| effects.revision() == wanted && !effects.changes().is_empty());
-                    return Ok((entry.identity.end, effects.ok_or(ReadError::Absent)?));
+                    return Ok((entry.id.end, effects.ok_or(ReadError::Absent)?));
                 }
             }
         }))

@@ -47,9 +47,9 @@ impl History {
             return Ok(Err(Error::Trimmed { oldest }));
         }
         let (mut records, mut next, mut kept) = (Vec::new(), from.max(oldest), 0);
-        let start = self.seek(|entry| Ok(Some(entry.identity.index < from)))?;
+        let start = self.seek(|entry| Ok(Some(entry.id.index < from)))?;
         for entry in self.entries_after(start) {
-            let Entry { identity, content, .. } = entry?;
+            let Entry { id: identity, content, .. } = entry?;
             if identity.index < next {
                 continue;
             }
@@ -71,10 +71,10 @@ impl History {
         }
         let mut found = self.end;
         if receipt.index < found.index {
-            found = self.seek(|entry| Ok(Some(entry.identity.index <= receipt.index)))?;
+            found = self.seek(|entry| Ok(Some(entry.id.index <= receipt.index)))?;
             let mut rest = self.entries_after(found);
             while found.index < receipt.index {
-                found = rest.next().ok_or(ReadError::Absent)??.identity;
+                found = rest.next().ok_or(ReadError::Absent)??.id;
             }
         }
         let same = Receipt { index: found.index, hash: found.hash } == receipt;
@@ -91,10 +91,10 @@ impl History {
         while high > low.end + self.short_read() {
             let mut entry = self.reader.entry_at(low.end.midpoint(high))?;
             let start = entry.parent.end;
-            while before(&entry)?.is_none() && entry.identity.end < high {
-                entry = self.reader.entry_at(entry.identity.end)?;
+            while before(&entry)?.is_none() && entry.id.end < high {
+                entry = self.reader.entry_at(entry.id.end)?;
             }
-            if before(&entry)? == Some(true) { low = entry.identity } else { high = start }
+            if before(&entry)? == Some(true) { low = entry.id } else { high = start }
         }
         Ok(low)
     }

@@ -107,7 +107,7 @@ impl Proposer {
         }
         self.speculative = Some(speculative);
 
-        let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.identity);
+        let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.id);
         for (id, mut result, wrote) in results {
             if let Ok(WireReply::Appended(receipt)) = &mut result {
                 receipt.hash = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").hash;
