@@ -36,6 +36,8 @@ pub struct HostState {
     pub bad_file: Option<String>,
     /// So does the next renaming of one whose name begins so.
     pub stuck_file: Option<String>,
+    /// The next read of just this block fails, and so does each longer one that covers it until then.
+    pub flaky_block: Option<(u64, u64)>,
     pub fuse: Option<u32>,
     /// How many blocks land of a write that the fuse cuts short, unless chance decides.
     pub blocks_landed: Option<u64>,
@@ -64,6 +66,8 @@ pub struct Activity {
     /// The name and the bytes of each segment whose sync failed, from before that spoiled them.
     pub spoiled: Vec<(String, Vec<u8>)>,
     pub read_failed: bool,
+    /// The blocks, as inode and offset, whose last read failed.
+    pub unread: Vec<(u64, u64)>,
     pub memo_deleted: bool,
     pub calls: Option<Vec<String>>,
 }
@@ -82,6 +86,7 @@ impl Host {
             ghosts: Vec::new(),
             bad_file: None,
             stuck_file: None,
+            flaky_block: None,
             fuse: None,
             blocks_landed: None,
             bytes_undone: None,
@@ -181,6 +186,12 @@ impl HostState {
         {
             return Fate::Refused(io::ErrorKind::Other);
         }
+        if let Call::Read { inode, offset, bytes } = call
+            && self.flaky_block.is_some_and(|block| overlaps(block, inode, offset..offset + bytes))
+        {
+            self.flaky_block.take_if(|_| bytes <= BLOCK_BYTES);
+            return Fate::Botched(0);
+        }
         match call {
             Call::Read { inode, offset, bytes: BLOCK_BYTES } => self.last_read = Some((inode, offset)),
             Call::Write { inode, offset, bytes, .. }
@@ -243,6 +254,14 @@ impl Gremlin for Host {
             }
         }
         state.activity.read_failed |= call.is_read() && matches!(fate, Fate::Botched(_));
+        if let Call::Read { inode, offset, bytes } = call {
+            let unread = &mut state.activity.unread;
+            unread.retain(|&block| !overlaps(block, inode, offset..offset + bytes));
+            if let Fate::Botched(_) = fate {
+                let blocks = offset / BLOCK_BYTES..(offset + bytes).div_ceil(BLOCK_BYTES);
+                unread.extend(blocks.map(|block| (inode, block * BLOCK_BYTES)));
+            }
+        }
         if let Call::Write { inode, offset, bytes, .. } = call
             && !matches!(fate, Fate::Refused(_))
         {

@@ -14,8 +14,6 @@ const MAX_ECHOES: usize = 16;
 pub struct Packet {
     pub from: Member,
     pub to: Member,
-    /// The sender's term, before the step in which it sent this.
-    pub term: u32,
     pub message: Bytes,
 }
 

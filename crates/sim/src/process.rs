@@ -55,12 +55,12 @@ impl Process {
             std::cmp::max_by_key(seen, (node.era(), node.commit()), |(era, commit)| (*era, commit.end))
         };
         let mut seen = (node.era(), node.commit());
-        let mut senders_terms = Vec::new();
+        let mut messages = 0;
         for input in self.inbox.drain(..) {
             match input {
                 Input::Message(packet) => {
                     node.handle_message(packet.from, packet.message.clone());
-                    senders_terms.push(packet.term);
+                    messages += 1;
                     heard = Some(packet);
                 }
                 Input::Link(peer, up) => node.handle_link(peer, up),
@@ -85,7 +85,7 @@ impl Process {
             commit,
             end: node.end(),
             trim: node.trim(),
-            senders_terms,
+            messages,
             synced: false,
             sync_failed: false,
             time: Duration::ZERO,

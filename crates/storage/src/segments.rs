@@ -127,12 +127,16 @@ impl Segments {
         }
     }
 
-    /// Halves a failing read until only the bad blocks are left out.
+    /// Halves a failing read until only the bad blocks are left out. A block is tried twice, since an error may pass,
+    /// and it may hold the last copy of an entry.
     fn read_what_can_be_read(&self, file: &dyn File, offset: u64, into: &mut [u8]) {
         let block = self.block_bytes() as usize;
         match file.read(offset, into) {
             Ok(read) => into[read..].fill(UNREADABLE),
-            Err(_) if into.len() <= block => into.fill(UNREADABLE),
+            Err(_) if into.len() <= block => {
+                let read = file.read(offset, into).unwrap_or(0);
+                into[read..].fill(UNREADABLE);
+            }
             Err(_) => {
                 let (front, back) = into.split_at_mut(into.len() / block / 2 * block);
                 self.read_what_can_be_read(file, offset, front);

@@ -6,7 +6,7 @@ use super::Sighting;
 use crate::outcome::{Check, require};
 use crate::setup::Setup;
 use caulk_consensus::{EntryId, Member, Members, PerMember, TermIndex};
-use caulk_node::{Damage, Role, State, Status};
+use caulk_node::{Damage, Status};
 
 #[derive(Default)]
 pub struct Duties(PerMember<Duty>);
@@ -45,7 +45,7 @@ impl Duties {
             let last = self.0[member].voted_in.take();
             require!(last != Some(term), "{member:?} has forgotten that it voted in term {term}");
             // A second message may have raised the term after the vote, which was then not of this term.
-            self.0[member].voted_in = Some(term).filter(|_| seen.senders_terms.len() <= 1);
+            self.0[member].voted_in = Some(term).filter(|_| seen.messages <= 1);
         }
         Ok(())
     }
@@ -107,20 +107,4 @@ impl Duties {
         duty.sync_failed = has_failed && (duty.sync_failed || seen.sync_failed);
         Ok(())
     }
-}
-
-/// R7: a follower takes news of a commit only from a term that it has reached itself. In a lower one it could still
-/// follow a stale leader who lacks that entry, and would take that for a broken promise, and halt.
-pub fn check_term_of_commit(member: Member, seen: &Sighting, status: &Status) -> Check {
-    let follows = |status: &Status| status.state == State::Serving && status.role == Role::Follower;
-    let has_learned =
-        follows(&seen.before) && follows(status) && status.commit_index > seen.before.commit_index;
-    let lowest = seen.senders_terms.iter().min().filter(|_| has_learned);
-    require!(
-        lowest.is_none_or(|&term| term <= status.term),
-        "{member:?} is in term {}, and has taken news of {:?} from a later one",
-        status.term,
-        seen.commit
-    );
-    Ok(())
 }

@@ -232,6 +232,15 @@ impl Oracle {
         self.forgive_the_traceless();
     }
 
+    /// A block that a node has given up reading is damaged, as far as anyone can tell. One that it read at a second
+    /// try is not, and nor is the rest of its disk.
+    pub(super) fn handle_unread_blocks(&mut self, member: Member, blocks: &[(u64, u64)]) {
+        let lasting = self.host(member).state().unreadable.len();
+        self.host(member).state().unreadable.extend(blocks);
+        self.forgive_the_traceless();
+        self.host(member).state().unreadable.truncate(lasting);
+    }
+
     /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
     pub(super) fn forgive_the_traceless(&mut self) {
         let is_gone = |entry: &Written| self.copies(entry).is_empty();

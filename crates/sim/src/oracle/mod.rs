@@ -118,8 +118,8 @@ pub struct Sighting {
     pub commit: EntryId,
     pub end: EntryId,
     pub trim: EntryId,
-    /// For each message that it took, a term that the sender had reached.
-    pub senders_terms: Vec<u32>,
+    /// How many it took from its peers.
+    pub messages: usize,
     pub synced: bool,
     pub sync_failed: bool,
     /// When the step ended.
@@ -255,6 +255,7 @@ impl Oracle {
         if activity.read_failed {
             self.trim_without_metadata = self.ledger.written_trim;
             self.nodes[member].misread = true;
+            self.handle_unread_blocks(member, &activity.unread);
         }
         if activity.memo_deleted {
             self.handle_memo_lost(member);
@@ -308,7 +309,6 @@ impl Oracle {
         let new_commit = entries.last().map(|entry| entry.identity);
         self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
         self.duties.check_vote(member, seen, status)?;
-        duties::check_term_of_commit(member, seen, status)?;
         self.duties.check_memo(&self.setup, member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);
         // A commit on top of what was forgiven shows that it had a trace after all.

@@ -65,6 +65,12 @@ impl Story {
                 world.steer(member, |faults| Faults { write_errors: 1.0, sync_errors: 1.0, ..faults })
             }
             "reads-fail" => world.steer(member, |faults| Faults { read_errors: 1.0, ..faults }),
+            "read-fails-once" => {
+                let spot = self.aim(member, args)?.pop().ok_or("where?")?;
+                let host = &self.world[member].host;
+                let inode = host.disk.open(&spot.file)?.origin()?.inode;
+                host.state().flaky_block = Some((inode, spot.offset / BLOCK_BYTES * BLOCK_BYTES));
+            }
             "readable" => world[member].host.state().unreadable.clear(),
             "unwrite" => {
                 let (entry, _) = self.entry(args)?;
@@ -144,8 +150,7 @@ impl Story {
         node.step();
         while let Some(output) = node.poll_output() {
             if let Output::Send { to, message, .. } = output {
-                world
-                    .deliver(to, Input::Message(Packet { from, to, term: 0, message: message.into_bytes() }));
+                world.deliver(to, Input::Message(Packet { from, to, message: message.into_bytes() }));
             }
         }
         Ok(())

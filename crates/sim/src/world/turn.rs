@@ -138,7 +138,7 @@ impl World {
         }
         if self.aftermath.is_some() {
             self.judge_step_in_era(member, &sighting)?;
-            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, &sighting))?;
+            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
             return Ok(deeds);
         }
         let committed = self.oracle.handle_step(member, &sighting, after)?;
@@ -151,12 +151,11 @@ impl World {
         if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
             self.network.remember(packet, &mut self.rng);
         }
-        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, &sighting))?;
+        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
         Ok(deeds)
     }
 
-    fn carry_out(&mut self, member: Member, output: Output, step: &Sighting) -> Check {
-        let at = step.time;
+    fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
         match output {
             Output::Moved { member: moved, address } => drop(self[member].dials.insert(moved, address)),
             Output::Send { to, .. } if !self.finds(member, to) => {}
@@ -169,8 +168,7 @@ impl World {
                 self.deliver(member, Input::WatchClosed(stream));
             }
             Output::Send { to, message, .. } => {
-                let packet =
-                    Packet { from: member, to, term: step.before.term, message: message.into_bytes() };
+                let packet = Packet { from: member, to, message: message.into_bytes() };
                 for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
                     self.schedule(arrival, Event::Packet(packet.clone()));
                 }
