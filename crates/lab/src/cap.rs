@@ -4,22 +4,17 @@
 //! dies with it, and then sleeps until that turn is over, as if it waited in the device's queue.
 
 use crate::disk::wall_clock;
-use anyhow::{Context, Result};
 use caulk_storage::{Disk, File, Origin};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
 
 /// A long call takes many turns, so that short ones pass between them as they would on a device.
-const TURN_BYTES: usize = 128 << 10;
+pub const TURN_BYTES: usize = 128 << 10;
 /// Idle time that may be made up for. Without it, every sleep's overshoot would be lost to the group.
 const BURST: Duration = Duration::from_millis(10);
 
@@ -39,7 +34,7 @@ pub enum Use {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Ledger {
+struct Schedule {
     rates: Rates,
     /// The disk, then the link's two directions.
     free_at: [Duration; 3],
@@ -57,22 +52,22 @@ impl Cap {
     }
 
     pub fn set(&self, rates: Rates) -> io::Result<()> {
-        self.update(|ledger| *ledger = Ledger { rates, bytes: ledger.bytes, ..Ledger::default() })
+        self.update(|schedule| *schedule = Schedule { rates, bytes: schedule.bytes, ..Schedule::default() })
     }
 
     /// All that the group has moved, for each [`Use`].
     pub fn totals(&self) -> io::Result<[u64; 4]> {
-        self.update(|ledger| ledger.bytes)
+        self.update(|schedule| schedule.bytes)
     }
 
     /// Takes a turn, and returns how long it is until that ends.
-    fn reserve(&self, purpose: Use, bytes: usize, now: Duration) -> io::Result<Duration> {
-        self.update(|ledger| {
-            ledger.bytes[purpose as usize] += bytes as u64;
+    pub fn reserve(&self, purpose: Use, bytes: usize, now: Duration) -> io::Result<Duration> {
+        self.update(|schedule| {
+            schedule.bytes[purpose as usize] += bytes as u64;
             let (rate, free_at) = match purpose {
-                Use::Read | Use::Write => (ledger.rates.disk, &mut ledger.free_at[0]),
-                Use::Receive => (ledger.rates.link, &mut ledger.free_at[1]),
-                Use::Send => (ledger.rates.link, &mut ledger.free_at[2]),
+                Use::Read | Use::Write => (schedule.rates.disk, &mut schedule.free_at[0]),
+                Use::Receive => (schedule.rates.link, &mut schedule.free_at[1]),
+                Use::Send => (schedule.rates.link, &mut schedule.free_at[2]),
             };
             if rate > 0 {
                 *free_at = (*free_at).max(now - BURST) + Duration::from_secs_f64(bytes as f64 / rate as f64);
@@ -88,102 +83,23 @@ impl Cap {
         Ok(())
     }
 
-    fn update<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> io::Result<T> {
+    fn update<T>(&self, change: impl FnOnce(&mut Schedule) -> T) -> io::Result<T> {
         let (file, mut bytes) = (self.0.lock(), [0; 128]);
         file.lock()?;
         let result = file.read_at(&mut bytes, 0).and_then(|_| {
-            // A new file reads as zeros, which is an empty ledger.
-            let mut ledger = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-            let result = change(&mut ledger);
-            file.write_all_at(postcard::to_slice(&ledger, &mut bytes).map_err(io::Error::other)?, 0)?;
+            // A new file reads as zeros, which is an empty schedule.
+            let mut schedule = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+            let result = change(&mut schedule);
+            file.write_all_at(postcard::to_slice(&schedule, &mut bytes).map_err(io::Error::other)?, 0)?;
             Ok(result)
         });
         file.unlock().and(result)
     }
 }
 
-/// The flags of `caulk-lab node` that put it under a cap.
-#[derive(clap::Args)]
-pub struct CapArgs {
-    /// Share the disk and link whose rates this file holds
-    #[arg(long, value_name = "FILE")]
-    cap: Option<PathBuf>,
-    /// Pass connections on through the shared link. One that leads to this node's own peer port receives
-    #[arg(long, value_name = "LISTEN=TARGET", requires = "cap", value_parser = parse_relay)]
-    relay_in: Vec<(SocketAddr, SocketAddr)>,
-    /// The same for connections that this node makes
-    #[arg(long, value_name = "LISTEN=TARGET", requires = "cap", value_parser = parse_relay)]
-    relay_out: Vec<(SocketAddr, SocketAddr)>,
-}
-
-fn parse_relay(text: &str) -> Result<(SocketAddr, SocketAddr)> {
-    let (listen, target) = text.split_once('=').context("expected LISTEN=TARGET")?;
-    Ok((listen.parse()?, target.parse()?))
-}
-
-impl CapArgs {
-    /// Starts the relays, and returns what puts a disk under the cap. The relays live in the node's own process
-    /// so that they lose power with it, and because one process could not hold a fleet's connections.
-    pub fn start(self) -> Result<impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>> {
-        let cap = self.cap.as_deref().map(Cap::open).transpose()?.map(Arc::new);
-        let inward = self.relay_in.into_iter().map(|relay| (relay, [Use::Receive, Use::Send]));
-        let relays: Vec<_> = inward
-            .chain(self.relay_out.into_iter().map(|relay| (relay, [Use::Send, Use::Receive])))
-            .collect();
-        if let Some(cap) = cap.as_ref().filter(|_| !relays.is_empty()) {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            for ((listen, target), uses) in relays {
-                let listener = runtime
-                    .block_on(TcpListener::bind(listen))
-                    .with_context(|| format!("binding {listen}"))?;
-                runtime.spawn(accept(listener, target, cap.clone(), uses));
-            }
-            std::thread::Builder::new()
-                .name("relay".into())
-                .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
-        }
-        Ok(move |disk: Arc<dyn Disk>| match cap {
-            Some(cap) => Arc::new(Capped { inner: disk, cap }),
-            None => disk,
-        })
-    }
-}
-
-async fn accept(listener: TcpListener, target: SocketAddr, cap: Arc<Cap>, uses: [Use; 2]) {
-    loop {
-        match listener.accept().await {
-            Ok((caller, _)) => drop(tokio::spawn(relay(caller, target, cap.clone(), uses))),
-            Err(_) => tokio::time::sleep(BURST).await,
-        }
-    }
-}
-
-async fn relay(
-    mut caller: TcpStream,
-    target: SocketAddr,
-    cap: Arc<Cap>,
-    [there, back]: [Use; 2],
-) -> io::Result<()> {
-    let mut callee = TcpStream::connect(target).await?;
-    [&caller, &callee].iter().try_for_each(|end| end.set_nodelay(true))?;
-    let (caller, callee) = (caller.split(), callee.split());
-    tokio::select! {
-        ended = carry(caller.0, callee.1, &cap, there) => ended,
-        ended = carry(callee.0, caller.1, &cap, back) => ended,
-    }
-}
-
-async fn carry(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, cap: &Cap, purpose: Use) -> io::Result<()> {
-    let mut buffer = Vec::with_capacity(TURN_BYTES);
-    while from.read_buf(&mut buffer).await? > 0 {
-        let wait = cap.reserve(purpose, buffer.len(), wall_clock())?;
-        if !wait.is_zero() {
-            tokio::time::sleep(wait).await;
-        }
-        to.write_all(&buffer).await?;
-        buffer.clear();
-    }
-    Ok(())
+/// Makes every read and write of `disk` wait for its turn.
+pub fn capped(disk: Arc<dyn Disk>, cap: Cap) -> Arc<dyn Disk> {
+    Arc::new(Capped { inner: disk, cap: Arc::new(cap) })
 }
 
 /// A disk, or one of its files.

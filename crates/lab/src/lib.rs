@@ -14,6 +14,7 @@ pub mod hostile;
 pub mod load;
 pub mod node;
 pub mod page;
+pub mod proxy;
 pub mod rack;
 pub mod record;
 pub mod usage;

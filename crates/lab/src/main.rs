@@ -33,6 +33,8 @@ enum Command {
     RackOutage(rack::OutageArgs),
     RackShare(rack::ShareArgs),
     RackMerge(rack::MergeArgs),
+    #[command(hide = true)]
+    RackSwitch(rack::SwitchArgs),
     Record(record::Args),
     Sim(caulk_sim::Args),
 }
@@ -52,6 +54,7 @@ fn main() -> Result<ExitCode> {
         Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),
         Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),
         Command::RackMerge(args) => conclude(&rack::run_merge(args)?, json),
+        Command::RackSwitch(args) => rack::run_switch(&args).map(|()| ExitCode::SUCCESS),
         Command::Record(args) => conclude(&record::run(&args)?, json),
         Command::Sim(args) => conclude(&caulk_sim::run(&args), json),
     }

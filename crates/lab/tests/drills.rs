@@ -67,7 +67,8 @@ fn comparisons_can_be_merged_and_plotted() -> Result<()> {
 #[test]
 fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<()> {
     let page = tempfile::NamedTempFile::new()?;
-    let drill = "rack-outage --clusters 4 --log-size 8MB --rate 100 --doomed 1 --patience 60s --report";
+    let drill =
+        "rack-outage --no-labels --clusters 4 --log-size 8MB --rate 100 --doomed 1 --patience 60s --report";
     let report = lab(&format!("{drill} {}", page.path().display()))?;
     assert_eq!([&report["clusters"], &report["correct_refusals"]], [4, 1]);
     assert_eq!([&report["lost_writes"], &report["needless_refusals"]], [0, 0]);
@@ -78,7 +79,7 @@ fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<(
 #[test]
 fn one_returning_node_that_lacks_three_segments_is_enough() -> Result<()> {
     let report = lab(
-        "rack-outage --clusters 2 --log-size 8MB --rate 100 --worst-case --bystander --bystander-limit 0 --patience 60s",
+        "rack-outage --no-labels --clusters 2 --log-size 8MB --rate 100 --worst-case --bystander --bystander-limit 0 --patience 60s",
     )?;
     assert_eq!(
         [&report["lost_writes"], &report["needless_refusals"], &report["correct_refusals"]],

@@ -65,7 +65,7 @@ impl Life<'_> {
 
     fn spoil_links(&mut self, node: usize) {
         let (one, others) = (vec![node], self.cluster.all_but(&[node]));
-        let link = pick(&mut self.rng, &[Link::Cut, Link::Cut, Link::Silent, Link::Silent, SLOW]);
+        let link = pick(&mut self.rng, &[Link::Cut, Link::Cut, Link::Stalled, Link::Stalled, SLOW]);
         let (outward, inward) =
             pick(&mut self.rng, &[(true, true), (true, true), (true, false), (false, true)]);
         self.tally(if outward && inward { "bad links" } else { "bad links one way" });

@@ -190,7 +190,7 @@ fn storm(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
             5 => {
                 life.tally("partition");
                 life.announce(format_args!("part {:?}", Vec::from_iter(some.iter().map(|node| node + 1))));
-                life.cluster.set_border(&some, pick(&mut life.rng, &[Link::Cut, Link::Silent]));
+                life.cluster.set_border(&some, pick(&mut life.rng, &[Link::Cut, Link::Stalled]));
             }
             6 => life.harm_files(victim)?,
             7 => {

@@ -5,19 +5,18 @@
 
 mod address;
 mod children;
-mod link;
 mod node;
 pub mod tls;
 
+pub use crate::proxy::Link;
 pub use address::Subnet;
 pub use children::{Circuit, caulk, program};
-pub use link::Link;
 pub use node::{Node, Program, empty, status_at};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
+use crate::proxy::Proxy;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Role, State, Status};
-use link::Proxy;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
@@ -99,7 +98,12 @@ impl Cluster {
             for to in cluster.all() {
                 let mut address = cluster[to].peer_address;
                 if options.links && from != to {
-                    let proxy = Proxy::start(cluster.subnet.own_ip(), address)?;
+                    let proxy = Proxy::start(
+                        (cluster.subnet.own_ip(), 0).into(),
+                        address,
+                        None,
+                        BACKGROUND.handle(),
+                    )?;
                     address = proxy.address();
                     cluster.proxies.insert((from, to), proxy);
                 }

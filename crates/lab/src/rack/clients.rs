@@ -24,7 +24,7 @@ const WINDOW: Duration = Duration::from_millis(500);
 /// Latency above this, and above twice the usual, means that a backlog is still being worked off.
 const CAUGHT_UP_MS: f64 = 250.0;
 const USUAL_WINDOW: Duration = Duration::from_secs(4);
-/// The usual latency is measured until so long before the cut.
+/// The usual latency is measured until so long before the first switch may fail.
 const USUAL_MARGIN: Duration = Duration::from_secs(1);
 /// The bystander is judged on the worst of the recovery, and not on the long scrubbing after it.
 const BYSTANDER_WINDOW: Duration = Duration::from_secs(30);
@@ -97,12 +97,19 @@ impl<'a> Clients<'a> {
             let usual = load::Plan::new(Pace::Open { rate });
             let connections = usual.connections.min(rate as usize / 100).max(1);
             let plan = load::Plan { connections, timeout: TIMEOUT, ..usual };
-            let mut load = Load::start(&client.endpoints, &client.keys, plan, &self.threads).await;
+            let mut running = client.endpoints.clone();
+            self.plan
+                .already_down(client.cluster)
+                .into_iter()
+                .rev()
+                .for_each(|member| drop(running.remove(member)));
+            let mut load = Load::start(&running, &client.keys, plan, &self.threads).await;
             let last_sent = load.newest_write_by(cut + self.plan.dark - self.skew);
 
-            sleep_until((cut - USUAL_MARGIN - USUAL_WINDOW).into()).await;
+            let calm_until = cut - self.plan.switch_first - USUAL_MARGIN;
+            sleep_until((calm_until - USUAL_WINDOW).into()).await;
             load.take_window();
-            sleep_until((cut - USUAL_MARGIN).into()).await;
+            sleep_until(calm_until.into()).await;
             client.record.lock().usual_p99_ms = load.take_window().p99_ms;
             let last_sent = last_sent.await.saturating_duration_since(cut + self.skew);
             client.record.lock().last_sent = last_sent.as_secs_f64();

@@ -18,9 +18,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-/// The load runs for this long before each cut.
-const WARM_UP: Duration = Duration::from_secs(8);
-/// How long before the cut the nodes are asked for their standing.
+/// How long before the first switch may fail the nodes are asked for their standing.
 const LAST_LOOK: Duration = Duration::from_secs(3);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough for a cluster that should refuse to show that it does not.
@@ -70,7 +68,7 @@ pub fn run(
     let share = Share { plan: plan.clone(), machine: site.here, machines: site.machines.len(), outages };
     company.map(|company| company.leave(&share)).transpose()?;
     // Other machines may still be reading back from this one's nodes.
-    drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - WARM_UP));
+    drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - plan.warm_up()));
     Ok(share)
 }
 
@@ -80,7 +78,8 @@ fn sleep_until(moment: Instant) {
 
 impl Drill<'_> {
     fn timetabled(&self, outage: u32) -> Option<Instant> {
-        let rest = self.plan.dark + SKEW + self.plan.refill_time() + SETTLING + CHECKING + WARM_UP;
+        let rest =
+            self.plan.dark + SKEW + self.plan.refill_time() + SETTLING + CHECKING + self.plan.warm_up();
         let before: Duration = (0..outage).map(|earlier| self.longest_watch(earlier) + rest).sum();
         self.first_cut.map(|first| first + before)
     }
@@ -93,13 +92,15 @@ impl Drill<'_> {
 
     fn outage(&mut self, number: u32) -> Result<Outage> {
         self.progress.begin(&format!("before outage {}", number + 1), 0);
-        let ready_by = self.timetabled(number).map_or_else(|| Instant::now() + SETTLING, |cut| cut - WARM_UP);
+        let ready_by = self
+            .timetabled(number)
+            .map_or_else(|| Instant::now() + SETTLING, |cut| cut - self.plan.warm_up());
         ensure!(Instant::now() <= ready_by, "this machine is behind the timetable; give a later start time");
         let unready = self.hosts.settle(&[], ready_by.saturating_duration_since(Instant::now()));
         ensure!(unready.is_empty(), "not ready for outage {}: {}", number + 1, unready.join("\n"));
         self.runtime.block_on(self.clients.write_doomed_entries(number))?;
-        let cut = self.timetabled(number).unwrap_or_else(|| Instant::now() + WARM_UP);
-        sleep_until(cut - WARM_UP);
+        let cut = self.timetabled(number).unwrap_or_else(|| Instant::now() + self.plan.warm_up());
+        sleep_until(cut - self.plan.warm_up());
         self.hosts.prepare(number)?;
 
         let (runtime, clients, (end, ended)) = (self.runtime, self.clients, watch::channel(false));
@@ -124,7 +125,7 @@ impl Drill<'_> {
     }
 
     fn strike(&mut self, number: u32, cut: Instant) -> Result<()> {
-        sleep_until(cut - LAST_LOOK);
+        sleep_until(cut - self.plan.switch_first - LAST_LOOK);
         let at = self.hosts.cut_power(number, cut)?;
         self.progress.begin("dealing damage", 0);
         self.hosts.deal_damage(number, at)?;

@@ -1,7 +1,8 @@
 //! The nodes that run on this machine, grouped into the smaller machines that the drill pretends they stand in.
 
+use super::network::{Network, peer_address};
 use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
-use super::record::{NodeRecord, Permit, Stalled, Traffic};
+use super::record::{Metadata, NodeRecord, Stalled, Traffic};
 use super::site::Site;
 use super::strike::{Strike, ruin_recent};
 use crate::cap::{Cap, Rates};
@@ -47,6 +48,7 @@ pub struct Hosts<'a> {
     plan: &'a Plan,
     hosts: Vec<Host>,
     groups: Vec<Group>,
+    network: Network,
     /// Has the nodes that will die at the next cut, and no others.
     circuit: Arc<Circuit>,
 }
@@ -55,7 +57,6 @@ fn name(member: usize) -> String {
     format!("n{}", member + 1)
 }
 
-/// A node of the rack is reached, and reaches the others, through relays under its cap.
 fn new_node(plan: &Plan, site: &Site, dir: &Path, cluster: usize, member: usize) -> Result<Node> {
     let ports = site.ports(cluster, member);
     let mut node =
@@ -65,18 +66,9 @@ fn new_node(plan: &Plan, site: &Site, dir: &Path, cluster: usize, member: usize)
         format!("--segment-bytes={}", plan.segment_bytes()),
         format!("--allow-plain-text={}", !ports.client().ip().is_loopback()),
     ];
-    let relayed = |member| !plan.no_cap && plan.in_rack(cluster).contains(&member);
-    for other in 0..MEMBERS {
-        let theirs = site.ports(cluster, other);
-        let mut address = if relayed(other) && other != member { theirs.relay_in() } else { theirs.peer() };
-        if relayed(member) && other == member {
-            node.args.push(format!("--relay-in={}={address}", ports.relay_in()));
-        } else if relayed(member) {
-            node.args.push(format!("--relay-out={}={address}", ports.relay_out(other)));
-            address = ports.relay_out(other);
-        }
-        node.peers.insert(name(other), address);
-    }
+    node.args.extend(plan.label(cluster, member).map(|rack| format!("--rack={rack}")));
+    node.peers =
+        (0..MEMBERS).map(|other| (name(other), peer_address(plan, site, cluster, member, other))).collect();
     Ok(node)
 }
 
@@ -88,6 +80,7 @@ impl<'a> Hosts<'a> {
         let (mut hosts, mut in_rack, mut elsewhere) = (Vec::new(), 0.., 0..);
         let next_group =
             |count: &mut std::ops::RangeFrom<usize>| count.next().unwrap_or(0) / NODES_PER_MACHINE;
+        let cap_file = |group: usize| memory.join(format!("cap-{group}"));
         let members =
             plan.all_clusters().flat_map(|cluster| (0..MEMBERS).map(move |member| (cluster, member)));
         for (cluster, member) in members.filter(|&(cluster, member)| site.hosts(cluster, member)) {
@@ -107,18 +100,24 @@ impl<'a> Hosts<'a> {
             node.side_dir = memory.join(format!("side-{cluster}-{member}"));
             if place != Place::Elsewhere {
                 node.program = Program::Lab;
-                node.args.push(format!("--cap={}", memory.join(format!("cap-{group}")).display()));
+                node.args.push(format!("--cap={}", cap_file(group).display()));
             }
             let record = NodeRecord { cluster, member, ..NodeRecord::default() };
             hosts.push(Host { node, place, record, fetched_by: Instant::now() });
         }
         let group = |number| {
-            let cap = Cap::open(&memory.join(format!("cap-{number}")))?;
+            let cap = Cap::open(&cap_file(number))?;
             Ok(Group { run_dir: memory.join(format!("rack-{number}")), cap, moved_before: [0; 4] })
         };
-        let groups =
+        let groups: Vec<_> =
             (0..in_rack.start.div_ceil(NODES_PER_MACHINE).max(1)).map(group).collect::<Result<_>>()?;
-        let mut hosts = Hosts { plan, hosts, groups, circuit: Arc::default() };
+        let mut network = Network::start((0..groups.len()).map(cap_file))?;
+        for host in &hosts {
+            if let Some(group) = host.group() {
+                network.wire(plan, site, group, host.record.cluster, host.record.member)?;
+            }
+        }
+        let mut hosts = Hosts { plan, hosts, groups, network, circuit: Arc::default() };
         hosts.start_where(|_| true, false, Instant::now())?;
         Ok(hosts)
     }
@@ -126,9 +125,7 @@ impl<'a> Hosts<'a> {
     /// Gives each group the disk and link that are due to those of its nodes that `runs`.
     fn set_caps(&self, runs: impl Fn(&Host) -> bool) -> Result<()> {
         for (number, group) in self.groups.iter().enumerate() {
-            let shares = |host: &&Host| {
-                host.place == Place::Rack(number) || (host.place, number) == (Place::Beside, 0)
-            };
+            let shares = |host: &&Host| host.group() == Some(number);
             group
                 .cap
                 .set(self.plan.cap_for(self.hosts.iter().filter(shares).filter(|host| runs(host)).count()))?;
@@ -146,7 +143,7 @@ impl<'a> Hosts<'a> {
         let (plan, run_dirs) = (self.plan, self.hosts.iter().filter(|host| wanted(host)));
         let run_dirs: Vec<_> = run_dirs.map(|host| host.node.run_dir.clone()).collect();
         let circuit = self.circuit.clone();
-        self.each(|host| {
+        each(&mut self.hosts, |host| {
             if host.node.pid().is_some() || !wanted(host) {
                 return Ok(());
             }
@@ -158,64 +155,53 @@ impl<'a> Hosts<'a> {
                 .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
             host.node.circuit = host.falls().then(|| circuit.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
-            let fetching = match host.record.permit {
-                Permit::Yes => plan.refill_time(),
-                _ => plan.catch_up_time(host.record.cluster, cut.elapsed()),
+            let NodeRecord { cluster, member, .. } = host.record;
+            let down_before =
+                if plan.is_already_down(cluster, member) { plan.warm_up() } else { plan.switch_first };
+            let fetching = match host.record.metadata {
+                Metadata::Lost => plan.refill_time(),
+                _ => plan.catch_up_time(cluster, down_before + cut.elapsed()),
             };
             host.fetched_by = Instant::now() + fetching;
             host.node.start().map(|()| host.node.args = usual)
         })
     }
 
-    /// Puts the caps on, and has those disks drop their fsyncs that are fated to.
+    /// Puts the caps on, takes down the members that are to be down already, and has some disks drop their fsyncs.
     pub fn prepare(&mut self, outage: u32) -> Result<()> {
         let plan = self.plan;
         self.set_caps(|_| true)?;
-        self.each(|host| {
+        self.network.show_running(plan, |cluster, member| !plan.is_already_down(cluster, member))?;
+        each(&mut self.hosts, |host| {
             let NodeRecord { cluster, member, .. } = host.record;
             host.record = NodeRecord { cluster, member, ..NodeRecord::default() };
+            if plan.is_already_down(cluster, member) {
+                host.node.check_alive()?;
+                host.node.crash();
+            }
             let drops = plan.fate(outage, cluster, member).dropped_fsyncs;
             let faults = Faults { dropped_syncs: drops.into(), ..Faults::default() };
             if host.falls() { host.node.steer(faults) } else { Ok(()) }
         })
     }
 
-    /// The verdicts assume that all five were serving. Two things are noted, but excuse nothing: a permit for the
-    /// rack's own trio, which nobody had a reason to ask for, and the repair of damage from an earlier outage.
-    fn note_standing(&mut self, outage: u32, cut: Instant) -> Result<()> {
-        let plan = self.plan;
-        self.each(|host| {
-            let status = match host.node.status() {
-                Err(_) if Instant::now() >= cut && host.falls() => return Ok(()),
-                status => status?,
-            };
-            match status.state {
-                State::Serving => {}
-                State::Repairing if host.falls() && outage > 0 => {
-                    host.record.damage.push("was mending older damage".into())
-                }
-                _ => bail!("before the outage it is {}", host.node.describe()),
-            }
-            let trio = BTreeSet::from(plan.in_rack(host.record.cluster).map(name));
-            if status.permits.into_iter().any(|permit| BTreeSet::from_iter(permit) == trio) {
-                host.record.damage.push("held a permit for the rack's trio".into());
-            }
-            Ok(())
-        })
-    }
-
     /// Takes a last look at the nodes, and cuts the power when it is `due`, however long that look takes.
     /// Returns when that was, by the wall clock.
     pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<Duration> {
-        let circuit = std::mem::take(&mut self.circuit);
-        let (standing, (cut, late)) = std::thread::scope(|scope| {
-            let switch = scope.spawn(|| {
+        let (plan, circuit, network) = (self.plan, std::mem::take(&mut self.circuit), &mut self.network);
+        let (standing, cut) = std::thread::scope(|scope| {
+            let cutting = scope.spawn(|| {
+                network.fail_switches(plan, outage, due)?;
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
-                circuit.cut();
-                (wall_clock(), due.elapsed())
+                network.cut_power(plan, || {
+                    circuit.cut();
+                    (wall_clock(), due.elapsed())
+                })
             });
-            (self.note_standing(outage, due), switch.join().expect("the switch panicked"))
+            let standing = each(&mut self.hosts, |host| host.note_standing(plan, outage, due));
+            (standing, cutting.join().expect("cutting the power panicked"))
         });
+        let (cut, late) = cut?;
         // A write that was acknowledged after a late cut would pass for a recovery.
         ensure!(late < self.plan.dark / 4, "this machine is too busy: it cut the power {late:.1?} late");
         self.hosts.iter_mut().for_each(|host| host.record.killed = late.as_secs_f64());
@@ -227,7 +213,7 @@ impl<'a> Hosts<'a> {
         let plan = self.plan;
         let dies = |host: &Host| host.falls() || plan.is_doomed(outage, host.record.cluster);
         self.hosts.iter_mut().filter(|host| dies(host)).for_each(|host| host.node.kill());
-        self.each(|host| {
+        each(&mut self.hosts, |host| {
             let NodeRecord { cluster, member, .. } = host.record;
             if !dies(host) {
                 return Ok(());
@@ -236,9 +222,10 @@ impl<'a> Hosts<'a> {
             let disk = host.node.disk()?;
             if host.falls() {
                 let random = plan.random("damage", [outage as usize, cluster, member]);
-                let (damage, permit) = Strike::deal(&disk, plan.fate(outage, cluster, member), cut, random)?;
+                let (damage, metadata) =
+                    Strike::deal(&disk, plan.fate(outage, cluster, member), cut, random)?;
                 host.record.damage.extend(damage);
-                host.record.permit = permit;
+                host.record.metadata = metadata;
             }
             if plan.is_doomed(outage, cluster) {
                 host.record.damage.extend(ruin_recent(&disk, plan.doomed_value(cluster).as_bytes())?);
@@ -255,16 +242,15 @@ impl<'a> Hosts<'a> {
 
     pub fn restore_power(&mut self, outage: u32, cut: Instant) -> Result<()> {
         let plan = self.plan;
-        let returns = |host: &Host| {
-            !host.falls() || !plan.fate(outage, host.record.cluster, host.record.member).stays_down
-        };
+        let returns = |host: &Host| plan.runs_after(outage, host.record.cluster, host.record.member);
+        self.network.show_running(plan, |cluster, member| plan.runs_after(outage, cluster, member))?;
         self.set_caps(returns)?;
         self.start_where(returns, plan.naive, cut)
     }
 
     /// Asks each returned node how it is, until it is whole. One that does not answer is asked next time.
     pub fn observe(&mut self, cut: Instant) -> Result<()> {
-        self.each(|host| {
+        each(&mut self.hosts, |host| {
             if host.falls()
                 && host.record.whole.is_none()
                 && let Ok(status) = host.node.status()
@@ -278,7 +264,7 @@ impl<'a> Hosts<'a> {
     /// The evidence, in case a cluster is judged to have refused.
     pub fn stalled(&mut self) -> Result<Vec<Stalled>> {
         let stalled = Mutex::new(Vec::new());
-        self.each(|host| {
+        each(&mut self.hosts, |host| {
             let NodeRecord { cluster, member, .. } = host.record;
             let status = host.node.status().map_err(|error| format!("{error:#}"));
             let well = |status: &Status| match &status.leader {
@@ -315,9 +301,10 @@ impl<'a> Hosts<'a> {
         Ok(traffic)
     }
 
-    /// Lifts the caps, and starts the nodes that stayed down.
+    /// Lifts the caps, and starts the nodes that stayed down or were down already.
     pub fn bring_back_all(&mut self, cut: Instant) -> Result<()> {
         self.groups.iter().try_for_each(|group| group.cap.set(Rates::default()))?;
+        self.network.show_running(self.plan, |_, _| true)?;
         self.start_where(|_| true, false, cut)
     }
 
@@ -326,7 +313,7 @@ impl<'a> Hosts<'a> {
     /// For a node that was wiped, or long down, the patience begins once it has had the time to fetch what it lacks.
     pub fn settle(&mut self, excused: &[usize], patience: Duration) -> Vec<String> {
         let (problems, began) = (Mutex::new(Vec::new()), Instant::now());
-        let settled = self.each(|host| {
+        let settled = each(&mut self.hosts, |host| {
             let serving = |node: &Node| node.status().is_ok_and(|status| is_serving(&status));
             let excused = excused.contains(&host.record.cluster);
             let from = began.max(host.fetched_by);
@@ -345,19 +332,19 @@ impl<'a> Hosts<'a> {
         settled.expect("problems are collected, not returned");
         problems.into_inner()
     }
+}
 
-    fn each(&mut self, work: impl Fn(&mut Host) -> Result<()> + Sync) -> Result<()> {
-        let queue = Mutex::new(self.hosts.iter_mut());
-        let worker = || {
-            std::iter::from_fn(|| queue.lock().next()).try_for_each(|host| {
-                work(host).with_context(|| format!("cluster {}, {}", host.record.cluster, host.node.name))
-            })
-        };
-        std::thread::scope(|scope| {
-            let workers: Vec<_> = (0..WORKERS).map(|_| scope.spawn(worker)).collect();
-            workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
+fn each(hosts: &mut [Host], work: impl Fn(&mut Host) -> Result<()> + Sync) -> Result<()> {
+    let queue = Mutex::new(hosts.iter_mut());
+    let worker = || {
+        std::iter::from_fn(|| queue.lock().next()).try_for_each(|host| {
+            work(host).with_context(|| format!("cluster {}, {}", host.record.cluster, host.node.name))
         })
-    }
+    };
+    std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..WORKERS).map(|_| scope.spawn(worker)).collect();
+        workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
+    })
 }
 
 impl Drop for Hosts<'_> {
@@ -367,8 +354,39 @@ impl Drop for Hosts<'_> {
 }
 
 impl Host {
+    /// The group whose disk and link it shares.
+    fn group(&self) -> Option<usize> {
+        match self.place {
+            Place::Rack(group) => Some(group),
+            Place::Beside => Some(0),
+            Place::Elsewhere => None,
+        }
+    }
+
     fn falls(&self) -> bool {
         matches!(self.place, Place::Rack(_))
+    }
+
+    /// The verdicts assume that every running member was serving. Two things are noted, but excuse nothing: a permit
+    /// for the rack's own trio, and the repair of damage from an earlier outage.
+    fn note_standing(&mut self, plan: &Plan, outage: u32, cut: Instant) -> Result<()> {
+        let status = match self.node.status() {
+            Err(_) if plan.is_already_down(self.record.cluster, self.record.member) => return Ok(()),
+            Err(_) if Instant::now() >= cut && self.falls() => return Ok(()),
+            status => status?,
+        };
+        match status.state {
+            State::Serving => {}
+            State::Repairing if self.falls() && outage > 0 => {
+                self.record.damage.push("was repairing older damage".into())
+            }
+            _ => bail!("before the outage it is {}", self.node.describe()),
+        }
+        let trio = BTreeSet::from(plan.in_rack(self.record.cluster).map(name));
+        if status.permits.into_iter().any(|permit| BTreeSet::from_iter(permit) == trio) {
+            self.record.damage.push("held a permit for the rack's trio".into());
+        }
+        Ok(())
     }
 }
 

@@ -8,13 +8,17 @@ mod clients;
 mod company;
 mod drill;
 mod hosts;
+mod network;
 mod plan;
 mod progress;
 mod record;
 mod report;
 mod site;
 mod strike;
+mod switch;
 mod verdict;
+
+pub use switch::{SwitchArgs, run_switch};
 
 use crate::Findings;
 use crate::cluster::{Subnet, memory_dir};

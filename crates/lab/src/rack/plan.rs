@@ -2,6 +2,7 @@
 
 use crate::cap::Rates;
 use crate::load::{Shape, State};
+use crate::proxy::Link;
 use caulk_server::units::{parse_duration, parse_size};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,14 @@ const MACHINE_BUDGET: u64 = 900_000_000;
 const LIGHTEST_RATE: u32 = 10;
 /// What every node verifies as it starts.
 const NEWEST_BYTES: u64 = 8_000_000;
-/// Twice what the load may add to the log before the cut, for each write a second: a block for each write.
-const WARM_UP_BYTES: u64 = 80_000;
+/// The load runs for this long before anything fails.
+const WARM_UP: Duration = Duration::from_secs(8);
+/// And for this much longer if members are down beforehand, so that even two absences are settled by then.
+const ABSENCE: Duration = Duration::from_secs(7);
+/// Twice what the load may add to the log for each write, which is a block.
+const BYTES_PER_WRITE: u64 = 10_000;
+/// With more down, a cluster would take no writes even before the outage.
+const MOST_ALREADY_DOWN: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Plan {
@@ -41,6 +48,22 @@ pub struct Plan {
     /// In place of the standard damage, only one node of each cluster returns, and it lacks three segments
     #[arg(long)]
     pub worst_case: bool,
+    /// In place of the standard damage, all three return, and each disk has dropped its last second of fsyncs
+    /// or more
+    #[arg(long, conflicts_with = "worst_case")]
+    pub all_drop_fsyncs: bool,
+    /// Give no node a --rack, and let peers see the connections close when the power is cut. Otherwise the racks
+    /// are labelled three, one and one, and the cut is silent
+    #[arg(long)]
+    pub no_labels: bool,
+    /// The chance that a member is down from before the outage until it has been judged, for at most two in a
+    /// cluster
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = parse_percent)]
+    pub already_down: f64,
+    /// Each cluster's three are cut off from the other two for a random time up to this long before they lose
+    /// power. They still reach each other, and clients reach them
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration)]
+    pub switch_first: Duration,
     /// Returning nodes verify their whole log before they vote, with no budget
     #[arg(long)]
     pub naive: bool,
@@ -72,6 +95,8 @@ pub struct Plan {
 pub struct Fate {
     pub torn_tail: bool,
     pub dropped_fsyncs: bool,
+    /// If it dropped any, it forgets at least this much.
+    pub forgets_at_least_ms: u64,
     pub flipped_bits: u32,
     pub misplaced_block: bool,
     pub missing_segments: usize,
@@ -115,6 +140,66 @@ impl Plan {
         [members[0], members[1], members[2]]
     }
 
+    /// A member's `--rack`.
+    pub fn label(&self, cluster: usize, member: usize) -> Option<String> {
+        let in_rack = self.in_rack(cluster).contains(&member);
+        (!self.no_labels).then(|| if in_rack { "struck".into() } else { format!("spared-{}", member + 1) })
+    }
+
+    pub fn loses_power(&self, cluster: usize, member: usize) -> bool {
+        !self.is_bystander(cluster) && self.in_rack(cluster).contains(&member)
+    }
+
+    /// The doomed clusters are left whole, because only all five together can prove a loss.
+    fn suffers_beforehand(&self, cluster: usize) -> bool {
+        !self.is_bystander(cluster) && !self.is_doomed(self.outages - 1, cluster)
+    }
+
+    /// The members of a cluster that are down before each outage, and do not return with the power.
+    pub fn already_down(&self, cluster: usize) -> Vec<usize> {
+        let mut random = self.random("already down", [0, cluster, 0]);
+        let percent = if self.suffers_beforehand(cluster) { self.already_down } else { 0.0 };
+        (0..MEMBERS).filter(|_| random.f64() * 100.0 < percent).take(MOST_ALREADY_DOWN).collect()
+    }
+
+    pub fn is_already_down(&self, cluster: usize, member: usize) -> bool {
+        self.already_down(cluster).contains(&member)
+    }
+
+    /// How many members run throughout an outage.
+    pub fn survivors(&self, cluster: usize) -> usize {
+        let survives =
+            |&member: &usize| !self.loses_power(cluster, member) && !self.is_already_down(cluster, member);
+        (0..MEMBERS).filter(survives).count()
+    }
+
+    /// Whether a member runs once the power is back.
+    pub fn runs_after(&self, outage: u32, cluster: usize, member: usize) -> bool {
+        let stays_down = self.loses_power(cluster, member) && self.fate(outage, cluster, member).stays_down;
+        !stays_down && !self.is_already_down(cluster, member)
+    }
+
+    /// How long before the power is cut a cluster's three are cut off.
+    pub fn switch_lead(&self, outage: u32, cluster: usize) -> Duration {
+        let share = self.random("switch", [outage as usize, cluster, 0]).f64();
+        self.switch_first.mul_f64(if self.suffers_beforehand(cluster) { share } else { 0.0 })
+    }
+
+    /// How long the load runs before the power is cut.
+    pub fn warm_up(&self) -> Duration {
+        WARM_UP + self.switch_first + if self.already_down > 0.0 { ABSENCE } else { Duration::ZERO }
+    }
+
+    /// What the peers of a node without power find its links to be.
+    pub fn dead_link(&self) -> Link {
+        if self.no_labels { Link::Cut } else { Link::Silent }
+    }
+
+    /// They hold the links to their cap, and make them silent.
+    pub fn needs_proxies(&self) -> bool {
+        !(self.no_cap && self.no_labels && self.switch_first.is_zero())
+    }
+
     fn usual_rate(&self, cluster: usize) -> u32 {
         let rank =
             if self.is_bystander(cluster) { 1 } else { (cluster + 2).saturating_sub(self.busy).max(1) };
@@ -124,7 +209,8 @@ impl Plan {
     pub fn rate_of(&self, outage: u32, cluster: usize) -> u32 {
         let rate = self.usual_rate(cluster);
         // A doomed entry is written before the load begins, and must be neither trimmed nor overlooked at a start.
-        let gentle = (self.log_size.min(NEWEST_BYTES) / WARM_UP_BYTES).max(1) as u32;
+        let gentle =
+            (self.log_size.min(NEWEST_BYTES) / BYTES_PER_WRITE / self.warm_up().as_secs()).max(1) as u32;
         if self.is_doomed(outage, cluster) { rate.min(gentle) } else { rate }
     }
 
@@ -165,6 +251,10 @@ impl Plan {
         if self.is_doomed(outage, cluster) {
             // Only all five together can prove a loss.
             return Fate::default();
+        } else if self.is_already_down(cluster, member) {
+            return Fate { stays_down: true, ..Fate::default() };
+        } else if self.all_drop_fsyncs {
+            return Fate { dropped_fsyncs: true, forgets_at_least_ms: 1000, ..Fate::default() };
         } else if self.worst_case {
             let returns = self.in_rack(cluster)[outage as usize % 3] == member;
             return Fate {
@@ -179,6 +269,7 @@ impl Plan {
         Fate {
             torn_tail: percent(50),
             dropped_fsyncs: percent(20),
+            forgets_at_least_ms: 0,
             flipped_bits: if percent(30) { flips } else { 0 },
             misplaced_block: percent(10),
             missing_segments: if percent(10) { segments } else { 0 },
@@ -193,6 +284,11 @@ impl Plan {
             self.seed,
         ))
     }
+}
+
+fn parse_percent(text: &str) -> Result<f64, String> {
+    let percent = text.trim_end_matches('%').parse().ok().filter(|percent| (0.0..=100.0).contains(percent));
+    percent.ok_or_else(|| "expected a number from 0 to 100".into())
 }
 
 fn share(rate: u64, nodes: usize) -> u64 {

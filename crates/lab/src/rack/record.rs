@@ -32,15 +32,14 @@ pub struct Stalled {
     pub status: Result<Status, String>,
 }
 
-/// Whether its damage makes a node assume a permit for the rack's trio, which bars it from recovering on the
-/// survivors' word.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Permit {
+/// What a node's damage has left of its metadata, which says with whom it may have formed a quorum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Metadata {
     #[default]
-    No,
-    /// Every copy of its metadata was hit, though perhaps in bytes that do not matter.
-    Perhaps,
-    Yes,
+    Readable,
+    /// Every copy was hit, though perhaps in bytes that do not matter.
+    Doubtful,
+    Lost,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -48,7 +47,7 @@ pub struct NodeRecord {
     pub cluster: usize,
     pub member: usize,
     pub damage: Vec<String>,
-    pub permit: Permit,
+    pub metadata: Metadata,
     pub killed: f64,
     pub started: Option<f64>,
     pub serving: Option<f64>,

@@ -80,6 +80,8 @@ pub struct Report {
     clusters: usize,
     outages: usize,
     seed: u64,
+    labels: bool,
+    members_already_down: usize,
     slowest_first_write_s: f64,
     median_first_write_s: f64,
     slowest_full_rate_s: f64,
@@ -150,6 +152,8 @@ impl Report {
             clusters: plan.clusters,
             outages: completed,
             seed: plan.seed,
+            labels: !plan.no_labels,
+            members_already_down: plan.all_clusters().map(|cluster| plan.already_down(cluster).len()).sum(),
             slowest_first_write_s: slowest(&first_write),
             median_first_write_s: slowest(&first_write[..first_write.len().div_ceil(2)]),
             slowest_full_rate_s: slowest(&full_rate),
@@ -248,6 +252,12 @@ impl Report {
             format!(
                 "{clusters} clusters with logs of {}, {outages} outages, seed {seed}",
                 format_size(self.plan.log_size)
+            ),
+            format!(
+                "{}, {} members down already, switches dying up to {:?} early",
+                if self.labels { "racks labelled and the cut silent" } else { "no labels" },
+                self.members_already_down,
+                self.plan.switch_first
             ),
             format!(
                 "first write: median {} s, slowest {} s{}",

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// How far machines' clocks may differ.
 pub const SKEW: Duration = Duration::from_secs(1);
-/// Clients, peers, the relay in front of that, and a relay to each member.
+/// Clients, peers, two proxies in front of that, and a proxy to each other member.
 const PORTS_PER_NODE: usize = 3 + MEMBERS;
 
 #[derive(Clone, Debug)]
@@ -19,27 +19,34 @@ pub struct Site {
 
 /// One node's addresses.
 #[derive(Clone, Copy)]
-pub struct Ports(SocketAddr);
+pub struct Ports {
+    first: SocketAddr,
+    member: usize,
+}
 
 impl Ports {
     fn nth(self, offset: usize) -> SocketAddr {
-        SocketAddr::new(self.0.ip(), self.0.port() + offset as u16)
+        SocketAddr::new(self.first.ip(), self.first.port() + offset as u16)
     }
 
     pub fn client(self) -> SocketAddr {
-        self.0
+        self.first
     }
 
     pub fn peer(self) -> SocketAddr {
         self.nth(1)
     }
 
-    pub fn relay_in(self) -> SocketAddr {
+    pub fn proxy_from_rack(self) -> SocketAddr {
         self.nth(2)
     }
 
-    pub fn relay_out(self, member: usize) -> SocketAddr {
-        self.nth(3 + member)
+    pub fn proxy_from_outside(self) -> SocketAddr {
+        self.nth(3)
+    }
+
+    pub fn proxy_to(self, other: usize) -> SocketAddr {
+        self.nth(4 + other - usize::from(other > self.member))
     }
 }
 
@@ -76,7 +83,10 @@ impl Site {
 
     pub fn ports(&self, cluster: usize, member: usize) -> Ports {
         let (machine, slot) = self.place(cluster, member);
-        Ports(SocketAddr::new(self.machines[machine], self.first_port + (slot * PORTS_PER_NODE) as u16))
+        Ports {
+            first: SocketAddr::new(self.machines[machine], self.first_port + (slot * PORTS_PER_NODE) as u16),
+            member,
+        }
     }
 
     pub fn endpoints(&self, cluster: usize) -> Vec<String> {

@@ -1,7 +1,7 @@
 //! Deals a dead node the damage that its fate calls for, and says what it hit.
 
 use super::plan::Fate;
-use super::record::Permit;
+use super::record::Metadata;
 use crate::disk::damage::{self, Files, Harm, Spot};
 use crate::disk::{Change, Folder, Medium, PowerLoss, Remains, lose_power};
 use anyhow::{Context, Result};
@@ -25,12 +25,11 @@ pub struct Strike<'a> {
 
 impl Strike<'_> {
     /// `cut` is when the node died, by the wall clock.
-    pub fn deal(disk: &Folder, fate: Fate, cut: Duration, random: Rng) -> Result<(Vec<String>, Permit)> {
+    pub fn deal(disk: &Folder, fate: Fate, cut: Duration, random: Rng) -> Result<(Vec<String>, Metadata)> {
         let mut strike = Strike { disk, random, dealt: Vec::new(), metadata_hit: BTreeSet::new() };
         if fate.wiped {
             damage::wipe(disk)?;
-            // An unreadable permit record means all permits (R3).
-            return Ok((vec!["wiped".into()], Permit::Yes));
+            return Ok((vec!["wiped".into()], Metadata::Lost));
         }
         let torn = strike.lose_power(fate, cut)?;
         strike.lose_segments(fate.missing_segments)?;
@@ -43,13 +42,17 @@ impl Strike<'_> {
             strike.harm("misplaced on", Harm::Misplace(source))?;
         }
         let doubtful = strike.metadata_hit.len() + torn >= METADATA_COPIES;
-        Ok((strike.dealt, if doubtful { Permit::Perhaps } else { Permit::No }))
+        Ok((strike.dealt, if doubtful { Metadata::Doubtful } else { Metadata::Readable }))
     }
 
     /// Returns how many writes the power loss itself tore, in files that it does not name.
     fn lose_power(&mut self, fate: Fate, at: Duration) -> Result<usize> {
         let last_append = self.last_append()?;
-        let forget = if fate.dropped_fsyncs { self.random.u64(1..=LONGEST_FORGETTING_MS) } else { 0 };
+        let forget = if fate.dropped_fsyncs {
+            self.random.u64(fate.forgets_at_least_ms.max(1)..=LONGEST_FORGETTING_MS)
+        } else {
+            0
+        };
         let remains = match (fate.torn_tail, fate.dropped_fsyncs) {
             (true, true) => Remains::Prefix,
             (true, false) => Remains::All,

@@ -1,13 +1,21 @@
-//! Judges each cluster from the damage that it was dealt and the rules of recovery, not from what it says.
+//! Judges each cluster from what was done to it, and not from what it says.
 //!
-//! Before the cut all five were serving, so the two survivors still are. By R5's second row, a returning node
-//! can then recover on their word unless its damage makes it assume every permit, and it makes a third.
+//! - **It must take writes again** if a member survived the outage, and three members run with readable metadata.
+//!   The survivor has forgotten nothing, and the metadata of the others rules out any quorum without it.
+//! - **It must not** if three members are down or have lost their metadata, because those three may have committed
+//!   something that no one else knows of. It must not either if the drill ruined every copy of an entry.
+//! - With all five running, it must take writes or report a loss.
+//! - Otherwise it may do either.
+//!
+//! Whichever it does, the clients check that no acknowledged write is lost.
 
-use super::plan::Plan;
-use super::record::{ClientRecord, NodeRecord, Outage, Permit, Stalled};
+use super::plan::{MEMBERS, Plan};
+use super::record::{ClientRecord, Metadata, NodeRecord, Outage, Stalled};
 use caulk_node::State;
 use serde::Serialize;
 use std::collections::BTreeMap;
+
+const MAJORITY: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -17,7 +25,7 @@ pub enum Outcome {
     NeedlessRefusal,
     /// It took writes although it could not prove its history.
     ShouldHaveRefused,
-    /// The two survivors alone acknowledged a write.
+    /// The survivors alone acknowledged a write.
     WroteInTheDark,
     /// It lost every copy of an entry and took no writes, but no node said why.
     UnreportedLoss,
@@ -48,7 +56,14 @@ pub fn judge_all(plan: &Plan, number: u32, outage: &Outage) -> Vec<Verdict> {
     outage.nodes.iter().for_each(|node| nodes.entry(node.cluster).or_default().push(node));
     let judge_one = |client: &ClientRecord| {
         let doomed = plan.is_doomed(number, client.cluster);
-        let mut verdict = judge(number, client, nodes.get(&client.cluster)?, doomed);
+        let mut verdict =
+            judge(number, client, nodes.get(&client.cluster)?, plan.survivors(client.cluster), doomed);
+        let already_down = plan.already_down(client.cluster).into_iter();
+        verdict.story.extend(already_down.map(|member| format!("n{} was down already", member + 1)));
+        let lead = plan.switch_lead(number, client.cluster);
+        verdict
+            .story
+            .extend((!lead.is_zero()).then(|| format!("the switch died {lead:.1?} before the power")));
         verdict
             .story
             .extend(outage.stalled.iter().filter(|node| node.cluster == client.cluster).map(last_words));
@@ -57,22 +72,36 @@ pub fn judge_all(plan: &Plan, number: u32, outage: &Outage) -> Vec<Verdict> {
     outage.clients.iter().filter_map(judge_one).collect()
 }
 
-fn judge(outage: u32, client: &ClientRecord, nodes: &[&NodeRecord], doomed: bool) -> Verdict {
+/// `nodes` are the three of the rack.
+fn judge(
+    outage: u32,
+    client: &ClientRecord,
+    nodes: &[&NodeRecord],
+    survivors: usize,
+    doomed: bool,
+) -> Verdict {
     let returned: Vec<_> = nodes.iter().filter(|node| node.started.is_some()).collect();
-    let best = returned.iter().map(|node| node.permit).min().unwrap_or(Permit::Yes);
-    let starts =
-        |most: Permit| returned.iter().filter(move |node| node.permit <= most).flat_map(|node| node.started);
-    // With all five answering, R5's last rows apply. They need no permit's absence, but may find a loss.
-    let all_five = returned.len() == nodes.len();
-    let possible_at =
-        starts(Permit::Perhaps).reduce(f64::min).or(starts(Permit::Yes).reduce(f64::max)).unwrap_or(0.0);
+    let starts = |counts: fn(Metadata) -> bool| {
+        let mut starts: Vec<_> =
+            returned.iter().filter(|node| counts(node.metadata)).flat_map(|node| node.started).collect();
+        starts.sort_by(f64::total_cmp);
+        starts
+    };
+    let (all, readable) = (starts(|_| true), starts(|metadata| metadata == Metadata::Readable));
+    let perhaps_readable = starts(|metadata| metadata != Metadata::Lost);
+    let all_five = survivors + all.len() == MEMBERS;
     let reports_loss = returned.iter().any(|node| node.state == State::Lost);
+    let must_write = (survivors > 0 && survivors + readable.len() >= MAJORITY) || (all_five && !reports_loss);
+    let must_refuse = survivors + perhaps_readable.len() < MAJORITY && !all_five;
+
+    // The start that made three, or else the last.
+    let possible_at = perhaps_readable.get(MAJORITY - survivors - 1).or(all.last()).copied().unwrap_or(0.0);
     let outcome = match client.first_write {
         _ if nodes.iter().all(|node| node.killed < client.last_sent) => Outcome::WroteInTheDark,
-        Some(_) if doomed || (best == Permit::Yes && !all_five) => Outcome::ShouldHaveRefused,
+        Some(_) if doomed || must_refuse => Outcome::ShouldHaveRefused,
         Some(_) => Outcome::Recovered,
         None if doomed && !reports_loss => Outcome::UnreportedLoss,
-        None if !doomed && (best == Permit::No || all_five && !reports_loss) => Outcome::NeedlessRefusal,
+        None if !doomed && must_write => Outcome::NeedlessRefusal,
         None => Outcome::CorrectRefusal,
     };
     let since = |at: Option<f64>| at.map(|at| at - possible_at);
@@ -117,13 +146,54 @@ fn last_words(node: &Stalled) -> String {
 mod tests {
     use super::*;
 
-    const DOWN: (Option<f64>, Permit) = (None, Permit::No);
-    const WIPED: (Option<f64>, Permit) = (Some(5.0), Permit::Yes);
-    const DAMAGED: (Option<f64>, Permit) = (Some(6.0), Permit::No);
+    const DOWN: (Option<f64>, Metadata) = (None, Metadata::Readable);
+    const WIPED: (Option<f64>, Metadata) = (Some(5.0), Metadata::Lost);
+    const DAMAGED: (Option<f64>, Metadata) = (Some(6.0), Metadata::Readable);
 
-    fn verdict(rack: [(Option<f64>, Permit); 3], first_write: Option<f64>, doomed: bool) -> Verdict {
-        let nodes = rack.map(|(started, permit)| NodeRecord { started, permit, ..NodeRecord::default() });
-        judge(0, &ClientRecord { first_write, ..ClientRecord::default() }, &nodes.each_ref(), doomed)
+    fn verdict(rack: [(Option<f64>, Metadata); 3], first_write: Option<f64>, doomed: bool) -> Verdict {
+        verdict_with(2, rack, first_write, doomed)
+    }
+
+    fn verdict_with(
+        survivors: usize,
+        rack: [(Option<f64>, Metadata); 3],
+        first_write: Option<f64>,
+        doomed: bool,
+    ) -> Verdict {
+        let nodes = rack.map(|(started, metadata)| NodeRecord { started, metadata, ..NodeRecord::default() });
+        judge(
+            0,
+            &ClientRecord { first_write, ..ClientRecord::default() },
+            &nodes.each_ref(),
+            survivors,
+            doomed,
+        )
+    }
+
+    #[test]
+    fn with_members_down_already_a_survivor_and_three_readable_members_must_write() {
+        use Outcome::*;
+        const DOUBTFUL: (Option<f64>, Metadata) = (Some(5.0), Metadata::Doubtful);
+        for (survivors, rack, if_it_waits, if_it_writes) in [
+            (1, [DAMAGED, DAMAGED, DAMAGED], NeedlessRefusal, Recovered),
+            (1, [DAMAGED, DAMAGED, DOWN], NeedlessRefusal, Recovered),
+            (1, [DAMAGED, DAMAGED, WIPED], NeedlessRefusal, Recovered),
+            (1, [DAMAGED, DOUBTFUL, DOWN], CorrectRefusal, Recovered),
+            (1, [DAMAGED, WIPED, WIPED], CorrectRefusal, ShouldHaveRefused),
+            (1, [DAMAGED, DOWN, DOWN], CorrectRefusal, ShouldHaveRefused),
+            (0, [DAMAGED, DAMAGED, DAMAGED], CorrectRefusal, Recovered),
+            (0, [DAMAGED, DAMAGED, WIPED], CorrectRefusal, ShouldHaveRefused),
+        ] {
+            let outcomes = [None, Some(8.0)]
+                .map(|first_write| verdict_with(survivors, rack, first_write, false).outcome);
+            assert_eq!(outcomes, [if_it_waits, if_it_writes], "{survivors} survivors and {rack:?}");
+        }
+    }
+
+    #[test]
+    fn with_one_survivor_time_runs_from_the_second_node_that_returns() {
+        let rack = [5.0, 7.0, 6.0].map(|started| (Some(started), Metadata::Readable));
+        assert_eq!(verdict_with(1, rack, Some(8.5), false).first_write_s, Some(2.5));
     }
 
     #[test]
@@ -152,7 +222,8 @@ mod tests {
     fn two_survivors_acknowledge_nothing_that_was_sent_after_the_cut() {
         let nodes = [0.1, 0.1, 0.3].map(|killed| NodeRecord { killed, ..NodeRecord::default() });
         let outcome = |last_sent| {
-            judge(0, &ClientRecord { last_sent, ..ClientRecord::default() }, &nodes.each_ref(), false).outcome
+            judge(0, &ClientRecord { last_sent, ..ClientRecord::default() }, &nodes.each_ref(), 2, false)
+                .outcome
         };
         assert_eq!([0.2, 0.4].map(outcome), [Outcome::CorrectRefusal, Outcome::WroteInTheDark]);
     }

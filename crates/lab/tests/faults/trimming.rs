@@ -93,7 +93,7 @@ fn a_transfer_over_slow_links_finishes_and_its_receiver_forwards_writes_meanwhil
 #[test]
 fn a_transfer_finishes_although_its_pins_lapse() -> Result<()> {
     transfer(&["--pin-bytes", "512KiB"], |story, receiver, source| {
-        story.set_border(&[receiver], Link::Silent);
+        story.set_border(&[receiver], Link::Stalled);
         let end = story[source].status()?.last_index;
         story.wait_for(&[source], "trimmed", EVENTUALLY, |status| status.first_index > end)?;
         story.set_border(&[receiver], SLOW);

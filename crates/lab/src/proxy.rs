@@ -1,0 +1,281 @@
+//! The lab's network: a TCP proxy for the connections that one node makes to another, so that links can fail on
+//! loopback.
+//!
+//! A node sends only on the connections that it dials. So one proxy governs one direction between two nodes, and
+//! a cut both ways takes two.
+
+use crate::cap::{Cap, TURN_BYTES, Use};
+use crate::disk::wall_clock;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use socket2::{SockFilter, SockRef, TcpKeepalive};
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::task::{JoinHandle, JoinSet};
+
+const BUFFER_BYTES: usize = 16 << 10;
+/// The BPF instruction `ret #0`. As a socket's filter, it makes the kernel discard each packet before TCP sees it.
+const DROP_EVERY_PACKET: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+/// How soon after a silence the proxy finds out that an end gave up meanwhile.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Link {
+    Open,
+    /// Connections are closed, with whatever was on its way, and new ones are closed at once.
+    Cut,
+    /// As when a machine or a switch loses power: packets vanish. Nothing is acknowledged or reset, and attempts to
+    /// connect hang. A connection goes on afterwards if neither end has given up on it.
+    Silent,
+    /// Connections are accepted and stay up, but carry nothing. What was sent arrives when the link opens again.
+    Stalled,
+    /// Each connection carries at most this much each way.
+    Slow {
+        bytes_per_second: u32,
+    },
+}
+
+/// Makes a proxy's traffic wait for its turn on a link that many nodes share.
+#[derive(Clone)]
+pub struct Throttle {
+    pub cap: Arc<Cap>,
+    /// What bytes count as on their way to the target, and on their way back.
+    pub uses: [Use; 2],
+}
+
+/// Dropping it closes its port and its connections.
+pub struct Proxy {
+    address: SocketAddr,
+    link: watch::Sender<Link>,
+    task: JoinHandle<()>,
+}
+
+impl Proxy {
+    pub fn start(
+        listen: SocketAddr,
+        target: SocketAddr,
+        throttle: Option<Throttle>,
+        runtime: &Handle,
+    ) -> Result<Proxy> {
+        let listener = std::net::TcpListener::bind(listen).with_context(|| format!("binding {listen}"))?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+        let _context = runtime.enter();
+        let (link, changes) = watch::channel(Link::Open);
+        let route = Route { target, throttle, link: changes };
+        Ok(Proxy { address, link, task: runtime.spawn(route.accept(TcpListener::from_std(listener)?)) })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// From when this returns, a silent or stalled link passes nothing new on, not even that an end has closed.
+    pub fn set(&self, link: Link) {
+        self.link.send_replace(link);
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+#[derive(Clone)]
+struct Route {
+    target: SocketAddr,
+    throttle: Option<Throttle>,
+    link: watch::Receiver<Link>,
+}
+
+impl Route {
+    async fn accept(self, listener: TcpListener) {
+        let (mut connections, mut changes) = (JoinSet::new(), self.link.clone());
+        loop {
+            tokio::select! {
+                _ = keep_filter_current(&listener, &mut changes) => return,
+                accepted = listener.accept() => match accepted {
+                    Ok((caller, _)) => drop(connections.spawn(self.clone().connect(caller))),
+                    // Out of descriptors, most likely. Some come free when connections end.
+                    Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+                },
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    async fn connect(self, mut caller: TcpStream) -> io::Result<()> {
+        // The connection may have been made just before the link went silent.
+        set_filter(&caller, *self.link.borrow())?;
+        if self.wait_for(|link| link != Link::Silent).await? == Link::Cut {
+            return Ok(());
+        }
+        let mut callee = TcpStream::connect(self.target).await?;
+        caller.set_nodelay(true)?;
+        callee.set_nodelay(true)?;
+        let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+        tokio::select! {
+            ended = self.carry(from_caller, to_callee, 0) => ended,
+            ended = self.carry(from_callee, to_caller, 1) => ended,
+            cut = self.wait_for(|link| link == Link::Cut) => cut.map(drop),
+        }
+    }
+
+    /// Copies in one `direction` until its source ends, and keeps the filter of that source's socket current.
+    async fn carry(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, direction: usize) -> io::Result<()> {
+        let mut buffer = Vec::with_capacity(if self.throttle.is_some() { TURN_BYTES } else { BUFFER_BYTES });
+        let mut changes = self.link.clone();
+        changes.mark_changed();
+        loop {
+            buffer.clear();
+            tokio::select! {
+                // An error reads as the end, which is what an empty buffer means.
+                _ = from.read_buf(&mut buffer) => {}
+                changed = changes.changed() => {
+                    changed.map_err(io::Error::other)?;
+                    set_filter(from.as_ref(), *changes.borrow())?;
+                    continue;
+                }
+            }
+            tokio::select! {
+                biased;
+                delivered = self.deliver(&buffer, &mut to, direction) => delivered?,
+                failed = keep_filter_current(from.as_ref(), &mut changes) => return failed,
+            }
+        }
+    }
+
+    /// Fails, once the link lets that be known, if `bytes` is empty because the source has ended.
+    async fn deliver(&self, bytes: &[u8], to: &mut WriteHalf<'_>, direction: usize) -> io::Result<()> {
+        let link = self.wait_for(|link| !matches!(link, Link::Silent | Link::Stalled)).await?;
+        if bytes.is_empty() || link == Link::Cut {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        let mut wait = match &self.throttle {
+            Some(Throttle { cap, uses }) => cap.reserve(uses[direction], bytes.len(), wall_clock())?,
+            None => Duration::ZERO,
+        };
+        if let Link::Slow { bytes_per_second } = link {
+            wait += Duration::from_secs(bytes.len() as u64) / bytes_per_second;
+        }
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        to.write_all(bytes).await
+    }
+
+    async fn wait_for(&self, test: impl Fn(Link) -> bool) -> io::Result<Link> {
+        self.link.clone().wait_for(|&link| test(link)).await.map(|link| *link).map_err(io::Error::other)
+    }
+}
+
+/// Returns only on an error, such as that the proxy has been dropped.
+async fn keep_filter_current(socket: &impl AsFd, changes: &mut watch::Receiver<Link>) -> io::Result<()> {
+    loop {
+        changes.changed().await.map_err(io::Error::other)?;
+        set_filter(socket, *changes.borrow())?;
+    }
+}
+
+/// A proxy that merely stopped reading would not be silent: its kernel would still acknowledge data, answer
+/// keepalives and complete handshakes, and so the node's TCP timeouts would never be tested.
+fn set_filter(socket: &impl AsFd, link: Link) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    if link == Link::Silent {
+        socket.set_keepalive(false)?;
+        socket.attach_filter(&[DROP_EVERY_PACKET])
+    } else if socket.detach_filter().is_ok() && !socket.is_listener()? {
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{ErrorKind, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use tokio::runtime::{Builder, Runtime};
+
+    const MOMENT: Duration = Duration::from_millis(300);
+
+    /// A proxy and the two ends of a connection through it. The proxy runs only within [`run`].
+    fn connected() -> (Runtime, Proxy, TcpStream, TcpStream) {
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let target = TcpListener::bind("127.0.0.1:0").unwrap();
+        let any_port = "127.0.0.1:0".parse().unwrap();
+        let proxy = Proxy::start(any_port, target.local_addr().unwrap(), None, runtime.handle()).unwrap();
+        let caller = TcpStream::connect(proxy.address()).unwrap();
+        run(&runtime);
+        let callee = target.accept().unwrap().0;
+        [&caller, &callee].iter().for_each(|end| end.set_read_timeout(Some(MOMENT)).unwrap());
+        (runtime, proxy, caller, callee)
+    }
+
+    fn run(runtime: &Runtime) {
+        runtime.block_on(async { tokio::time::sleep(MOMENT).await });
+    }
+
+    fn read(end: &mut TcpStream) -> Result<usize, ErrorKind> {
+        end.read(&mut [0; 8]).map_err(|error| error.kind())
+    }
+
+    #[test]
+    fn a_silent_link_acknowledges_nothing_and_hides_that_an_end_has_closed() {
+        let (runtime, proxy, mut caller, callee) = connected();
+        proxy.set(Link::Silent);
+        drop(callee);
+        run(&runtime);
+        assert_eq!(read(&mut caller), Err(ErrorKind::WouldBlock));
+        assert_eq!(
+            TcpStream::connect_timeout(&proxy.address(), MOMENT).unwrap_err().kind(),
+            ErrorKind::TimedOut
+        );
+
+        SockRef::from(&caller).set_tcp_user_timeout(Some(MOMENT)).unwrap();
+        caller.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        caller.write_all(b"hello").unwrap();
+        assert_eq!(
+            read(&mut caller),
+            Err(ErrorKind::TimedOut),
+            "TCP gives up for want of an acknowledgement"
+        );
+    }
+
+    #[test]
+    fn a_connection_outlives_a_short_silence_or_a_stall() {
+        for link in [Link::Silent, Link::Stalled] {
+            let (runtime, proxy, mut caller, mut callee) = connected();
+            proxy.set(link);
+            run(&runtime);
+            caller.write_all(b"hello").unwrap();
+            run(&runtime);
+            assert_eq!(read(&mut callee), Err(ErrorKind::WouldBlock));
+            proxy.set(Link::Open);
+            let arrives = |_| {
+                run(&runtime);
+                read(&mut callee) == Ok(5)
+            };
+            assert!((0..50).any(arrives), "{link:?}");
+            TcpStream::connect_timeout(&proxy.address(), 10 * MOMENT).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_cut_closes_both_ends() {
+        let (runtime, proxy, mut caller, mut callee) = connected();
+        proxy.set(Link::Cut);
+        run(&runtime);
+        assert_eq!([read(&mut caller), read(&mut callee)], [Ok(0), Ok(0)]);
+    }
+}
