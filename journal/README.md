@@ -101,3 +101,4 @@ These are diaries, not decisions.
 
 ## Newest
 
+- [Moving from an etcd that is in use](moving-from-etcd.md)

@@ -38,6 +38,9 @@ pub fn debian_package() -> Result<()> {
     for (path, mode, source) in [
         ("DEBIAN/postinst", 0o755, "deploy/debian/postinst"),
         ("lib/systemd/system/caulk@.service", 0o644, "deploy/caulk@.service"),
+        ("lib/systemd/system/caulk-backup@.service", 0o644, "deploy/caulk-backup@.service"),
+        ("lib/systemd/system/caulk-backup@.timer", 0o644, "deploy/caulk-backup@.timer"),
+        ("usr/share/doc/caulk/examples/backup.env", 0o644, "deploy/backup.env"),
         ("usr/share/doc/caulk/copyright", 0o644, "LICENSE"),
         ("usr/share/doc/caulk/examples/node.env", 0o644, "deploy/node.env"),
         ("usr/share/doc/caulk/examples/alerts.yml", 0o644, "deploy/alerts.yml"),

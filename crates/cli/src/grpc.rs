@@ -1,8 +1,8 @@
 //! A gRPC connection to whichever endpoint answers.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use caulk_server::Url;
-use caulk_server::dial::Dialer;
+use caulk_server::dial::{DialArgs, Dialer};
 use hyper_util::rt::TokioIo;
 use std::time::Duration;
 use tonic::transport::{Channel, Endpoint};
@@ -31,4 +31,33 @@ async fn connect(dialer: Dialer, url: Url) -> Result<Channel> {
         async move { dialer.connect(&url).await.map(TokioIo::new) }
     });
     Ok(endpoint.connect_with_connector(connector).await?)
+}
+
+/// For copying a whole cluster, which may be an etcd. If the connection breaks, the next call dials whichever
+/// endpoint answers then.
+pub async fn connect_for_bulk(dial: &DialArgs) -> Result<Channel> {
+    let (dialer, urls) = (dial.dialer_offering(&["h2"])?, dial.endpoints.clone());
+    let endpoint = Endpoint::try_from(format!("http://{}", urls[0].authority()))?
+        // etcd hangs up on a client that pings more often than every five seconds.
+        .http2_keep_alive_interval(Duration::from_secs(10))
+        .keep_alive_timeout(Duration::from_secs(10))
+        // A watch that is not being read must not use up the window of the whole connection.
+        .initial_stream_window_size(8 << 20)
+        .initial_connection_window_size(32 << 20);
+    let connector = tower::service_fn(move |_| {
+        let (dialer, urls) = (dialer.clone(), urls.clone());
+        async move {
+            let mut failures = Vec::new();
+            for url in &urls {
+                match tokio::time::timeout(CONNECT_TIMEOUT, dialer.connect(url)).await {
+                    Ok(Ok(stream)) => return Ok(TokioIo::new(stream)),
+                    Ok(Err(error)) => failures.push(format!("{url}: {error}")),
+                    Err(_) => failures.push(format!("{url}: no answer within {CONNECT_TIMEOUT:?}")),
+                }
+            }
+            Err(std::io::Error::other(format!("no endpoint answers\n{}", failures.join("\n"))))
+        }
+    });
+    let connected = endpoint.connect_with_connector(connector).await;
+    connected.map_err(|error| anyhow!("{}", anyhow::Error::from(error).root_cause()))
 }

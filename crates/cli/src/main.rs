@@ -1,10 +1,11 @@
 //! The `caulk` program.
 
+mod backup;
 mod dev;
 mod grpc;
-mod import;
 mod inspect;
 mod log;
+mod migrate;
 mod recover;
 mod status;
 
@@ -54,10 +55,15 @@ enum Command {
     Inspect(inspect::Inspect),
     /// The way out of a refusal. Without --accept-loss it only prints what would be given up
     Recover(recover::Recover),
+    /// Take and verify backups
+    #[command(subcommand)]
+    Backup(backup::Backup),
     /// Make one member's data directory for a new cluster, from a backup
     Restore(RestoreArgs),
     /// Copy a running etcd into a backup, keeping its revisions and leases
-    Import(import::Import),
+    Import(migrate::Import),
+    /// Copy the keys and leases into an empty etcd. Stop the cluster's writers first
+    Export(migrate::Export),
     /// Append to the replicated log, read it, and check receipts
     Log(log::Log),
     /// Print a shell's completions for this program
@@ -124,6 +130,8 @@ fn run(command: Command) -> Result<ExitCode> {
             writeln!(std::io::stdout(), "Restored {contents}, as cluster {id:x}.\n{next}")?;
         }
         Command::Import(import) => block_on(import.run())?,
+        Command::Export(export) => block_on(export.run())?,
+        Command::Backup(backup) => return block_on(backup.run()),
         Command::Log(log) => return block_on(log.run()),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -1,6 +1,6 @@
 //! Builds a store from data that comes from somewhere else: another cluster's backup, or etcd.
 
-use crate::api::{KeyValue, LeaseId, Revision};
+use crate::api::{KeyValue, Keys, LeaseId, Revision};
 use crate::codec::Malformed;
 use crate::leases::{MAX_TTL_SECONDS, MIN_TTL_SECONDS};
 use crate::record::{Header, Record};
@@ -15,9 +15,34 @@ impl Store {
         self.end_history();
     }
 
-    /// Adds a lease, with its whole time to live before it.
+    /// Adds a lease, with its whole time to live before it. If it is known already, it keeps its keys.
     pub fn import_lease(&mut self, lease: LeaseId, ttl_seconds: i64) {
+        let keys = self.leases.get(lease).map(|known| known.keys.clone()).unwrap_or_default();
         self.leases.grant(lease, ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS), self.clock);
+        self.leases.by_id.get_mut(&lease).expect("it was just granted").keys = keys;
+    }
+
+    /// Drops a lease that has ended at the source. One with keys stays until their deletion has been copied.
+    pub fn forget_lease_if_empty(&mut self, lease: LeaseId) {
+        if self.leases.get(lease).is_some_and(|lease| lease.keys.len() == 0) {
+            self.leases.revoke(lease);
+        }
+    }
+
+    /// Each lease and the seconds that it was granted for, in order of id.
+    pub fn lease_ttls(&self) -> impl Iterator<Item = (LeaseId, i64)> {
+        self.leases.by_id.iter().map(|lease| (lease.id, lease.ttl_seconds))
+    }
+
+    /// The keys in a range, in order, to compare them with their source or to export them.
+    pub fn key_values(&self, keys: &Keys) -> impl Iterator<Item = KeyValue> + use<'_> {
+        keys.select(&self.keys).map(Record::to_key_value)
+    }
+
+    /// Deletes a key. Returns the lease that it had, if it existed and had one.
+    pub fn import_deletion(&mut self, key: &[u8]) -> Option<LeaseId> {
+        let deleted = self.set(Record::new(Header::default(), key, &[]))?;
+        Some(deleted.header().lease).filter(|lease| lease.0 != 0)
     }
 
     /// Whether the lease exists.

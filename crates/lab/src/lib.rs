@@ -12,6 +12,7 @@ pub mod harm;
 pub mod history;
 pub mod hostile;
 pub mod load;
+pub mod migration;
 pub mod node;
 pub mod page;
 pub mod proxy;

@@ -1,7 +1,9 @@
 //! The `caulk-lab` program. Each command exits 0 only if every check held.
 
 use anyhow::Result;
-use caulk_lab::{Findings, bench, chaos, compare, demo, full_log, harm, hostile, node, rack, record};
+use caulk_lab::{
+    Findings, bench, chaos, compare, demo, full_log, harm, hostile, migration, node, rack, record,
+};
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
@@ -29,6 +31,7 @@ enum Command {
     FullLog(full_log::Args),
     Harm(harm::Args),
     Hostile(hostile::Args),
+    MoveFromEtcd(migration::Args),
     Node(Box<node::Args>),
     RackOutage(rack::OutageArgs),
     RackShare(rack::ShareArgs),
@@ -50,6 +53,7 @@ fn main() -> Result<ExitCode> {
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
         Command::Harm(args) => harm::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Hostile(args) => conclude(&hostile::run(args)?, json),
+        Command::MoveFromEtcd(args) => conclude(&migration::run(&args)?, json),
         Command::Node(args) => node::run(*args).map(|()| ExitCode::SUCCESS),
         Command::RackOutage(args) => conclude(&rack::run_outage(args)?, json),
         Command::RackShare(args) => rack::run_share(args).map(|()| ExitCode::SUCCESS),

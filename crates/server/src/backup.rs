@@ -12,7 +12,7 @@
 
 use bytes::{Buf, Bytes};
 use caulk_node::Snapshot;
-use caulk_node::kv::{Revision, Store};
+use caulk_node::kv::{Loader, Revision, Store};
 use sha2::{Digest, Sha256};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -57,6 +57,14 @@ pub fn save(store: &Store, path: &Path) -> io::Result<()> {
     write(snapshot).try_for_each(|piece| file.write_all(&piece))?;
     file.sync_all()?;
     fs::rename(part, path)
+}
+
+/// Verifies the file and loads its state. Also returns its digest.
+pub fn load(path: &Path) -> anyhow::Result<(Store, Bytes)> {
+    let backup = Backup::read(fs::read(path)?.into())?;
+    let mut loader = Loader::default();
+    backup.chunks.iter().try_for_each(|chunk| loader.push(chunk))?;
+    Ok((loader.finish()?, backup.digest))
 }
 
 /// A file that has been verified whole.

@@ -1,11 +1,11 @@
 //! `caulk restore`: one member's data directory, for a new cluster that begins with a backup.
 
-use crate::backup::Backup;
+use crate::backup;
 use crate::host::{Monotonic, RunDir};
 use crate::serve::open_data_dir;
 use crate::settings::{Url, parse_member};
 use anyhow::{Context, Result, ensure};
-use caulk_node::kv::{Loader, Malformed, Revision, Store};
+use caulk_node::kv::{Revision, Store};
 use caulk_node::{ClusterId, Machine};
 use sha2::{Digest, Sha256};
 use std::collections::BTreeSet;
@@ -55,12 +55,8 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     if let Some(name) = args.name.as_deref() {
         ensure!(members.is_empty() || members.contains(name), "--name {name} is not in --initial-cluster");
     }
-    let read = || -> Result<_> {
-        let backup = Backup::read(std::fs::read(&args.file)?.into())?;
-        Ok((load(&backup)?, backup.digest))
-    };
-    let (mut store, digest) =
-        read().with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
+    let (mut store, digest) = backup::load(&args.file)
+        .with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
     store.detach_from_log(Revision(store.revision().0.saturating_add(args.bump_revision)));
 
     // Members that were restored differently must not take each other for peers.
@@ -74,10 +70,4 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     let machine = Machine { disk, memory, clock: Arc::new(Monotonic), seed: rand::random() };
     caulk_node::restore(args.name.as_deref(), machine, cluster, &store)?;
     Ok(Restored { cluster, store })
-}
-
-fn load(backup: &Backup) -> Result<Store, Malformed> {
-    let mut loader = Loader::default();
-    backup.chunks.iter().try_for_each(|chunk| loader.push(chunk))?;
-    loader.finish()
 }

@@ -5,6 +5,8 @@ mod scenario;
 mod summary;
 mod system;
 
+pub(crate) use system::{ETCD_FLAGS, install_etcd};
+
 use crate::load::Threads;
 use anyhow::{Context, Result, ensure};
 use caulk_server::units::parse_size;

@@ -7,7 +7,7 @@ use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-const EVERYTHING: &str = "get --from-key !";
+pub const EVERYTHING: &str = "get --from-key !";
 
 fn save(cluster: &Cluster) -> PathBuf {
     let file = cluster.dir().join("backup");
@@ -22,7 +22,7 @@ fn restore(file: &Path, data_dir: &Path, flags: &str) -> Command {
 }
 
 /// `flags` gives each member's, from its name.
-fn restored(file: &Path, nodes: usize, flags: impl Fn(&str) -> String) -> Cluster {
+pub fn restored(file: &Path, nodes: usize, flags: impl Fn(&str) -> String) -> Cluster {
     let args = ["--segment-bytes=64KiB", "--retain-bytes=512KiB"].map(String::from).into();
     let mut cluster = Cluster::new(&Options { nodes, args, ..Options::default() }).unwrap();
     for i in cluster.all() {
@@ -35,7 +35,7 @@ fn restored(file: &Path, nodes: usize, flags: impl Fn(&str) -> String) -> Cluste
 }
 
 /// Keys with several versions, one deleted, one on a lease, and a lease with none. Returns the first lease.
-fn populate(cluster: &Cluster) -> String {
+pub fn populate(cluster: &Cluster) -> String {
     let grant = || format!("{:x}", json(cluster, "lease grant 500")["ID"].as_i64().unwrap());
     let (lease, _) = (grant(), grant());
     for words in ["put a 1", "put a 2", "put gone 1", &format!("put --lease {lease} held 1"), "del gone"] {
@@ -140,6 +140,67 @@ fn an_import_keeps_etcds_revisions_versions_and_leases() {
     let file = source.dir().join("backup");
     let mut import = program("caulk").unwrap();
     import.arg("import").arg(&file).args(["--endpoints", &source[0].endpoint()]);
-    assert!(succeed(&mut import, "").ends_with("2102 keys and 2 leases at revision 27.\n"));
+    assert!(succeed(&mut import, "").contains("2102 keys and 2 leases at revision 27.\n"));
     expect_same(&source, &restored(&file, 5, |name| format!("--name {name}")), 0, &lease);
+}
+
+/// What `caulk-backup@.service` runs, with its own variables and those of the example, in a test's places.
+fn backup_service(cluster: &Cluster, dir: &Path) -> Command {
+    let unit = include_str!("../../../../deploy/caulk-backup@.service");
+    let line = |start: &str| unit.lines().find_map(|line| line.strip_prefix(start)).unwrap();
+    let mut service = program("caulk").unwrap();
+    service.args(line("ExecStart=/usr/bin/caulk ").split(' '));
+    service.env(line("Environment=").split_once('=').unwrap().0, dir);
+    for (name, value) in [("CAULK_ENDPOINTS", &*cluster.endpoints().join(",")), ("CAULK_BACKUP_KEEP", "2")] {
+        assert!(include_str!("../../../../deploy/backup.env").contains(&format!("\n{name}=")));
+        service.env(name, value);
+    }
+    service
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn the_timers_command_rotates_only_after_a_good_backup() {
+    let mut source = cluster();
+    let dir = source.dir().join("backups");
+    let lease = populate(&source);
+    succeed(&mut backup_service(&source, &dir), "");
+    std::fs::write(dir.join("notes"), "not a backup").unwrap();
+    source[0].stop();
+    source.wait_for_leader().unwrap();
+    for _ in 0..2 {
+        etcdctl(&source, "put b 1");
+        succeed(&mut backup_service(&source, &dir), "");
+    }
+    let kept = files(&dir);
+    let ends = |file: &PathBuf, end| file.to_str().unwrap().ends_with(end);
+    assert!(kept.len() == 3 && ends(&kept[0], "-r7.caulk") && ends(&kept[1], "-r8.caulk"), "{kept:?}");
+    expect_same(&source, &restored(&kept[1], 1, |_| String::new()), 0, &lease);
+
+    source.crash(&source.all());
+    fail(&mut backup_service(&source, &dir), "none was deleted");
+    assert_eq!(files(&dir), kept);
+    // An emptied cluster must not push out the backups that would bring it back.
+    fail(&mut backup_service(&cluster(), &dir), "Was the cluster emptied");
+    assert!(kept.iter().all(|file| file.exists()));
+}
+
+#[test]
+fn verify_passes_a_whole_backup_and_names_a_damaged_one() {
+    let source = cluster();
+    populate(&source);
+    let (whole, damaged) = (save(&source), source.dir().join("damaged"));
+    let mut verify = program("caulk").unwrap();
+    let printed = succeed(verify.args(["backup", "verify"]).arg(&whole), "");
+    assert!(printed.ends_with("whole, with 2 keys and 2 leases at revision 6\n"));
+
+    let mut bytes = std::fs::read(&whole).unwrap();
+    bytes[40] ^= 1;
+    std::fs::write(&damaged, bytes).unwrap();
+    fail(verify.arg(damaged), "damaged: the backup is damaged");
 }

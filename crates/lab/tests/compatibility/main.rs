@@ -7,6 +7,7 @@ mod backups;
 mod differential;
 mod etcdctl;
 mod log;
+mod moving;
 mod services;
 mod suites;
 mod tools;

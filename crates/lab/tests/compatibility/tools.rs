@@ -1,6 +1,7 @@
 //! What these tests share: a cluster, the installed programs, and ways to call the port.
 
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -98,8 +99,11 @@ impl Running {
 
     /// As by Ctrl-C.
     pub fn interrupt(&self) {
-        use rustix::process::{Pid, Signal, kill_process};
-        kill_process(Pid::from_child(&self.child), Signal::INT).unwrap();
+        self.signal(Signal::INT);
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 }
 

@@ -1,0 +1,115 @@
+//! `caulk import`: copies a running etcd into a backup file, with its revisions, versions and leases.
+//!
+//! With `--follow` the slow part, reading etcd, is done while etcd is in use. Its writers need to be stopped only
+//! while the file is written and restored.
+
+use super::mirror::Mirror;
+use super::remote::Remote;
+use anyhow::{Context, Result};
+use caulk_node::kv::Store;
+use caulk_server::backup;
+use caulk_server::dial::DialArgs;
+use std::io::{Write, stdin, stdout};
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc;
+
+/// How far behind etcd the copy may fall while it follows.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Import {
+    /// The backup to write, for `caulk restore`
+    file: PathBuf,
+    /// Copy while etcd is in use, and keep the copy current. When it says so, stop etcd's writers, and press Enter
+    /// or send SIGUSR1: it then writes the file
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    dial: DialArgs,
+}
+
+impl Import {
+    pub async fn run(self) -> Result<()> {
+        // At once, since an uncaught SIGUSR1 would end the process.
+        let cutover = self.follow.then(|| signal(SignalKind::user_defined1())).transpose()?;
+        let copy = async { Mirror::copy(Remote::connect(&self.dial).await?).await };
+        let mut mirror = copy.await.context("the import failed, and nothing was written")?;
+        let (store, is_behind) = match cutover {
+            Some(signal) => (self.follow(&mut mirror, Cutover::new(signal)).await?, false),
+            None => self.write(&mut mirror).await?,
+        };
+        writeln!(stdout(), "Wrote {}: {}.", self.file.display(), crate::contents(&store))?;
+        if is_behind {
+            let advice = "To move from it, stop its writers and import again, or use --follow.";
+            writeln!(stdout(), "etcd has been written to since. {advice}")?;
+        }
+        // To free it key by key would keep the writers waiting, and the process is about to end.
+        std::mem::forget((store, mirror));
+        Ok(())
+    }
+
+    async fn follow(&self, mirror: &mut Mirror, mut cutover: Cutover) -> Result<Store> {
+        loop {
+            let order = format!("press Enter or run `kill -USR1 {}`", std::process::id());
+            writeln!(stdout(), "Following etcd. To finish, stop its writers, and then {order}.")?;
+            while tokio::time::timeout(REFRESH_INTERVAL, cutover.ordered()).await.is_err() {
+                mirror.refresh().await.context("the import failed, and nothing was written")?;
+            }
+            let (store, is_behind) = self.write(mirror).await?;
+            if !is_behind {
+                return Ok(store);
+            }
+            std::fs::remove_file(&self.file)?;
+            writeln!(stdout(), "etcd is still being written to, so the file was deleted again.")?;
+        }
+    }
+
+    /// Also returns whether etcd has had writes that the file lacks.
+    async fn write(&self, mirror: &mut Mirror) -> Result<(Store, bool)> {
+        let attempt = async {
+            loop {
+                let store = mirror.snapshot().await?;
+                let (copy, file) = (store.clone(), self.file.clone());
+                let saving = tokio::task::spawn_blocking(move || backup::save(&copy, &file));
+                let confirmed = mirror.confirm().await;
+                saving.await?.with_context(|| format!("cannot write {}", self.file.display()))?;
+                if confirmed? {
+                    let is_behind = mirror.was_written_since(&store).await?;
+                    return anyhow::Ok((store, is_behind));
+                }
+            }
+        };
+        attempt.await.with_context(|| format!("the import failed; do not restore {}", self.file.display()))
+    }
+}
+
+/// The operator's word that etcd's writers have been stopped. A quiet etcd is no proof of that.
+struct Cutover {
+    signal: Signal,
+    lines: mpsc::Receiver<()>,
+}
+
+impl Cutover {
+    fn new(signal: Signal) -> Cutover {
+        let (sender, lines) = mpsc::channel(1);
+        // A job in the background would be suspended for reading its terminal.
+        let foreground = rustix::termios::tcgetpgrp(stdin());
+        if !foreground.is_ok_and(|group| group != rustix::process::getpgrp()) {
+            // An Enter that was typed idly during the copy is no order. This fails if the input is no terminal.
+            let _ = rustix::termios::tcflush(stdin(), rustix::termios::QueueSelector::IFlush);
+            std::thread::spawn(move || {
+                stdin().lines().map_while(Result::ok).try_for_each(|_| sender.blocking_send(()))
+            });
+        }
+        Cutover { signal, lines }
+    }
+
+    async fn ordered(&mut self) {
+        tokio::select! {
+            _ = self.signal.recv() => {}
+            Some(()) = self.lines.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! A copy, in memory, of a cluster that is still in use.
+//!
+//! One rule keeps the copy exact. A watch of every key brings it from revision to revision, and each page of keys is
+//! read at the revision that the watch has reached. So whatever has been copied so far is as the cluster had it at
+//! that revision, and since the revision is always recent, a compaction during a long copy does no harm.
+//!
+//! Leases have no revisions and no watch. They are listed, and looked up when a key names one that is not known.
+
+use super::pages::{Page, Pages, key_value};
+use super::progress::Progress;
+use super::remote::{self, PATIENCE, Remote};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use caulk_node::kv::{KeyValue, LeaseId, Revision, Store};
+use caulk_server::proto::etcdserverpb::WatchResponse;
+use caulk_server::proto::mvccpb::{Event, event::EventType};
+use futures_util::TryStreamExt;
+use std::collections::BTreeSet;
+use std::time::Instant;
+use tonic::Streaming;
+
+pub struct Mirror {
+    source: Remote,
+    store: Store,
+    /// Every change up to this one has been applied.
+    revision: Revision,
+    watch: Streaming<WatchResponse>,
+    /// The last revision that put a key, or deleted one that had no lease.
+    last_write: Revision,
+    /// The leases of the keys that were deleted since the last [`Mirror::refresh`].
+    deleted_from: BTreeSet<LeaseId>,
+}
+
+impl Mirror {
+    /// Copies every key and lease, and then reads the keys a second time to check the copy.
+    pub async fn copy(source: Remote) -> Result<Mirror> {
+        let revision = source.revision().await?;
+        let watch = source.watch(Revision(revision.0 + 1)).await?;
+        let (store, deleted_from) = (Store::default(), BTreeSet::new());
+        let mut mirror = Mirror { source, store, revision, watch, last_write: revision, deleted_from };
+
+        let leases = mirror.source.lease_ids().await?;
+        let mut progress = Progress::new("Reading leases", leases.len() as u64);
+        for batch in leases.chunks(4 * remote::CONCURRENCY) {
+            mirror.look_up(batch.iter().copied()).await?;
+            mirror.catch_up().await?;
+            progress.add(batch.len());
+        }
+        progress.finish();
+
+        mirror.for_each_page("Reading keys", async |mirror, page| mirror.put(&page.kvs).await).await?;
+        let compare = async |mirror: &mut Mirror, Page { range, kvs, .. }: Page| {
+            let is_equal = mirror.store.key_values(&range).eq(kvs);
+            ensure!(is_equal, "the copy differs from its source, in the keys from {:?} on", range.key);
+            Ok(())
+        };
+        mirror.for_each_page("Verifying keys", compare).await?;
+        Ok(mirror)
+    }
+
+    async fn for_each_page(
+        &mut self,
+        step: &'static str,
+        visit: impl AsyncFn(&mut Mirror, Page) -> Result<()>,
+    ) -> Result<()> {
+        let mut progress = Progress::new(step, self.source.key_count(Revision(0)).await?);
+        let mut pages = Pages::new();
+        while !pages.is_done() {
+            let Some(page) = pages.read(&self.source, self.revision).await? else {
+                self.catch_up().await?;
+                continue;
+            };
+            let current = page.current;
+            progress.add(page.kvs.len());
+            visit(self, page).await?;
+            self.advance_to(current).await?;
+        }
+        progress.finish();
+        Ok(())
+    }
+
+    /// Brings keys and leases up to date.
+    pub async fn refresh(&mut self) -> Result<()> {
+        let listed: BTreeSet<LeaseId> = self.source.lease_ids().await?.into_iter().collect();
+        self.look_up(listed.iter().copied()).await?;
+        self.catch_up().await?;
+        let ended: Vec<_> = self.store.lease_ttls().filter(|(lease, _)| !listed.contains(lease)).collect();
+        ended.into_iter().for_each(|(lease, _)| self.store.forget_lease_if_empty(lease));
+        self.deleted_from.clear();
+        Ok(())
+    }
+
+    /// The cluster as it is now. It costs nothing more than a [`Mirror::refresh`].
+    pub async fn snapshot(&mut self) -> Result<Store> {
+        self.refresh().await?;
+        let mut store = self.store.clone();
+        store.detach_from_log(self.revision);
+        Ok(store)
+    }
+
+    /// Checks the last snapshot for what a watch cannot show: that no key is missing, and that no lease was
+    /// revoked and granted again under the same id. If one was, this corrects the mirror and returns false.
+    pub async fn confirm(&mut self) -> Result<bool> {
+        let known: Vec<(LeaseId, i64)> = self.store.lease_ttls().collect();
+        let ttls = self.source.granted_ttls(known.iter().map(|&(lease, _)| lease)).try_collect::<Vec<_>>();
+        let (count, ttls) = tokio::try_join!(self.source.key_count(self.revision), ttls)?;
+        let copied = self.store.key_count();
+        ensure!(
+            count == copied,
+            "the copy has {copied} keys at revision {}, and its source {count}",
+            self.revision.0
+        );
+        for (lease, ttl) in ttls.into_iter().filter(|&(_, ttl)| ttl > 0) {
+            self.store.import_lease(lease, ttl);
+        }
+        Ok(self.store.lease_ttls().eq(known))
+    }
+
+    /// Whether a client has changed the cluster since the last `snapshot`. A lease that ends does not count: the
+    /// copy of it, which nobody renews either, will end too.
+    pub async fn was_written_since(&mut self, snapshot: &Store) -> Result<bool> {
+        self.catch_up().await?;
+        let is_new_or_in_use = |lease| !snapshot.has_lease(lease) || self.deleted_from.contains(&lease);
+        Ok(self.last_write > snapshot.revision()
+            || self.source.lease_ids().await?.into_iter().any(is_new_or_in_use))
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
+        let current = self.source.revision().await?;
+        self.advance_to(current).await
+    }
+
+    /// Every revision changes some key, so the watch is sure to have news of `target`.
+    async fn advance_to(&mut self, target: Revision) -> Result<()> {
+        let mut heard = Instant::now();
+        while self.revision < target {
+            let message =
+                tokio::time::timeout(PATIENCE.saturating_sub(heard.elapsed()), self.watch.message()).await;
+            match message.ok().filter(|_| heard.elapsed() < PATIENCE).context("the watch brings no news")? {
+                Ok(Some(news)) if news.compact_revision > 0 => {
+                    bail!("the source compacted changes before they could be copied; run this again")
+                }
+                Ok(Some(news)) if news.canceled => bail!("the watch was cancelled: {}", news.cancel_reason),
+                Ok(Some(news)) if news.events.is_empty() => {}
+                Ok(Some(news)) => {
+                    self.apply(news.events).await?;
+                    heard = Instant::now();
+                }
+                Err(error) if !remote::is_passing(&error) => return Err(remote::explain(error)),
+                Ok(None) | Err(_) => {
+                    remote::pause().await;
+                    self.watch = self.source.watch(Revision(self.revision.0 + 1)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply(&mut self, events: Vec<Event>) -> Result<()> {
+        self.look_up(events.iter().filter_map(|event| Some(LeaseId(event.kv.as_ref()?.lease)))).await?;
+        for event in events {
+            let is_deletion = event.r#type() == EventType::Delete;
+            let kv = key_value(event.kv.context("an event has no key")?);
+            let (last, next) = (self.revision.0, kv.mod_revision.0);
+            ensure!(
+                next == last || next == last + 1,
+                "the watch went from revision {last} to {next}; run this again"
+            );
+            self.revision = kv.mod_revision;
+            if !is_deletion {
+                self.insert(&kv)?;
+            } else if let Some(lease) = self.store.import_deletion(&kv.key) {
+                self.deleted_from.insert(lease);
+                continue;
+            }
+            self.last_write = self.revision;
+        }
+        Ok(())
+    }
+
+    async fn put(&mut self, kvs: &[KeyValue]) -> Result<()> {
+        self.look_up(kvs.iter().map(|kv| kv.lease)).await?;
+        kvs.iter().try_for_each(|kv| self.insert(kv))
+    }
+
+    fn insert(&mut self, kv: &KeyValue) -> Result<()> {
+        self.store.import_key(kv).map_err(|_| anyhow!("the key {:?} makes no sense", kv.key))
+    }
+
+    /// Copies those that are not known yet. One that has just ended gets the shortest life, so that its keys go as
+    /// they do at the source.
+    async fn look_up(&mut self, leases: impl Iterator<Item = LeaseId>) -> Result<()> {
+        let unknown: BTreeSet<_> =
+            leases.filter(|&lease| lease.0 != 0 && !self.store.has_lease(lease)).collect();
+        for (lease, ttl) in self.source.granted_ttls(unknown).try_collect::<Vec<_>>().await? {
+            self.store.import_lease(lease, ttl);
+        }
+        Ok(())
+    }
+}

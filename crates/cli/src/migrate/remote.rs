@@ -1,0 +1,119 @@
+//! A cluster that speaks etcd's API, for work that takes minutes and must outlast the restart of a member.
+
+use anyhow::{Context, Result, anyhow};
+use caulk_node::kv::{Keys, LeaseId, Revision};
+use caulk_server::dial::DialArgs;
+use caulk_server::proto::etcdserverpb::{
+    self as pb, kv_client::KvClient, lease_client::LeaseClient, watch_client::WatchClient,
+};
+use futures_util::{Stream, StreamExt, stream};
+use std::time::{Duration, Instant};
+use tonic::transport::Channel;
+use tonic::{Code, Response, Status, Streaming};
+
+/// Calls that may be under way at once, for work that needs one call for each lease.
+pub const CONCURRENCY: usize = 256;
+/// How long a cluster may be unavailable before we give up.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Remote(Channel);
+
+impl Remote {
+    pub async fn connect(dial: &DialArgs) -> Result<Remote> {
+        crate::grpc::connect_for_bulk(dial).await.map(Remote)
+    }
+
+    pub fn kv(&self) -> KvClient<Channel> {
+        KvClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    pub fn leases(&self) -> LeaseClient<Channel> {
+        LeaseClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    pub async fn range(&self, request: pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
+        retry(async || self.kv().range(request.clone()).await).await
+    }
+
+    /// A linearizable read, so the member that answers has also applied every earlier grant of a lease.
+    pub async fn revision(&self) -> Result<Revision> {
+        let request = pb::RangeRequest { key: vec![0].into(), count_only: true, ..Default::default() };
+        revision_of(self.range(request).await.map_err(explain)?.header)
+    }
+
+    /// At revision zero, the current count.
+    pub async fn key_count(&self, Revision(revision): Revision) -> Result<u64> {
+        let Keys { key, end: range_end } = every_key();
+        let request = pb::RangeRequest { key, range_end, revision, count_only: true, ..Default::default() };
+        Ok(self.range(request).await.map_err(explain)?.count.try_into()?)
+    }
+
+    pub async fn lease_ids(&self) -> Result<Vec<LeaseId>> {
+        // etcd lists leases from the member's own state, which might otherwise be behind.
+        self.revision().await?;
+        let listed = retry(async || self.leases().lease_leases(pb::LeaseLeasesRequest {}).await).await;
+        Ok(listed.map_err(explain)?.leases.iter().map(|lease| LeaseId(lease.id)).collect())
+    }
+
+    /// The seconds that each was granted for, in any order. Zero for one that has ended.
+    pub fn granted_ttls(
+        &self,
+        leases: impl IntoIterator<Item = LeaseId>,
+    ) -> impl Stream<Item = Result<(LeaseId, i64)>> {
+        let ask = async |lease: LeaseId| {
+            let request = pb::LeaseTimeToLiveRequest { id: lease.0, keys: false };
+            let answer = retry(async || self.leases().lease_time_to_live(request).await).await;
+            Ok((lease, answer.map_err(explain)?.granted_ttl))
+        };
+        stream::iter(leases).map(ask).buffer_unordered(CONCURRENCY)
+    }
+
+    /// Of every key.
+    pub async fn watch(&self, from: Revision) -> Result<Streaming<pb::WatchResponse>> {
+        let Keys { key, end: range_end } = every_key();
+        let create = pb::WatchCreateRequest { key, range_end, start_revision: from.0, ..Default::default() };
+        let request =
+            pb::WatchRequest { request_union: Some(pb::watch_request::RequestUnion::CreateRequest(create)) };
+        let watch = async || {
+            let mut client = WatchClient::new(self.0.clone()).max_decoding_message_size(usize::MAX);
+            client.watch(stream::iter([request.clone()]).chain(stream::pending())).await
+        };
+        retry(watch).await.map_err(explain)
+    }
+}
+
+/// etcd takes no empty key, and no key comes before a single zero byte.
+pub fn every_key() -> Keys {
+    Keys { key: vec![0].into(), end: vec![0].into() }
+}
+
+/// Only for calls that do no harm if they are carried out twice.
+pub async fn retry<T>(call: impl AsyncFn() -> Result<Response<T>, Status>) -> Result<T, Status> {
+    let began = Instant::now();
+    loop {
+        let late = |_| Err(Status::deadline_exceeded(format!("no answer within {PATIENCE:?}")));
+        match tokio::time::timeout(PATIENCE, call()).await.unwrap_or_else(late) {
+            Err(error) if is_passing(&error) && began.elapsed() < PATIENCE => pause().await,
+            result => return result.map(Response::into_inner),
+        }
+    }
+}
+
+pub async fn pause() {
+    tokio::time::sleep(RETRY_PAUSE).await;
+}
+
+/// A broken connection has no code of its own, but it is the only kind of error that has a cause.
+pub fn is_passing(error: &Status) -> bool {
+    error.code() == Code::Unavailable || std::error::Error::source(error).is_some()
+}
+
+pub fn explain(error: Status) -> anyhow::Error {
+    anyhow!("{}", error.message())
+}
+
+pub fn revision_of(header: Option<pb::ResponseHeader>) -> Result<Revision> {
+    Ok(Revision(header.context("an answer has no header")?.revision))
+}

@@ -1,0 +1,136 @@
+//! From a real etcd that is in use to caulk, and back.
+
+use crate::backups::{EVERYTHING, populate, restored};
+use crate::etcdctl::{command, etcdctl, json};
+use crate::tools::{PATIENCE, Running, cluster, etcd, fail, installed_folder, post, succeed};
+use caulk_lab::cluster::{Cluster, poll, program};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+fn follow(source: &Cluster) -> Running {
+    let mut import = program("caulk").unwrap();
+    import
+        .args(["import", "--follow", "--endpoints", &source[0].endpoint()])
+        .arg(source.dir().join("backup"));
+    let import = Running::new(&mut import);
+    expect(&import, "Following etcd");
+    import
+}
+
+#[track_caller]
+fn expect(import: &Running, words: &str) {
+    let [line] = import.lines();
+    assert!(line.starts_with(words), "{line}");
+}
+
+fn finish(import: &Running, source: &Cluster) -> Cluster {
+    import.signal(Signal::USR1);
+    expect(import, "Wrote");
+    let copy = restored(&source.dir().join("backup"), 1, |_| String::new());
+    assert_eq!(json(&copy, EVERYTHING)["kvs"], json(source, EVERYTHING)["kvs"]);
+    copy
+}
+
+fn grant(cluster: &Cluster, id: u64, ttl: u64) {
+    assert_eq!(post(&cluster[0].endpoint(), "lease/grant", &format!(r#"{{"ID":{id},"TTL":{ttl}}}"#)).0, 200);
+}
+
+#[test]
+fn a_move_under_load_keeps_every_key_revision_and_lease() {
+    let mut drill = program("caulk-lab").unwrap();
+    drill.args("move-from-etcd --keys 20000 --leases 1000 --rate 500 --etcd".split(' '));
+    assert!(succeed(drill.arg(installed_folder().join("etcd")), "").contains("are equal"));
+}
+
+#[test]
+fn following_outlasts_a_restart_of_etcd_and_sees_what_no_watch_shows() {
+    let mut source = etcd();
+    populate(&source);
+    grant(&source, 1, 500);
+    grant(&source, 2, 500);
+    let import = follow(&source);
+
+    source[0].crash();
+    source.start(&[0]).unwrap();
+    for words in ["put b 1", "del a", "lease revoke 1", "lease revoke 2"] {
+        etcdctl(&source, words);
+    }
+    grant(&source, 2, 700);
+    grant(&source, 3, 900);
+
+    let copy = finish(&import, &source);
+    for (lease, words) in [(1, "already expired"), (2, "TTL(700s)"), (3, "TTL(900s)")] {
+        assert!(etcdctl(&copy, &format!("lease timetolive {lease}")).contains(words), "lease {lease}");
+    }
+}
+
+#[test]
+fn an_import_does_not_finish_while_etcd_is_written_to() {
+    let source = etcd();
+    // So that to write and check the file takes far longer than a put.
+    (1..2000).for_each(|lease| grant(&source, lease, 500));
+    let (import, endpoint, stop) = (follow(&source), source[0].endpoint(), AtomicBool::new(false));
+    let [verdict] = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let put = || post(&endpoint, "kv/put", r#"{"key":"Yg=="}"#);
+            let began = std::time::Instant::now();
+            while !stop.load(Relaxed) && began.elapsed() < PATIENCE {
+                put();
+            }
+        });
+        poll(PATIENCE, || (!etcdctl(&source, "get b").is_empty()).then_some(())).unwrap();
+        import.signal(Signal::USR1);
+        let verdict = import.lines();
+        stop.store(true, Relaxed);
+        verdict
+    });
+    assert!(verdict.contains("still being written to") && !source.dir().join("backup").exists(), "{verdict}");
+    expect(&import, "Following etcd");
+    finish(&import, &source);
+}
+
+fn export(source: &Cluster, target: &Cluster) -> Command {
+    let mut export = program("caulk").unwrap();
+    export.args(["export", "--endpoints", &source.endpoints().join(","), "--to", &target[0].endpoint()]);
+    export
+}
+
+/// One field of each key, in the order that `words` ask for.
+fn column(cluster: &Cluster, words: &str, field: &str) -> Vec<Value> {
+    json(cluster, words)["kvs"].as_array().unwrap().iter().map(|kv| kv[field].clone()).collect()
+}
+
+#[test]
+fn an_export_keeps_keys_leases_and_the_order_of_a_locks_queue() {
+    let (source, target) = (cluster(), etcd());
+    let lease = populate(&source);
+    for batch in 0..5 {
+        let puts: String = (0..100).map(|n| format!("put key-{batch}-{n} {n}\n")).collect();
+        succeed(&mut command(&source.endpoints(), "txn"), &format!("\n{puts}\n\n"));
+    }
+    // As `etcdctl lock` would leave them, in another order than that of the keys.
+    for id in [3, 1, 2] {
+        grant(&source, id, 600);
+        etcdctl(&source, &format!("put --lease {id} lock/{id} waiting"));
+    }
+    grant(&target, 1, 100);
+
+    let printed = succeed(&mut export(&source, &target), "");
+    assert!(printed.contains("Exported and verified 505 keys and 5 leases at revision 14."), "{printed}");
+    assert!(printed.contains("--bump-revision 14 --mark-compacted"), "{printed}");
+    for field in ["key", "value", "lease"] {
+        assert_eq!(column(&target, EVERYTHING, field), column(&source, EVERYTHING, field));
+    }
+    assert!(etcdctl(&target, &format!("lease timetolive {lease}")).contains("TTL(500s)"));
+    assert!(etcdctl(&target, "lease timetolive 1").contains("TTL(600s)"));
+    let queue = "get --prefix lock/ --sort-by CREATE";
+    assert_eq!(column(&target, queue, "lease"), [3, 1, 2]);
+    assert!(column(&target, queue, "create_revision").is_sorted_by(|a, b| a.as_i64() < b.as_i64()));
+
+    fail(&mut export(&source, &target), "already has 505 keys");
+    (0..14).for_each(|_| drop(etcdctl(&target, "put bump 1")));
+    succeed(command(&target.endpoints(), "del --from-key").arg(""), "");
+    assert!(succeed(&mut export(&source, &target), "").contains("no client will see the revision fall"));
+}
