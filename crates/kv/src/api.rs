@@ -1,6 +1,10 @@
 //! Requests and responses of the store. They mean what etcd's messages of the same names mean, but are plain
 //! Rust types, so that this crate does not depend on gRPC.
 
+mod auth;
+
+pub use auth::*;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -212,6 +216,10 @@ pub enum Command {
     Leases,
     /// A digest of the keys at a revision, the same on every node.
     Hash(Revision),
+    /// Changes users, roles or tokens.
+    AuthUpdate(AuthUpdate),
+    /// Asks about users or roles.
+    AuthQuery(AuthQuery),
 }
 
 /// The answer to a [`Command`], or to one step of a transaction.
@@ -290,6 +298,8 @@ pub enum Outcome {
         /// The revision of the last compaction.
         compacted: Revision,
     },
+    /// For a [`Command::AuthUpdate`] or a [`Command::AuthQuery`].
+    Auth(AuthOutcome),
 }
 
 /// A command that was refused, and changed nothing. The texts are etcd's.
@@ -328,6 +338,9 @@ pub enum Error {
     /// A grant asks for more than nine billion seconds.
     #[error("too large lease TTL")]
     LeaseTtlTooLarge,
+    /// The caller may not do this, or a change to users or roles breaks a rule.
+    #[error(transparent)]
+    Auth(#[from] AuthError),
 }
 
 /// One change to one key, as a watch reports it.
@@ -362,6 +375,8 @@ pub struct Watch {
     pub no_deletes: bool,
     /// While there are no events, say periodically how far the watch has got.
     pub progress_notify: bool,
+    /// Who asks. The watch lasts only for as long as they may read `keys`.
+    pub credential: Credential,
 }
 
 /// One message from the client of a watch stream.
@@ -408,6 +423,8 @@ pub enum WatchNews {
     Progress(Option<WatchId>),
     /// The watch has ended, as the client asked.
     Canceled(WatchId),
+    /// The caller may not read these keys. With an id, that watch has ended; without, a create is refused.
+    Denied(Option<WatchId>, AuthError),
     /// The watch has ended, because the history that it needs is gone.
     Compacted {
         /// The watch.

@@ -1,26 +1,30 @@
 //! The store as a sequence of chunks, byte for byte the same wherever the same entries were applied.
 //!
 //! ```text
-//! first chunk  1 revision compacted era clock leases keys trim_units
+//! first chunk  1 revision compacted era clock leases keys auth_records auth_enabled? auth_revision trim_units
 //! then         2 (lease ttl deadline fresh?)*      in order of id
 //! then         3 (revision offset body)*            in order of key
+//! then         4 change*                           roles, users and tokens, as in `auth/change.rs`
 //! ```
 //!
 //! A chunk ends where the hash of an id or key says, so a stretch of keys that has not changed gives the same
 //! chunks in the next checkpoint, and a node that has them need not fetch them again.
 
 use crate::api::{LeaseId, Revision};
+use crate::auth::{Auth, Change};
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::{Lease, MAX_TTL_SECONDS};
 use crate::record::Record;
 use crate::store::Store;
-use crate::tree::{Item, Tree};
+use crate::tree::Tree;
 use crate::trim_units::TrimUnits;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 const SUMMARY: u8 = 1;
 const LEASES: u8 = 2;
 const KEYS: u8 = 3;
+const AUTH: u8 = 4;
 
 impl Store {
     /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now.
@@ -32,31 +36,36 @@ impl Store {
         summary.number(self.clock);
         summary.number(self.lease_count());
         summary.number(self.key_count());
+        summary.number(self.auth.count());
+        self.auth.encode_summary(&mut summary);
         self.trim_units.encode(&mut summary);
 
-        let leases = cut(self.leases.by_id.clone(), LEASES, chunk_bytes, |lease, out| {
+        let leases = cut(self.leases.by_id.clone().into_items(), LEASES, chunk_bytes, |lease, out| {
             out.signed(lease.id.0);
             out.signed(lease.ttl_seconds);
             out.number(lease.deadline);
             out.number(lease.fresh.into());
             xxh3_64(&lease.id.0.to_le_bytes())
         });
-        let keys = cut(self.keys.clone(), KEYS, chunk_bytes, |record, out| {
+        let keys = cut(self.keys.clone().into_items(), KEYS, chunk_bytes, |record, out| {
             record.encode(out);
             xxh3_64(record.key())
         });
-        std::iter::once(summary).chain(leases).chain(keys)
+        let auth = cut(self.auth.contents(), AUTH, chunk_bytes, |change, out| {
+            change.encode(out);
+            xxh3_64(change.key())
+        });
+        std::iter::once(summary).chain(leases).chain(keys).chain(auth)
     }
 }
 
 /// `encode` writes an item and returns a hash of its key.
-fn cut<T: Item>(
-    tree: Tree<T>,
+fn cut<T>(
+    mut items: impl Iterator<Item = T>,
     kind: u8,
     chunk_bytes: u64,
     encode: fn(&T, &mut Vec<u8>) -> u64,
 ) -> impl Iterator<Item = Vec<u8>> {
-    let mut items = tree.into_items();
     std::iter::from_fn(move || {
         let mut chunk = Vec::with_capacity(chunk_bytes as usize);
         chunk.push(kind);
@@ -78,8 +87,8 @@ fn cut<T: Item>(
 #[derive(Default)]
 pub struct Loader {
     store: Store,
-    /// How many leases and keys the first chunk announced.
-    expected: Option<(u64, u64)>,
+    /// How many leases, keys, and users, roles and tokens the first chunk announced.
+    expected: Option<(u64, u64, u64)>,
 }
 
 impl Loader {
@@ -93,7 +102,8 @@ impl Loader {
                 store.compacted = Revision(from.natural()? - 1);
                 store.era = from.number()?.try_into().map_err(|_| Malformed)?;
                 store.clock = from.number()?;
-                self.expected = Some((from.number()?, from.number()?));
+                self.expected = Some((from.number()?, from.number()?, from.number()?));
+                store.auth = Arc::new(Auth::decode_summary(from)?);
                 store.trim_units = TrimUnits::decode(from)?;
             }
             (LEASES, Some(_)) if store.key_count() == 0 => {
@@ -108,6 +118,11 @@ impl Loader {
                     store.set(Record::decode(from)?);
                 }
             }
+            (AUTH, Some(_)) => {
+                while !from.is_empty() {
+                    Arc::make_mut(&mut store.auth).load(&Change::decode(from)?);
+                }
+            }
             _ => return Err(Malformed),
         }
         if from.is_empty() { Ok(()) } else { Err(Malformed) }
@@ -115,7 +130,8 @@ impl Loader {
 
     /// The store, unless chunks are missing.
     pub fn finish(self) -> Result<Store, Malformed> {
-        let whole = self.expected == Some((self.store.lease_count(), self.store.key_count()));
+        let whole = self.expected
+            == Some((self.store.lease_count(), self.store.key_count(), self.store.auth.count()));
         if whole { Ok(self.store) } else { Err(Malformed) }
     }
 }

@@ -1,6 +1,6 @@
 //! What can be told from a command alone: whether it is well formed, and what it may do.
 
-use crate::api::{Command, Error, Keys, Op, Operand, Txn};
+use crate::api::{AuthUpdate, Command, Error, Keys, Op, Operand, Txn};
 use std::collections::BTreeSet;
 
 impl Command {
@@ -24,7 +24,7 @@ impl Command {
     pub fn is_read(&self) -> bool {
         match self {
             Command::Op(op) => !op.any(&|op| matches!(op, Op::Put(_) | Op::Delete(_))),
-            Command::Leases | Command::Hash(_) => true,
+            Command::Leases | Command::Hash(_) | Command::AuthQuery(_) => true,
             _ => false,
         }
     }
@@ -33,13 +33,23 @@ impl Command {
     pub fn may_grow(&self) -> bool {
         match self {
             Command::Op(op) => op.any(&|op| matches!(op, Op::Put(_))),
+            // The administrator must still be able to get a token, in order to delete keys.
+            Command::AuthUpdate(update) => matches!(
+                update,
+                AuthUpdate::AddUser { .. } | AuthUpdate::AddRole(_) | AuthUpdate::GrantPermission { .. }
+            ),
             command => matches!(command, Command::Grant { .. }),
         }
     }
 
     /// The size of its keys and values.
     pub fn bytes(&self) -> usize {
-        if let Command::Op(op) = self { op.bytes() } else { 0 }
+        match self {
+            Command::Op(op) => op.bytes(),
+            Command::AuthUpdate(update) => update.bytes(),
+            Command::AuthQuery(query) => query.bytes(),
+            _ => 0,
+        }
     }
 
     /// The first key that it names.

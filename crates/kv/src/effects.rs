@@ -4,12 +4,14 @@
 //! payload  revision clock offset action change*
 //! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
 //!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
+//!          | 9 change (to users, roles or tokens: see `auth/change.rs`)
 //! change   body prev
 //! body     key 0 (a deletion) | key version created lease value
 //! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten)
 //! ```
 
 use crate::api::{LeaseId, Revision};
+use crate::auth;
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::MAX_TTL_SECONDS;
 use crate::record::{LogOffset, Record};
@@ -58,6 +60,8 @@ pub enum Action {
     /// Begins an era: a forced recovery gave up whatever once followed the entry before. The revision jumps,
     /// and all earlier history counts as compacted.
     Era(u32),
+    /// Changes a user, a role or a token.
+    Auth(auth::Change),
 }
 
 /// Where to find the version that a change replaced.
@@ -143,6 +147,10 @@ impl Action {
                 numbers(&[5, i64::from(*checkpoint)]);
                 out.bytes(anchor);
             }
+            Action::Auth(change) => {
+                numbers(&[9]);
+                change.encode(out);
+            }
             Action::Era(era) => numbers(&[7, i64::from(*era)]),
             Action::LogRecord(record) => {
                 numbers(&[6]);
@@ -166,6 +174,7 @@ impl Action {
                 anchor: Bytes::copy_from_slice(from.bytes()?),
             },
             6 => Action::LogRecord(Bytes::copy_from_slice(from.bytes()?)),
+            9 => Action::Auth(auth::Change::decode(from)?),
             7 => Action::Era(from.number()?.try_into().map_err(|_| Malformed)?),
             _ => return Err(Malformed),
         })

@@ -44,7 +44,10 @@ impl Store {
             Command::Revoke(lease) => execution.revoke(lease)?,
             Command::Renew(lease) => execution.renew(lease),
             Command::TimeToLive { lease, keys } => execution.time_to_live(lease, keys),
-            Command::Leases | Command::Hash(_) => return Ok((self.read(command, views)?, None)),
+            Command::AuthUpdate(ref update) => execution.update_auth(update)?,
+            Command::Leases | Command::Hash(_) | Command::AuthQuery(_) => {
+                return Ok((self.read(command, views)?, None));
+            }
         };
         let changed = !execution.effects.changes.is_empty() || execution.effects.action != Action::None;
         let effects = changed.then(|| execution.finish());
@@ -195,6 +198,12 @@ impl<'a> Execution<'a> {
         };
         self.effects.revision = record.revision();
         self.effects.changes.push((record, prev));
+    }
+
+    fn update_auth(&mut self, update: &AuthUpdate) -> Result<Outcome, Error> {
+        self.effects.action =
+            self.store.auth.plan(update, self.effects.clock)?.map_or(Action::None, Action::Auth);
+        Ok(Outcome::Auth(AuthOutcome::Done))
     }
 
     fn compact(&mut self, revision: Revision) -> Result<Outcome, Error> {

@@ -5,6 +5,7 @@ use crate::codec::Malformed;
 use crate::leases::{MAX_TTL_SECONDS, MIN_TTL_SECONDS};
 use crate::record::{Header, Record};
 use crate::store::Store;
+use std::sync::Arc;
 
 impl Store {
     /// Makes the store independent of the log that made it, so that a new cluster can begin with it. Its
@@ -12,6 +13,8 @@ impl Store {
     pub fn detach_from_log(&mut self, revision: Revision) {
         self.revision = self.revision.max(revision);
         self.era = 0;
+        // A token from one cluster must not open another.
+        Arc::make_mut(&mut self.auth).expire_tokens(u64::MAX);
         self.end_history();
     }
 

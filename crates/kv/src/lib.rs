@@ -14,6 +14,7 @@
 #![warn(missing_docs)]
 
 mod api;
+mod auth;
 mod checkpoint;
 mod codec;
 mod command;
@@ -32,6 +33,7 @@ mod view;
 mod watch;
 
 pub use api::*;
+pub use auth::Grants;
 pub use checkpoint::Loader;
 pub use codec::Malformed;
 pub use effects::{Action, Effects, PrevVersion};

@@ -57,6 +57,7 @@ impl Store {
                 let tree = self.tree_at(&Keys::all(), at, self.revision, views)?;
                 Outcome::Hash { hash: hash(tree), at, compacted: self.compacted }
             }
+            Command::AuthQuery(query) => Outcome::Auth(self.auth.query(query).map_err(Error::Auth)?),
             _ => unreachable!("{command:?} is not a read"),
         };
         Ok(Response { revision: self.revision, outcome })
@@ -67,6 +68,7 @@ impl Store {
         match command {
             Command::Op(op) => self.cost_of(op),
             Command::Leases => self.leases.by_id.len(),
+            Command::AuthQuery(_) => 1,
             _ => self.keys.len(),
         }
     }

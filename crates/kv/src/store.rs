@@ -1,12 +1,14 @@
 //! The replicated state, and the only code that changes it.
 
-use crate::api::{Error, LeaseId, Revision};
+use crate::api::{AuthError, Command, Credential, Error, LeaseId, Revision};
+use crate::auth::{Auth, Grants};
 use crate::codec::Malformed;
 use crate::effects::{Action, Effects, PrevVersion};
 use crate::leases::Leases;
 use crate::record::{Change, LogOffset, Record};
 use crate::tree::Tree;
 use crate::trim_units::{TrimUnit, TrimUnits};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The keys, the leases and the revision. Its trees are copy-on-write, so a clone is a snapshot that costs
@@ -27,6 +29,7 @@ pub struct Store {
     pub(crate) trim_units: TrimUnits,
     /// The last era that was begun, or zero.
     pub(crate) era: u32,
+    pub(crate) auth: Arc<Auth>,
 }
 
 impl Default for Store {
@@ -41,6 +44,7 @@ impl Default for Store {
             compacted: Revision(-1),
             trim_units: TrimUnits::default(),
             era: 0,
+            auth: Arc::default(),
         }
     }
 }
@@ -87,6 +91,27 @@ impl Store {
     /// The lease that ends first, and when by the lease clock.
     pub fn next_expiry(&self) -> Option<(Duration, LeaseId)> {
         self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
+    }
+
+    /// When the first lease or token ends. The lease clock must be kept running until then.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        let token = self.auth.next_deadline().map(Duration::from_millis);
+        self.next_expiry().map(|(deadline, _)| deadline).into_iter().chain(token).min()
+    }
+
+    /// Whether requests need permission.
+    pub fn is_auth_enabled(&self) -> bool {
+        self.auth.enabled
+    }
+
+    /// What the holder of `credential` may do in this state.
+    pub fn grants(&self, credential: &Credential) -> Grants<'_> {
+        self.auth.grants(credential)
+    }
+
+    /// To be called on the state that `command` is about to run on: `execute` and `read` check nothing.
+    pub fn authorize(&self, credential: &Credential, command: &Command) -> Result<(), AuthError> {
+        self.grants(credential).require_for(command, &self.leases)
     }
 
     /// Where in the log the current trim unit began.
@@ -178,7 +203,11 @@ impl Store {
         if effects.changes.iter().any(|(_, prev)| matches!(prev, PrevVersion::Forgotten)) {
             self.trim_units.floor = self.revision;
         }
+        if self.auth.next_deadline().is_some_and(|deadline| deadline <= self.clock) {
+            Arc::make_mut(&mut self.auth).expire_tokens(self.clock);
+        }
         match &effects.action {
+            Action::Auth(change) => Arc::make_mut(&mut self.auth).apply(change),
             Action::None | Action::LogRecord(_) => {}
             Action::Grant { lease, ttl_seconds } => self.leases.grant(*lease, *ttl_seconds, self.clock),
             Action::Renew(lease) => self.leases.renew(*lease, self.clock),

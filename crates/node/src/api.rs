@@ -61,6 +61,21 @@ impl Request {
         }
     }
 
+    /// Whether the holder of `credential` may make this request of `store`. A move of the leader runs on no
+    /// state and never comes here, so its sender must have been authorized beforehand.
+    pub(crate) fn authorize(&self, credential: &kv::Credential, store: &kv::Store) -> Result<(), Error> {
+        let grants = || store.grants(credential);
+        let verdict = match self {
+            Request::Kv { command, .. } => store.authorize(credential, command),
+            Request::Append { .. } => grants().require_log_append(),
+            Request::ReadLog { .. } => grants().require_log_read(),
+            // An append that brings a receipt begins as a check.
+            Request::Check(_) => grants().require_log_read().or_else(|_| grants().require_log_append()),
+            Request::Snapshot | Request::MoveLeader(_) => grants().require_root(),
+        };
+        verdict.map_err(|why| Error::Kv(why.into()))
+    }
+
     pub(crate) fn first_key(&self) -> Option<&[u8]> {
         if let Request::Kv { command, .. } = self { command.first_key() } else { None }
     }

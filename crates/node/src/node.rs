@@ -8,7 +8,7 @@ use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, LeaderId, Member, Time};
-use caulk_kv::WatchRequest;
+use caulk_kv::{Credential, WatchRequest};
 use caulk_storage::Refusal;
 
 pub struct Node {
@@ -37,8 +37,8 @@ impl Node {
         self.service.handle_link(peer, up, &mut self.replica);
     }
 
-    pub fn handle_request(&mut self, id: RequestId, request: Request) {
-        self.service.handle_request(id, request, &mut self.replica);
+    pub fn handle_request(&mut self, id: RequestId, credential: Credential, request: Request) {
+        self.service.handle_request(id, credential, request, &mut self.replica);
     }
 
     /// A stream begins with its first request.

@@ -50,6 +50,8 @@ pub struct Status {
     pub leases: u64,
     pub watches: u64,
     pub state_bytes: u64,
+    /// Clients need permission, by the state that this node has. False while it has none.
+    pub auth_enabled: bool,
     pub pending_requests: u64,
     pub counters: Counters,
 }

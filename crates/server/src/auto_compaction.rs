@@ -5,7 +5,7 @@
 
 use crate::handle::Handle;
 use crate::settings::{AutoCompaction, Retention};
-use caulk_node::kv::{self, Command, Revision};
+use caulk_node::kv::{self, Command, Credential, Revision};
 use caulk_node::{Error, Request, Role};
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -20,7 +20,7 @@ pub(crate) async fn run(handle: Handle, settings: AutoCompaction) {
         let due = schedule.step(Instant::now(), Revision(status.revision));
         if let Some(revision) = due.filter(|_| status.role == Role::Leader) {
             let request = Request::Kv { command: Command::Compact(revision), serializable: false };
-            match handle.request(request).await {
+            match handle.request(Credential::Node, request).await {
                 Ok(_) => {
                     tracing::info!("compacted to revision {}, for --auto-compaction-retention", revision.0);
                     schedule.compacted(Instant::now(), revision);

@@ -35,6 +35,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     crate::logging::start(&args.logging);
     args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+    args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
 
     let (config, roster) = (args.config()?, args.roster()?);
     let auto_compaction = AutoCompaction::of(&args.storage)?;

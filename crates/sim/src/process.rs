@@ -64,7 +64,7 @@ impl Process {
                     heard = Some(packet);
                 }
                 Input::Link(peer, up) => node.handle_link(peer, up),
-                Input::Request(id, request) => node.handle_request(id, request),
+                Input::Request(id, request) => node.handle_request(id, Default::default(), request),
                 Input::Watch(stream, request) => node.handle_watch(stream, request),
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),

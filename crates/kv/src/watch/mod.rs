@@ -11,6 +11,7 @@ mod index;
 pub use catch_up::CatchUp;
 
 use crate::api::{Event, Revision, Watch, WatchId, WatchNews, WatchRequest, WatchResponse};
+use crate::auth::Auth;
 use crate::recent::Recent;
 use crate::record::Change;
 use crate::store::Store;
@@ -43,6 +44,8 @@ pub struct Watchers {
     /// Synced watchers have been shown every change up to here.
     revision: Revision,
     compacted: Revision,
+    /// The users and roles as of the last `advance`. Every watcher is allowed by them.
+    auth: Arc<Auth>,
     streams: BTreeMap<u64, Stream>,
     /// By a number that is never used again, unlike the client's id.
     watchers: BTreeMap<u64, Watcher>,
@@ -93,6 +96,7 @@ impl Watchers {
             window,
             revision: Revision(0),
             compacted: Revision(0),
+            auth: Arc::default(),
             streams: BTreeMap::new(),
             watchers: BTreeMap::new(),
             numbered: 0,
@@ -126,6 +130,7 @@ impl Watchers {
 
     /// Brings watchers up to `store`, as far as that needs no disk. `recent` must end where `store` stands.
     pub fn advance(&mut self, store: &Store, recent: &Recent) {
+        self.follow_auth(&store.auth);
         let first = Revision(self.revision.0 + 1);
         if store.revision >= first {
             self.revision = store.revision;
@@ -149,7 +154,9 @@ impl Watchers {
         let known = self.streams.entry(stream).or_default();
         match request {
             WatchRequest::Create(watch) => {
-                if let Err(reason) = self.create(stream, watch) {
+                if let Err(why) = self.auth.grants(&watch.credential).require_read(&watch.keys) {
+                    self.send(stream, WatchNews::Denied(None, why));
+                } else if let Err(reason) = self.create(stream, watch) {
                     self.send(stream, WatchNews::Refused { reason });
                 }
             }
@@ -237,6 +244,23 @@ impl Watchers {
         self.watchers.insert(self.numbered, watcher);
         self.resume(self.numbered, next);
         Ok(())
+    }
+
+    /// Ends the watchers that are no longer allowed, before they are shown anything of the state that forbids them.
+    fn follow_auth(&mut self, auth: &Arc<Auth>) {
+        if Arc::ptr_eq(&self.auth, auth)
+            || std::mem::replace(&mut self.auth, auth.clone()).version() == auth.version()
+        {
+            return;
+        }
+        let denied = self.watchers.iter().filter_map(|(&number, Watcher { stream, watch, .. })| {
+            let why = auth.grants(&watch.credential).require_read(&watch.keys).err()?;
+            Some((number, *stream, WatchNews::Denied(Some(watch.id), why)))
+        });
+        for (number, stream, news) in denied.collect::<Vec<_>>() {
+            self.remove(number);
+            self.send(stream, news);
+        }
     }
 
     fn remove(&mut self, number: u64) {

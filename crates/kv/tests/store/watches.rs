@@ -82,6 +82,7 @@ impl Watching {
         self.advance();
         let random = &mut self.run.random;
         let watch = Watch {
+            credential: Credential::Anonymous,
             id: WatchId(self.clients.len() as i64 + 1),
             keys: random.keys(),
             start: random.revision(2),

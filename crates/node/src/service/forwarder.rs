@@ -36,7 +36,7 @@ pub(super) struct CallId {
 pub(super) enum ForwardRequest {
     /// How far is the log committed? Raft's read index.
     ReadIndex,
-    Read(Arc<Request>),
+    Read(kv::Credential, Arc<Request>),
     Write(WriteRequest),
 }
 

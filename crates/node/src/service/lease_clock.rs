@@ -52,14 +52,15 @@ impl LeaseClock {
     }
 
     pub fn wants_tick(&self, speculative: &Store) -> bool {
-        speculative.lease_count() > 0 && self.reading >= self.tick_after(speculative)
+        speculative.next_deadline().is_some() && self.reading >= self.tick_after(speculative)
     }
 
     /// When there is next a lease to end or a reading to log.
     pub fn due(&self, speculative: &Store) -> Time {
-        let due = speculative
-            .next_expiry()
-            .map(|(deadline, _)| self.tick_after(speculative).min(deadline + self.grace()));
+        // A token needs no entry of its own to end: the first reading that is past its deadline does that.
+        let tick = speculative.next_deadline().map(|_| self.tick_after(speculative));
+        let expiry = speculative.next_expiry().map(|(deadline, _)| deadline + self.grace());
+        let due = tick.into_iter().chain(expiry).min();
         due.filter(|&due| due <= self.limit)
             .map_or(Time::MAX, |due| self.read_at + due.saturating_sub(self.reading))
     }
@@ -74,8 +75,7 @@ impl LeaseClock {
     /// before.
     fn tick_after(&self, store: &Store) -> Duration {
         let logged = store.lease_clock();
-        let left =
-            store.next_expiry().map_or(Duration::ZERO, |(deadline, _)| deadline.saturating_sub(logged));
+        let left = store.next_deadline().map_or(Duration::ZERO, |deadline| deadline.saturating_sub(logged));
         logged + (left.min(logged.saturating_sub(self.began)) / 4).min(LONGEST_TICK).max(self.slack)
     }
 }

@@ -32,7 +32,7 @@ use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult};
 use caulk_consensus::{EntryId, Member, Time};
-use caulk_kv::{HistoricalView, WatchRequest};
+use caulk_kv::{Credential, HistoricalView, WatchRequest};
 use caulk_storage::ReadError;
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
@@ -110,9 +110,15 @@ impl Service {
         if up { handlers.calls.handle_heard(peer) } else { handlers.calls.handle_link_down(peer, &mut cx) }
     }
 
-    pub fn handle_request(&mut self, id: RequestId, request: Request, replica: &mut Replica) {
+    pub fn handle_request(
+        &mut self,
+        id: RequestId,
+        credential: Credential,
+        request: Request,
+        replica: &mut Replica,
+    ) {
         let (handlers, mut cx) = self.enter(replica);
-        handlers.calls.admit(Caller::Client(id), request.into(), &mut cx);
+        handlers.calls.admit(Caller::Client(id), credential, request.into(), &mut cx);
     }
 
     pub fn handle_watch(&mut self, stream: StreamId, request: WatchRequest, replica: &mut Replica) {
@@ -211,6 +217,7 @@ impl Service {
             status.revision = state.store.revision().max(self.out.shown).0;
             status.keys = state.store.key_count();
             status.leases = state.store.lease_count();
+            status.auth_enabled = state.store.is_auth_enabled();
             status.state_bytes = state.store.bytes();
         }
     }
@@ -251,8 +258,8 @@ impl<'a> Context<'a> {
 impl Handlers<'_> {
     fn deliver(&mut self, message: ForwardMessage, cx: &mut Context) {
         match message {
-            ForwardMessage::Request { id, request: ForwardRequest::Read(read), .. } => {
-                self.calls.admit(Caller::Peer(id), read, cx);
+            ForwardMessage::Request { id, request: ForwardRequest::Read(credential, read), .. } => {
+                self.calls.admit(Caller::Peer(id), credential, read, cx);
             }
             ForwardMessage::Request { id, leader_id, request: ForwardRequest::Write(write) } => {
                 self.leader.handle_write(id, leader_id, write, cx);

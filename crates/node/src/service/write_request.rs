@@ -4,8 +4,9 @@
 //! transaction is eight allocations. Under load they would leave the processor's cache while it waits, and be
 //! freed by another thread than the one that made them, and both are slow.
 
-use crate::api::Request;
+use crate::api::{Error, Request};
 use bytes::Bytes;
+use caulk_kv::{Credential, Store};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ pub(super) struct WriteRequest {
     weight: u32,
     /// It is to be refused while the disks are full.
     pub may_grow: bool,
+    credential: Credential,
     #[serde(skip)]
     form: Form,
 }
@@ -30,11 +32,12 @@ enum Form {
 }
 
 impl WriteRequest {
-    pub fn new(request: Arc<Request>) -> WriteRequest {
+    pub fn new(credential: Credential, request: Arc<Request>) -> WriteRequest {
         let may_grow = !matches!(&*request, Request::Kv { command, .. } if !command.may_grow());
         WriteRequest {
             weight: request.weight().try_into().unwrap_or(u32::MAX),
             may_grow,
+            credential,
             form: Form::Decoded(request),
         }
     }
@@ -49,6 +52,13 @@ impl WriteRequest {
             self.form = postcard::from_bytes(bytes).map_or(Form::Malformed, Form::Decoded);
         }
         if let Form::Decoded(request) = &self.form { Some(request) } else { None }
+    }
+
+    /// The request, if its sender may make it of `store`.
+    pub fn authorized(&mut self, store: &Store) -> Result<Option<&Request>, Error> {
+        self.request();
+        let Form::Decoded(request) = &self.form else { return Ok(None) };
+        request.authorize(&self.credential, store).map(|()| Some(&**request))
     }
 
     /// Adds the request to a forward batch, after its length.

@@ -1,6 +1,6 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
-use super::services::{cluster, election, health, kv, lease, log, maintenance, unbuilt, watch};
+use super::services::{auth, cluster, election, health, kv, lease, log, maintenance, unbuilt, watch};
 use super::transport::Call;
 
 #[rustfmt::skip]
@@ -43,9 +43,23 @@ pub fn all() -> Vec<Call> {
         Call::stream("etcdserverpb.Maintenance/Snapshot", &["maintenance/snapshot"], maintenance::snapshot),
         Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], unbuilt::downgrade),
 
-        Call::unary("etcdserverpb.Auth/AuthStatus", &["auth/status"], unbuilt::auth_status),
-        Call::unary("etcdserverpb.Auth/Authenticate", &["auth/authenticate"], unbuilt::authenticate),
-        Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], unbuilt::auth_enable),
+        Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], auth::enable),
+        Call::unary("etcdserverpb.Auth/AuthDisable", &["auth/disable"], auth::disable),
+        Call::unary("etcdserverpb.Auth/AuthStatus", &["auth/status"], auth::status),
+        Call::unary("etcdserverpb.Auth/Authenticate", &["auth/authenticate"], auth::authenticate),
+        Call::unary("etcdserverpb.Auth/UserAdd", &["auth/user/add"], auth::user_add),
+        Call::unary("etcdserverpb.Auth/UserGet", &["auth/user/get"], auth::user_get),
+        Call::unary("etcdserverpb.Auth/UserList", &["auth/user/list"], auth::user_list),
+        Call::unary("etcdserverpb.Auth/UserDelete", &["auth/user/delete"], auth::user_delete),
+        Call::unary("etcdserverpb.Auth/UserChangePassword", &["auth/user/changepw"], auth::user_change_password),
+        Call::unary("etcdserverpb.Auth/UserGrantRole", &["auth/user/grant"], auth::user_grant_role),
+        Call::unary("etcdserverpb.Auth/UserRevokeRole", &["auth/user/revoke"], auth::user_revoke_role),
+        Call::unary("etcdserverpb.Auth/RoleAdd", &["auth/role/add"], auth::role_add),
+        Call::unary("etcdserverpb.Auth/RoleGet", &["auth/role/get"], auth::role_get),
+        Call::unary("etcdserverpb.Auth/RoleList", &["auth/role/list"], auth::role_list),
+        Call::unary("etcdserverpb.Auth/RoleDelete", &["auth/role/delete"], auth::role_delete),
+        Call::unary("etcdserverpb.Auth/RoleGrantPermission", &["auth/role/grant"], auth::role_grant_permission),
+        Call::unary("etcdserverpb.Auth/RoleRevokePermission", &["auth/role/revoke"], auth::role_revoke_permission),
 
         Call::unary("grpc.health.v1.Health/Check", &[], health::check),
         Call::stream("grpc.health.v1.Health/Watch", &[], health::watch),

@@ -1,7 +1,7 @@
 //! Takes clients' connections, decides what each may do, and passes its requests to the services.
 
 use crate::admin::{self, AdminAccess};
-use crate::api;
+use crate::api::{self, ClientCertificate};
 use crate::handle::Handle;
 use crate::logging::Throttle;
 use crate::net::{self, Port, Stream};
@@ -40,6 +40,8 @@ pub(crate) struct Listener {
     tls: Option<Tls>,
     allow_plain_text: bool,
     administrators: Vec<String>,
+    /// Whether a certificate's common name is taken for a user.
+    client_cert_auth: bool,
     connections: Arc<Semaphore>,
     closing: watch::Sender<bool>,
     throttle: Throttle,
@@ -50,6 +52,7 @@ impl Listener {
         let settings = api::Settings {
             max_request_bytes: args.tuning.max_request_bytes as usize,
             election_timeout: args.tuning.election_timeout,
+            auth: args.auth.clone(),
             ..Default::default()
         };
         let slicer = TimeSlicer::default();
@@ -68,6 +71,7 @@ impl Listener {
             tls,
             allow_plain_text: args.security.allow_plain_text,
             administrators: args.security.admin_cert_allowed_cn.clone(),
+            client_cert_auth: args.security.client_cert_auth,
             connections: Arc::new(Semaphore::new(args.tuning.max_client_connections as usize)),
             closing: watch::Sender::new(false),
             throttle: Throttle::default(),
@@ -83,7 +87,9 @@ impl Listener {
             let listener = self.clone();
             self.slicer.spawn(async move {
                 match listener.admit(stream, from, tls).await {
-                    Ok((stream, access)) => listener.serve_connection(stream, access, routes).await,
+                    Ok((stream, access, shown)) => {
+                        listener.serve_connection(stream, access, shown, routes).await
+                    }
                     // Load balancers connect and leave all the time.
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
                     Err(error) => listener.refuse("handshake", from, error),
@@ -116,26 +122,33 @@ impl Listener {
         stream: TcpStream,
         from: SocketAddr,
         tls: bool,
-    ) -> io::Result<(Box<dyn Stream>, AdminAccess)> {
+    ) -> io::Result<(Box<dyn Stream>, AdminAccess, ClientCertificate)> {
         net::tune(&stream, TIMEOUT)?;
         let Some(tls) = self.tls.as_ref().filter(|_| tls) else {
             let trusted = self.allow_plain_text || net::is_loopback(from);
             let access = trusted.then_some(()).ok_or("in plain text, only loopback may administer this node");
-            return Ok((Box::new(stream), access));
+            return Ok((Box::new(stream), access, ClientCertificate::default()));
         };
         let (stream, shown) = net::within(TIMEOUT, tls.accept(stream)).await?;
-        let trusted = shown.common_name().is_some_and(|name| self.administrators.contains(&name));
+        let name = shown.common_name().filter(|name| !name.is_empty());
+        let trusted = name.as_ref().is_some_and(|name| self.administrators.contains(name));
+        let user = name.filter(|_| self.client_cert_auth).map(Into::into);
         let reason = "this needs an administrator's certificate, one named in --admin-cert-allowed-cn";
-        Ok((stream, trusted.then_some(()).ok_or(reason)))
+        Ok((
+            stream,
+            trusted.then_some(()).ok_or(reason),
+            ClientCertificate { user, is_administrator: trusted },
+        ))
     }
 
     async fn serve_connection(
         self: &Arc<Self>,
         stream: Box<dyn Stream>,
         access: AdminAccess,
+        shown: ClientCertificate,
         routes: Routes,
     ) {
-        let calls = self.service.for_connection();
+        let calls = self.service.for_connection().with_certificate(shown);
         let service = hyper::service::service_fn(|request| {
             let (listener, calls) = (self.clone(), calls.clone());
             async move { Ok::<_, Infallible>(listener.answer(request, &calls, access, routes).await) }
@@ -165,6 +178,7 @@ impl Listener {
             *response.status_mut() = StatusCode::NOT_FOUND;
             response
         } else if path.starts_with(admin::PREFIX) {
+            let access = access.and_then(|()| calls.may_administer());
             Box::pin(admin::answer(&self.handle, access, request)).await.map(Into::into)
         } else {
             calls.call(request).await

@@ -13,12 +13,14 @@ mod services;
 mod tests;
 mod transport;
 
+pub use services::ClientCertificate;
 pub use transport::Body;
 
 use crate::Handle;
+use crate::settings::AuthArgs;
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode};
-use services::Backend;
+use services::{Backend, Caller};
 use std::sync::Arc;
 use std::time::Duration;
 use transport::{Transports, gateway, grpc};
@@ -34,6 +36,7 @@ pub struct Settings {
     pub max_streams: usize,
     /// A stream that requires a leader is cut after three of these without one.
     pub election_timeout: Duration,
+    pub auth: AuthArgs,
 }
 
 impl Default for Settings {
@@ -44,6 +47,7 @@ impl Default for Settings {
             max_unread_bytes: 1 << 30,
             max_streams: 65_536,
             election_timeout: Duration::from_secs(1),
+            auth: AuthArgs::default(),
         }
     }
 }
@@ -54,7 +58,8 @@ pub struct Service(Arc<Transports>);
 
 pub fn service(handle: Handle, settings: Settings) -> Service {
     let limits = transport::Limits::new(&settings);
-    let backend = Backend { handle, max_message_bytes: settings.max_request_bytes };
+    let caller = Caller::anonymous(&settings.auth);
+    let backend = Backend { handle, max_message_bytes: settings.max_request_bytes, caller };
     Service(Arc::new(Transports::new(Arc::new(backend), calls::all(), limits)))
 }
 
@@ -62,6 +67,21 @@ impl Service {
     /// The same service, with its own count of unread answers.
     pub fn for_connection(&self) -> Service {
         Service(Arc::new(self.0.for_connection()))
+    }
+
+    /// The same service, for a client that has shown this certificate.
+    pub fn with_certificate(mut self, certificate: ClientCertificate) -> Service {
+        let transports = Arc::make_mut(&mut self.0);
+        Arc::make_mut(&mut transports.backend).caller.show(certificate);
+        self
+    }
+
+    /// Once there are users, the address that a client comes from no longer makes it the administrator.
+    pub(crate) fn may_administer(&self) -> Result<(), &'static str> {
+        let backend = &self.0.backend;
+        (backend.caller.has_administrators_certificate || !backend.handle.header_info().auth_enabled).then_some(()).ok_or(
+            "authentication is on, so this needs https and a certificate named in --admin-cert-allowed-cn",
+        )
     }
 
     pub async fn call<B>(&self, request: Request<B>) -> Response<Body>

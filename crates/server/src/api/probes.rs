@@ -115,7 +115,7 @@ async fn read(backend: &Backend, serializable: bool) -> Result<(), String> {
     }
     let keys = Keys { key: Bytes::from_static(b"health"), end: Bytes::new() };
     let range = Range { keys, count_only: true, ..Range::default() };
-    let response = backend.run_as(Command::Op(Op::Range(range)), serializable).await;
+    let response = backend.as_node().run_as(Command::Op(Op::Range(range)), serializable).await;
     response.map(drop).map_err(|error| error.message().to_owned())
 }
 

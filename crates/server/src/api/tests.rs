@@ -71,7 +71,7 @@ async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_aga
     assert_eq!(refusal(&service, grpc("KV/Put", put(1000))).await, shed);
     waiting.abort();
     assert!(waiting.await.is_err());
-    assert_eq!(refusal(&service, grpc("Cluster/MemberAdd", put(1000))).await.0, Code::Unimplemented);
+    assert_eq!(refusal(&service, grpc("Maintenance/Downgrade", put(1000))).await.0, Code::Unimplemented);
 
     let open = service.call(grpc("Watch/Watch", vec![])).await;
     assert_eq!(refusal(&service, grpc("Watch/Watch", vec![])).await, shed);
@@ -121,8 +121,8 @@ async fn the_gateway_answers_bad_requests_with_etcds_statuses() {
         (Method::POST, "/v3/kv/put", "{", 400),
         (Method::POST, "/v3/kv/put", r#"{"key": "not base64!"}"#, 400),
         (Method::POST, "/v3/watch", r#"{"create_request": "#, 400),
-        (Method::POST, "/v3/auth/authenticate", r#"{"name": "root", "unknown": 1}"#, 400),
-        (Method::POST, "/v3/auth/user/add", "{}", 501),
+        (Method::POST, "/v3/auth/authenticate", r#"{"name": 1}"#, 400),
+        (Method::POST, "/v3/maintenance/downgrade", r#"{"unknown": 1}"#, 501),
         (Method::GET, "/v3/kv/range", "", 501),
         (Method::POST, "/v3/kv/nothing", "{}", 404),
         (Method::POST, "/v3beta/cluster/member/list", "", 200),

@@ -7,7 +7,7 @@ use crate::metrics::Metrics;
 pub(crate) mod mailbox;
 
 use crate::settings::{Roster, Url};
-use caulk_node::kv::{WatchRequest, WatchResponse};
+use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
 use caulk_node::{
     Done, Error, Founding, FoundingError, RecoverError, RecoverReply, RecoverStep, Reply, Request, State,
     Status, StreamId,
@@ -62,6 +62,8 @@ pub struct HeaderInfo {
     /// Never goes back in one process.
     pub term: u32,
     pub has_leader: bool,
+    /// See [`Status::auth_enabled`]. It may be out of date, so it never decides whether a client sees a key.
+    pub auth_enabled: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,7 +89,7 @@ pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u
 
 /// For the node's thread.
 pub(crate) enum Input {
-    Request(Request, ReplySender, OwnedSemaphorePermit),
+    Request(Credential, Request, ReplySender, OwnedSemaphorePermit),
     WatchOpened(StreamId, Watcher),
     Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
     WatchSent(StreamId, u64),
@@ -140,13 +142,13 @@ impl Handle {
     }
 
     /// Dropping the future does not withdraw the request.
-    pub async fn request(&self, request: Request) -> Result<Reply, Error> {
+    pub async fn request(&self, credential: Credential, request: Request) -> Result<Reply, Error> {
         if self.is_stuck() {
             return Err(Error::NoLeader);
         }
         let permit = self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
         let (reply_to, answer) = oneshot::channel();
-        self.0.inbox.post(Input::Request(request, reply_to, permit));
+        self.0.inbox.post(Input::Request(credential, request, reply_to, permit));
         answer.await.unwrap_or(Err(Error::TimedOut))
     }
 
@@ -221,6 +223,7 @@ impl Handle {
             member_id: self.0.member_id,
             term: status.term.max(published.header_info.term),
             has_leader: status.leader.is_some(),
+            auth_enabled: status.auth_enabled,
         };
         published.status = status;
         published.at = now;

@@ -135,10 +135,10 @@ impl Driver {
 
     fn take_in(&mut self, input: Input) {
         match input {
-            Input::Request(request, reply_to, _permit) => {
+            Input::Request(credential, request, reply_to, _permit) => {
                 self.requests += 1;
                 self.reply_senders.insert(RequestId(self.requests), reply_to);
-                self.node.handle_request(RequestId(self.requests), request);
+                self.node.handle_request(RequestId(self.requests), credential, request);
             }
             Input::WatchOpened(stream, watcher) => drop(self.watchers.insert(stream, watcher)),
             Input::Watch(stream, request, _permit) if self.watchers.contains_key(&stream) => {

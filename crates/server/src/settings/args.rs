@@ -1,5 +1,6 @@
 //! The command line of `caulk serve`. Flags that etcd has keep its names and meanings.
 
+use super::auth::AuthArgs;
 use super::units::{parse_duration, parse_millis, parse_size};
 use super::url::Url;
 use caulk_node::VerifyOnStart;
@@ -33,6 +34,8 @@ pub struct ServeArgs {
     pub addresses: AddressArgs,
     #[command(flatten)]
     pub storage: StorageArgs,
+    #[command(flatten)]
+    pub auth: AuthArgs,
     #[command(flatten)]
     pub tuning: TuningArgs,
     #[command(flatten)]

@@ -28,11 +28,10 @@ const TABLE: &[(&str, Treatment)] = &[
          cert-file key-file trusted-ca-file client-cert-auth client-crl-file client-cert-allowed-hostname \
          peer-cert-file peer-key-file peer-trusted-ca-file peer-client-cert-auth peer-crl-file \
          peer-cert-allowed-cn peer-cert-allowed-hostname cipher-suites tls-min-version tls-max-version \
-         log-level log-format",
+         auth-token auth-token-ttl bcrypt-cost log-level log-format",
         Honoured,
     ),
     ("quota-backend-bytes", Ignored("there is no quota")),
-    ("auth-token auth-token-ttl bcrypt-cost", Ignored("there are no users")),
     (
         "strict-reconfig-check? max-learners",
         Ignored("the checks on a change of members cannot be configured"),

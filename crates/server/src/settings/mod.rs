@@ -1,6 +1,7 @@
 //! From a command line to settings that agree with each other, before anything is touched.
 
 mod args;
+mod auth;
 mod compaction;
 mod config_file;
 mod etcd_flags;
@@ -10,6 +11,7 @@ mod url;
 
 pub use args::ServeArgs;
 pub(crate) use args::{LoggingArgs, SecurityArgs, parse_member};
+pub use auth::AuthArgs;
 pub(crate) use compaction::{AutoCompaction, Retention};
 pub use sources::{CommandLine, Environment, misspelt_variables};
 pub use url::Url;

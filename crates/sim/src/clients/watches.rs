@@ -104,7 +104,7 @@ impl Clients {
                 self.watchers.remove(position);
                 return Ok(Duration::ZERO);
             }
-            WatchNews::Refused { .. } | WatchNews::Canceled(_) => {
+            WatchNews::Refused { .. } | WatchNews::Denied(..) | WatchNews::Canceled(_) => {
                 require!(false, "{stream:?} ended for no reason: {news:?}");
                 watcher.next
             }

@@ -13,7 +13,7 @@ use super::write_request::WriteRequest;
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
 use caulk_consensus::{Index, LeaderId, Member, PerMember, Time};
-use caulk_kv::{Command, HistoricalView, Revision};
+use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Revision};
 use reads::Reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -52,6 +52,7 @@ pub(super) enum Caller {
 
 struct Call {
     caller: Caller,
+    credential: Credential,
     request: Arc<Request>,
     /// The record to append, while `request` checks the receipt that came with it.
     then_append: Option<Bytes>,
@@ -67,6 +68,8 @@ struct Call {
     failed_here: bool,
     /// The leader has run the read and could not send the answer, so this node should.
     too_large: bool,
+    /// An old state has denied a serializable read. It may not know a new token yet, so a current one must decide.
+    denied_when_stale: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,12 +95,21 @@ impl Call {
         }
     }
 
+    fn is_serializable(&self) -> bool {
+        matches!(*self.request, Request::Kv { serializable: true, .. }) && !self.denied_when_stale
+    }
+
     /// Whether running it twice does no harm. A second renewal only makes a lease last longer.
     fn is_repeatable(&self) -> bool {
         !self.is_write()
             || matches!(
                 *self.request,
-                Request::Kv { command: Command::Renew(_) | Command::TimeToLive { .. }, .. }
+                Request::Kv {
+                    command: Command::Renew(_)
+                        | Command::TimeToLive { .. }
+                        | Command::AuthUpdate(AuthUpdate::IssueToken { .. } | AuthUpdate::RenewToken { .. }),
+                    ..
+                }
             )
     }
 
@@ -122,7 +134,7 @@ impl Calls {
         }
     }
 
-    pub fn admit(&mut self, caller: Caller, request: Arc<Request>, cx: &mut Context) {
+    pub fn admit(&mut self, caller: Caller, credential: Credential, request: Arc<Request>, cx: &mut Context) {
         let invalid = match &*request {
             Request::Kv { command, .. } => command.validate(cx.config.max_txn_ops).err().map(Error::Kv),
             _ => None,
@@ -143,6 +155,7 @@ impl Calls {
         }
         let call = Call {
             caller,
+            credential,
             request,
             then_append,
             bytes,
@@ -154,6 +167,7 @@ impl Calls {
             views: Vec::new(),
             failed_here: false,
             too_large: false,
+            denied_when_stale: false,
         };
         self.numbered += 1;
         self.bytes += bytes;
@@ -310,19 +324,31 @@ impl Calls {
                 cx.replica.hand_over(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
             }
-            _ if call.is_write() => {
-                self.forward(number, |request| ForwardRequest::Write(WriteRequest::new(request)), cx)
-            }
+            _ if call.is_write() => self.forward(
+                number,
+                |credential, request| ForwardRequest::Write(WriteRequest::new(credential, request)),
+                cx,
+            ),
             _ => self.route_read(number, leading, cx),
         }
     }
 
-    fn forward(&mut self, number: u64, wrap: fn(Arc<Request>) -> ForwardRequest, cx: &mut Context) {
+    fn forward(
+        &mut self,
+        number: u64,
+        wrap: fn(Credential, Arc<Request>) -> ForwardRequest,
+        cx: &mut Context,
+    ) {
         let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
-        cx.forwarder.ask((to, leader_id), number, call.attempt, wrap(call.request.clone()));
+        cx.forwarder.ask(
+            (to, leader_id),
+            number,
+            call.attempt,
+            wrap(call.credential.clone(), call.request.clone()),
+        );
     }
 
     /// Leaves a call to wait for a leader, unless there has been none for too long to expect one.

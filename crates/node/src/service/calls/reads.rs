@@ -14,7 +14,7 @@ use super::{Call, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{Command, Keys, NotRun, Response, Revision};
+use caulk_kv::{AuthQuery, Command, Keys, NotRun, Response, Revision};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -89,10 +89,17 @@ impl Calls {
         let state = cx.visible_state().filter(|_| !call.failed_here);
         let keeping_up =
             cx.applier.is_loaded() && state.is_some_and(|state| state.at.index >= self.reads.lagging);
-        let serializable = matches!(*call.request, Request::Kv { serializable: true, .. });
+        let serializable = call.is_serializable();
         // A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
-        let only_here =
-            matches!(*call.request, Request::Snapshot | Request::Kv { command: Command::Hash(_), .. });
+        // Whoever asks whether keys may be read is about to watch them here.
+        let only_here = matches!(
+            *call.request,
+            Request::Snapshot
+                | Request::Kv {
+                    command: Command::Hash(_) | Command::AuthQuery(AuthQuery::RequireRead(_)),
+                    ..
+                }
+        );
         if serializable && (keeping_up || state.is_some() && self.leader.is_none()) {
             self.enter(number, Stage::Applying(Index(0)), cx);
             self.reads.applying.push(number);
@@ -168,6 +175,9 @@ impl Calls {
 
     fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
         let call = &self.calls[&number];
+        if let Err(error) = call.request.authorize(&call.credential, &state.store) {
+            return self.deny(number, error, cx);
+        }
         match *call.request {
             Request::Kv { ref command, .. } if state.store.cost(command) <= MAX_INLINE_COST => {
                 let result = state.store.read(command, &call.views).into();
@@ -199,6 +209,16 @@ impl Calls {
                 self.read_history(number, move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))), cx);
             }
             Request::Append { .. } | Request::MoveLeader(_) => unreachable!("not routed as reads"),
+        }
+    }
+
+    fn deny(&mut self, number: u64, error: Error, cx: &mut Context) {
+        let call = self.calls.get_mut(&number).expect("it is being served");
+        if call.is_serializable() {
+            call.denied_when_stale = true;
+            self.try_again(number, cx);
+        } else {
+            self.finish(number, Err(error), cx);
         }
     }
 

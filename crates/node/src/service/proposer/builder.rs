@@ -166,7 +166,12 @@ impl BatchBuilder {
         mut find_view: impl FnMut(&Keys, Revision) -> Option<HistoricalView>,
     ) {
         let (result, wrote) = loop {
-            let command = match work.write.request() {
+            // The speculative store has every earlier entry in it, so permissions are decided in the order of the log.
+            let request = match work.write.authorized(&self.speculative) {
+                Ok(request) => request,
+                Err(denied) => break (Err(denied), None),
+            };
+            let command = match request {
                 Some(Request::Kv { command, .. }) => command,
                 Some(Request::Append { record, .. }) => {
                     let effects = self.speculative.append(record.clone(), self.exec_context());

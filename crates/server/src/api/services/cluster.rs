@@ -53,6 +53,9 @@ pub fn alarms(status: &Status) -> impl Iterator<Item = AlarmType> + use<> {
 }
 
 pub async fn alarm(backend: Arc<Backend>, request: pb::AlarmRequest) -> Answer<pb::AlarmResponse> {
+    if request.action() != AlarmAction::Get {
+        backend.require_administrator_if_enabled().await?;
+    }
     let status = backend.handle.status().await;
     let member_id = backend.handle.header_info().member_id;
     let alarms: Vec<_> = alarms(&status)
@@ -74,6 +77,7 @@ pub async fn move_leader(
     backend: Arc<Backend>,
     request: pb::MoveLeaderRequest,
 ) -> Answer<pb::MoveLeaderResponse> {
+    backend.require_administrator().await?;
     if backend.handle.status().await.role != Role::Leader {
         return Err(errors::status(Error::NotLeader));
     }

@@ -72,7 +72,7 @@ impl Observer {
         loop {
             let Some(changes) = &mut self.changes else {
                 let (front, revision) = self.queue.front().await?;
-                self.changes = Some(self.queue.changes_after(revision).await);
+                self.changes = Some(self.queue.changes_after(revision).await?);
                 self.leader = front.as_ref().map(|front| front.key.clone());
                 match front {
                     Some(front) => return Ok(announce(&self.backend, front, revision)),

@@ -1,10 +1,15 @@
 //! The node's errors, as etcd words them. Clients match on the text, so nothing may be added to it.
 
+use caulk_node::kv::AuthError;
 use caulk_node::{Error, kv};
 use tonic::{Code, Status};
 
 pub fn status(error: Error) -> Status {
     let code = match error {
+        // The one error of authentication that etcd has no code or prefix for.
+        Error::Kv(kv::Error::Auth(AuthError::NoPasswordUser)) => {
+            return Status::unknown(format!("auth: {error}"));
+        }
         Error::Kv(error) => kv_code(error),
         Error::NoLeader | Error::LeaderChanged | Error::TimedOut | Error::OutcomeUnknown => Code::Unavailable,
         Error::NotLeader => Code::FailedPrecondition,
@@ -31,12 +36,31 @@ fn kv_code(error: kv::Error) -> Code {
     use kv::Error::*;
     match error {
         Compacted | FutureRevision | LeaseTtlTooLarge => Code::OutOfRange,
+        Auth(error) => auth_code(error),
         LeaseNotFound => Code::NotFound,
         LeaseExists => Code::FailedPrecondition,
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | TooManyOps | DuplicateKey => {
             Code::InvalidArgument
         }
     }
+}
+
+fn auth_code(error: AuthError) -> Code {
+    use AuthError::*;
+    match error {
+        PermissionDenied => Code::PermissionDenied,
+        InvalidToken => Code::Unauthenticated,
+        TooManyTokens => Code::ResourceExhausted,
+        UserEmpty | RoleEmpty | AuthenticationFailed | NoPasswordUser | InvalidManagement | TooLarge => {
+            Code::InvalidArgument
+        }
+        NotEnabled | NoRootUser | NoRootRole | UserExists | UserNotFound | RoleExists | RoleNotFound
+        | RoleNotGranted | PermissionNotGranted => Code::FailedPrecondition,
+    }
+}
+
+pub fn auth(error: AuthError) -> Status {
+    status(Error::Kv(error.into()))
 }
 
 pub fn etcd(code: Code, text: impl std::fmt::Display) -> Status {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 /// Segments are deleted whole, so there is never free space inside a file to give back.
 pub async fn defragment(backend: Arc<Backend>, _: pb::DefragmentRequest) -> Answer<pb::DefragmentResponse> {
+    backend.require_administrator_if_enabled().await?;
     Ok(pb::DefragmentResponse { header: backend.local_header().await })
 }
 

@@ -1,5 +1,7 @@
 //! One function for each call, from message to message. None knows which transport carries it.
 
+pub mod auth;
+mod caller;
 pub mod cluster;
 pub mod election;
 pub mod errors;
@@ -8,9 +10,13 @@ pub mod kv;
 pub mod lease;
 pub mod log;
 pub mod maintenance;
+mod passwords;
 mod queue;
+mod tokens;
 pub mod unbuilt;
 pub mod watch;
+
+pub use caller::{Caller, ClientCertificate};
 
 use crate::Handle;
 use crate::proto::etcdserverpb::ResponseHeader;
@@ -25,10 +31,12 @@ pub const ETCD_MINOR_VERSION: &str = "3.6.0";
 pub type Answer<T> = Result<T, tonic::Status>;
 
 /// What every call is given.
+#[derive(Clone)]
 pub struct Backend {
     pub handle: Handle,
     /// Watch responses larger than this are split, for those who ask.
     pub max_message_bytes: usize,
+    pub caller: Caller,
 }
 
 impl Backend {
@@ -48,7 +56,7 @@ impl Backend {
     }
 
     async fn request(&self, request: Request) -> Answer<Reply> {
-        self.handle.request(request).await.map_err(errors::status)
+        self.handle.request(self.caller.credential.clone(), request).await.map_err(errors::status)
     }
 
     async fn run(&self, command: Command) -> Answer<Response> {

@@ -9,7 +9,7 @@ use crate::WatchReceiver;
 use bytes::Bytes;
 use caulk_node::kv::{
     Command, Compare, Delete, Event, KeyValue, Keys, LeaseId, Op, Operand, Outcome, Put, Range, Relation,
-    Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews, WatchRequest,
+    Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -99,7 +99,7 @@ impl Queue {
         loop {
             let (ahead, revision) = self.ahead_of(place).await?;
             let Some(ahead) = ahead else { return Ok(revision) };
-            let mut changes = Changes::after(&self.backend, one(&ahead.key), revision).await;
+            let mut changes = Changes::after(&self.backend, one(&ahead.key), revision).await?;
             while changes.next().await?.is_some_and(|event| !event.deleted) {}
         }
     }
@@ -124,7 +124,7 @@ impl Queue {
         Ok((first_kv(response)?, revision))
     }
 
-    pub async fn changes_after(&self, revision: Revision) -> Changes {
+    pub async fn changes_after(&self, revision: Revision) -> Answer<Changes> {
         Changes::after(&self.backend, self.oldest().keys, revision).await
     }
 
@@ -174,11 +174,11 @@ pub struct Changes {
 }
 
 impl Changes {
-    async fn after(backend: &Backend, keys: Keys, revision: Revision) -> Changes {
+    async fn after(backend: &Backend, keys: Keys, revision: Revision) -> Answer<Changes> {
         let (sender, receiver) = backend.handle.watch();
         let watch = Watch { keys, start: Revision(revision.0 + 1), ..Watch::default() };
-        sender.send(WatchRequest::Create(watch)).await;
-        Changes { receiver, events: VecDeque::new() }
+        sender.send(backend.create_watch(watch).await?).await;
+        Ok(Changes { receiver, events: VecDeque::new() })
     }
 
     /// `None` if a compaction has overtaken the watch, so that the caller must look again.
@@ -188,6 +188,7 @@ impl Changes {
                 WatchNews::Events { events, .. } => self.events = events.into(),
                 WatchNews::Created(_) | WatchNews::Progress(_) => {}
                 WatchNews::Compacted { .. } | WatchNews::Canceled(_) => return Ok(None),
+                WatchNews::Denied(_, why) => return Err(errors::auth(why)),
                 WatchNews::Refused { reason } => return Err(Status::resource_exhausted(reason)),
             }
         }

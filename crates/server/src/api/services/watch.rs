@@ -59,7 +59,7 @@ impl Session {
             }
             tokio::select! {
                 Some(request) = self.requests.next(), if self.creating.len() < MAX_CREATING => {
-                    self.forward(request?).await;
+                    self.forward(request?).await?;
                 }
                 news = receive(&mut self.receiver) => {
                     let response = self.convert(news?);
@@ -72,17 +72,18 @@ impl Session {
         }
     }
 
-    async fn forward(&mut self, request: pb::WatchRequest) {
+    async fn forward(&mut self, request: pb::WatchRequest) -> Answer<()> {
         let request = match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
                 self.creating.push_back(create.fragment);
-                WatchRequest::Create(watch_of(create))
+                self.backend.create_watch(watch_of(create)).await?
             }
             Some(RequestUnion::CancelRequest(cancel)) => WatchRequest::Cancel(WatchId(cancel.watch_id)),
             Some(RequestUnion::ProgressRequest(_)) => WatchRequest::Progress,
-            None => return,
+            None => return Ok(()),
         };
         self.sender.send(request).await;
+        Ok(())
     }
 
     fn convert(&mut self, kv::WatchResponse { revision, news }: kv::WatchResponse) -> pb::WatchResponse {
@@ -100,6 +101,17 @@ impl Session {
                 (response.created, response.canceled) = (true, true);
                 response.cancel_reason = reason.to_owned();
                 NO_WATCH
+            }
+            WatchNews::Denied(watch, why) => {
+                if watch.is_none() {
+                    self.creating.pop_front();
+                }
+                (response.created, response.canceled) = (watch.is_none(), true);
+                // Clients look for this very text, which is how Go prints a gRPC status.
+                let status = errors::auth(why);
+                response.cancel_reason =
+                    format!("rpc error: code = {:?} desc = {}", status.code(), status.message());
+                watch.unwrap_or(NO_WATCH)
             }
             WatchNews::Events { watch, prev_kv, events } => {
                 response.events = events.iter().map(|each| event(each, prev_kv)).collect();
@@ -140,6 +152,7 @@ fn watch_of(create: pb::WatchCreateRequest) -> kv::Watch {
         no_deletes: filters(FilterType::Nodelete),
         progress_notify: create.progress_notify,
         keys: Keys { key: create.key, end: create.range_end },
+        ..kv::Watch::default()
     }
 }
 

@@ -56,13 +56,14 @@ where
     let call = route(&transports.calls, &request)?;
     let (method, unread) = (descriptor(call), transports.limits.unread.clone());
     let needs_leader = request.headers().get("grpc-metadata-hasleader").is_some_and(|value| value == "true");
+    let backend = transports.backend.for_request(request.headers());
     // Base64 makes a message a third longer.
     let (reader, limit) =
         (transports.limits.reader(request.into_body()), 2 * transports.limits.message_bytes);
     let (function, requests) = match &call.function {
         Function::Unary(function) => {
             let request = only_object(reader, method.input(), limit).await;
-            let response = transports.unary(function, call.start(), needs_leader, request).await?;
+            let response = transports.unary(function, backend, call.start(), needs_leader, request).await?;
             let json =
                 offload(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
                     .await?;
@@ -74,7 +75,12 @@ where
         }
         Function::Duplex(function) => (function, objects(reader, method.input())),
     };
-    streamed(transports.stream(function, call.start(), needs_leader, requests), method.output(), unread).await
+    streamed(
+        transports.stream(function, backend, call.start(), needs_leader, requests),
+        method.output(),
+        unread,
+    )
+    .await
 }
 
 fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
@@ -83,7 +89,6 @@ fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
     match calls.iter().find(|call| call.paths.contains(&path)) {
         Some(call) if request.method() == Method::POST => Ok(call),
         Some(_) => Err(Status::unimplemented("Method Not Allowed")),
-        None if path.starts_with("auth/") => Err(Status::unimplemented("caulk: there are no users or roles")),
         None => Err(Status::not_found("Not Found")),
     }
 }
@@ -190,6 +195,8 @@ fn malformed(error: serde_json::Error) -> Status {
 fn http_status(error: &Status) -> StatusCode {
     match error.code() {
         Code::InvalidArgument | Code::OutOfRange | Code::FailedPrecondition => StatusCode::BAD_REQUEST,
+        Code::Unauthenticated => StatusCode::UNAUTHORIZED,
+        Code::PermissionDenied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,
         Code::Cancelled => StatusCode::REQUEST_TIMEOUT,
         Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,

@@ -29,17 +29,21 @@ where
         return Status::unimplemented(format!("caulk: {name} is not implemented")).into_http();
     };
     let needs_leader = request.headers().get(&HAS_LEADER).is_some_and(|value| value == "true");
+    let backend = transports.backend.for_request(request.headers());
     let (reader, limit) = (transports.limits.reader(request.into_body()), transports.limits.message_bytes);
     let record = call.start();
     let body = match &call.function {
         Function::Unary(function) => {
-            match transports.unary(function, record, needs_leader, only_message(reader, limit).await).await {
+            match transports
+                .unary(function, backend, record, needs_leader, only_message(reader, limit).await)
+                .await
+            {
                 Ok(response) => Body { trailers: Some(trailers(None)), ..response.into() },
                 Err(error) => return error.into_http(),
             }
         }
         Function::Stream(function) | Function::Duplex(function) => {
-            streamed(transports.stream(function, record, needs_leader, messages(reader, limit)))
+            streamed(transports.stream(function, backend, record, needs_leader, messages(reader, limit)))
         }
     };
     respond(StatusCode::OK, GRPC, body)

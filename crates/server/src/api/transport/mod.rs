@@ -49,6 +49,7 @@ impl Transports {
     async fn unary(
         &self,
         function: &UnaryFn,
+        backend: Arc<Backend>,
         record: CallRecord,
         needs_leader: bool,
         request: Answer<(Bytes, Claim)>,
@@ -60,7 +61,7 @@ impl Transports {
                 return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
             }
             record.received(&request);
-            function(self.backend.clone(), self.limits.unread.clone(), request).await
+            function(backend, self.limits.unread.clone(), request).await
         }
         .await;
         record.finish(&result);
@@ -71,12 +72,13 @@ impl Transports {
     fn stream(
         &self,
         function: &StreamFn,
+        backend: Arc<Backend>,
         record: CallRecord,
         needs_leader: bool,
         requests: Messages,
     ) -> Messages {
         let (responses, claim) = match self.check_leader(needs_leader).and_then(|()| self.limits.stream()) {
-            Ok(claim) => (function(self.backend.clone(), record.received_all(requests)), Some(claim)),
+            Ok(claim) => (function(backend, record.received_all(requests)), Some(claim)),
             Err(error) => (stream::once(async { Err(error) }).boxed(), None),
         };
         let responses = if needs_leader { self.while_led(responses) } else { responses };

@@ -1,0 +1,115 @@
+//! Users, roles and tokens, as a part of the replicated state.
+//!
+//! Because they are in the same store as the keys, a request is always checked against the permissions of the
+//! very state that it runs on. A write that follows a revocation in the log is refused, whichever node took it.
+//!
+//! [`manage`] turns a request into a [`Change`], which goes into the log and which every copy applies.
+//! [`grants`] decides what a caller may do.
+
+mod change;
+mod grants;
+mod manage;
+mod records;
+mod tokens;
+
+pub use change::Change;
+pub use grants::Grants;
+
+use crate::api::Name;
+use crate::codec::{Malformed, Sink, Source};
+use records::{Role, User};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tokens::Tokens;
+
+/// A clone costs O(1).
+#[derive(Clone)]
+pub(crate) struct Auth {
+    pub enabled: bool,
+    /// Counts as etcd's does: every change but enabling, and those to tokens.
+    revision: u64,
+    users: Arc<BTreeMap<Name, Arc<User>>>,
+    roles: Arc<BTreeMap<Name, Arc<Role>>>,
+    /// Each belongs to a user who exists.
+    tokens: Tokens,
+}
+
+impl Default for Auth {
+    fn default() -> Auth {
+        let (users, roles, tokens) = Default::default();
+        Auth { enabled: false, revision: 1, users, roles, tokens }
+    }
+}
+
+impl Auth {
+    /// Differs whenever what a user may do could have changed.
+    pub fn version(&self) -> (u64, bool) {
+        (self.revision, self.enabled)
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        self.revision += u64::from(!matches!(change, Change::Enable | Change::PutToken(_)));
+        self.load(change);
+    }
+
+    /// Applies a change without counting it, as for those that a checkpoint is made of.
+    pub fn load(&mut self, change: &Change) {
+        match change {
+            Change::Enable => self.enabled = true,
+            Change::Disable => (self.enabled, self.tokens) = (false, Tokens::default()),
+            Change::PutUser(user) => {
+                let old = Arc::make_mut(&mut self.users).insert(user.name.clone(), user.clone());
+                if old.is_some_and(|old| old.password != user.password) {
+                    self.tokens.remove_user(&user.name);
+                }
+            }
+            Change::DeleteUser(name) => {
+                Arc::make_mut(&mut self.users).remove(name);
+                self.tokens.remove_user(name);
+            }
+            Change::PutRole(role) => {
+                _ = Arc::make_mut(&mut self.roles).insert(role.name.clone(), role.clone())
+            }
+            Change::DeleteRole(name) => {
+                Arc::make_mut(&mut self.roles).remove(name);
+                for user in
+                    Arc::make_mut(&mut self.users).values_mut().filter(|user| user.roles.contains(name))
+                {
+                    Arc::make_mut(user).roles.remove(name);
+                }
+            }
+            Change::PutToken(token) => self.tokens.insert(token.clone()),
+        }
+    }
+
+    /// When the first token ends, by the lease clock.
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.tokens.next_deadline()
+    }
+
+    pub fn expire_tokens(&mut self, clock: u64) {
+        self.tokens.expire(clock);
+    }
+
+    /// The changes that rebuild the users, roles and tokens.
+    pub fn contents(&self) -> impl Iterator<Item = Change> + Send + use<> {
+        let roles = Arc::unwrap_or_clone(self.roles.clone()).into_values().map(Change::PutRole);
+        let users = Arc::unwrap_or_clone(self.users.clone()).into_values().map(Change::PutUser);
+        roles.chain(users).chain(self.tokens.clone().into_items().map(Change::PutToken))
+    }
+
+    /// How many changes [`Auth::contents`] yields.
+    pub fn count(&self) -> u64 {
+        (self.roles.len() + self.users.len() + self.tokens.len()) as u64
+    }
+
+    /// All that [`Auth::contents`] leaves out.
+    pub fn encode_summary(&self, out: &mut Vec<u8>) {
+        out.number(self.enabled.into());
+        out.number(self.revision);
+    }
+
+    pub fn decode_summary(from: &mut Source) -> Result<Auth, Malformed> {
+        Ok(Auth { enabled: from.number()? != 0, revision: from.number()?, ..Auth::default() })
+    }
+}

@@ -1,0 +1,91 @@
+//! The tokens that are valid. Each ends at a reading of the lease clock, so an outage uses up none of its time.
+
+use crate::api::{Name, TokenDigest};
+use crate::tree::{Item, Tree};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Token {
+    pub(super) digest: TokenDigest,
+    pub(super) user: Name,
+    pub(super) deadline: u64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Tokens {
+    by_digest: Tree<Token>,
+    /// One item for each token.
+    by_deadline: Tree<(u64, TokenDigest)>,
+    /// The first of `by_deadline`, which every entry is compared with.
+    first: Option<(u64, TokenDigest)>,
+}
+
+impl Tokens {
+    pub fn len(&self) -> usize {
+        self.by_digest.len()
+    }
+
+    pub fn get(&self, digest: &TokenDigest) -> Option<&Token> {
+        self.by_digest.get(digest)
+    }
+
+    pub fn into_items(self) -> impl Iterator<Item = Token> {
+        self.by_digest.into_items()
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.first.map(|(deadline, _)| deadline)
+    }
+
+    pub fn insert(&mut self, token: Token) {
+        self.remove(token.digest);
+        self.by_deadline.insert((token.deadline, token.digest));
+        self.by_digest.insert(token);
+        self.first = self.by_deadline.iter().next().copied();
+    }
+
+    pub fn expire(&mut self, clock: u64) {
+        while let Some((_, digest)) = self.first.filter(|&(deadline, _)| deadline <= clock) {
+            self.remove(digest);
+        }
+    }
+
+    pub fn remove_user(&mut self, user: &Name) {
+        let theirs = self.by_digest.iter().filter(|token| token.user == *user);
+        for digest in theirs.map(|token| token.digest).collect::<Vec<_>>() {
+            self.remove(digest);
+        }
+    }
+
+    fn remove(&mut self, digest: TokenDigest) {
+        if let Some(token) = self.by_digest.remove(&digest) {
+            self.by_deadline.remove(&(token.deadline, digest));
+            self.first = self.by_deadline.iter().next().copied();
+        }
+    }
+}
+
+impl Item for Token {
+    type Key = TokenDigest;
+    type Separator = TokenDigest;
+
+    fn key(&self) -> &TokenDigest {
+        &self.digest
+    }
+
+    fn separator(&self) -> TokenDigest {
+        self.digest
+    }
+}
+
+impl Item for (u64, TokenDigest) {
+    type Key = Self;
+    type Separator = Self;
+
+    fn key(&self) -> &Self {
+        self
+    }
+
+    fn separator(&self) -> Self {
+        *self
+    }
+}

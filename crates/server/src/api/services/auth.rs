@@ -1,0 +1,204 @@
+//! The Auth service. The store keeps the users and roles and has the rules; here passwords become hashes.
+
+use super::{Answer, Backend, errors, mismatch, tokens};
+use crate::proto::authpb::{self, permission::Type};
+use crate::proto::etcdserverpb as pb;
+use caulk_node::kv::{
+    Access, AuthError, AuthOutcome, AuthQuery, AuthUpdate, Command, Keys, Name, Outcome, PasswordHash,
+    Permission,
+};
+use std::sync::Arc;
+use tonic::{Code, Status};
+
+type Header = Option<pb::ResponseHeader>;
+
+pub async fn enable(backend: Arc<Backend>, (): ()) -> Answer<pb::AuthEnableResponse> {
+    Ok(pb::AuthEnableResponse { header: update(&backend, AuthUpdate::Enable).await? })
+}
+
+pub async fn disable(backend: Arc<Backend>, (): ()) -> Answer<pb::AuthDisableResponse> {
+    Ok(pb::AuthDisableResponse { header: update(&backend, AuthUpdate::Disable).await? })
+}
+
+pub async fn status(backend: Arc<Backend>, (): ()) -> Answer<pb::AuthStatusResponse> {
+    let (header, outcome) = query(&backend, AuthQuery::Status).await?;
+    let AuthOutcome::Status { enabled, revision } = outcome else { return Err(mismatch()) };
+    Ok(pb::AuthStatusResponse { header, enabled, auth_revision: revision })
+}
+
+/// Whatever credential came with the call is ignored: it is often the very token that has just ended.
+pub async fn authenticate(
+    backend: Arc<Backend>,
+    pb::AuthenticateRequest { name, password }: pb::AuthenticateRequest,
+) -> Answer<pb::AuthenticateResponse> {
+    let (node, user, failed) =
+        (backend.as_node(), Name::from(name), errors::auth(AuthError::AuthenticationFailed));
+    let hash = match query(&node, AuthQuery::PasswordHash(user.clone())).await {
+        Ok((_, AuthOutcome::PasswordHash(hash))) => hash,
+        Ok(_) => return Err(mismatch()),
+        // There is no such user. That must take as long as a wrong password.
+        Err(error) if error.message() == failed.message() => PasswordHash::default(),
+        Err(error) => return Err(error),
+    };
+    if !backend.caller.hasher.verify(password, &hash).await? {
+        return Err(failed);
+    }
+    let (token, ttl) = (tokens::generate(), backend.caller.tokens.ttl);
+    let issue = AuthUpdate::IssueToken { token: tokens::digest(token.as_bytes()), user, verified: hash, ttl };
+    Ok(pb::AuthenticateResponse { header: update(&node, issue).await?, token })
+}
+
+pub async fn user_add(
+    backend: Arc<Backend>,
+    request: pb::AuthUserAddRequest,
+) -> Answer<pb::AuthUserAddResponse> {
+    let password = match request.options.is_some_and(|options| options.no_password) {
+        true => None,
+        false => Some(new_hash(&backend, request.password).await?),
+    };
+    let header = update(&backend, AuthUpdate::AddUser { user: request.name.into(), password }).await?;
+    Ok(pb::AuthUserAddResponse { header })
+}
+
+pub async fn user_change_password(
+    backend: Arc<Backend>,
+    request: pb::AuthUserChangePasswordRequest,
+) -> Answer<pb::AuthUserChangePasswordResponse> {
+    let password = match request.hashed_password.is_empty() && !request.password.is_empty() {
+        true => new_hash(&backend, request.password).await?,
+        false => backend.caller.hasher.adopt(&request.hashed_password)?,
+    };
+    let header = update(&backend, AuthUpdate::ChangePassword { user: request.name.into(), password }).await?;
+    Ok(pb::AuthUserChangePasswordResponse { header })
+}
+
+pub async fn user_get(
+    backend: Arc<Backend>,
+    request: pb::AuthUserGetRequest,
+) -> Answer<pb::AuthUserGetResponse> {
+    let (header, roles) = names(&backend, AuthQuery::User(request.name.into())).await?;
+    Ok(pb::AuthUserGetResponse { header, roles })
+}
+
+pub async fn user_list(backend: Arc<Backend>, (): ()) -> Answer<pb::AuthUserListResponse> {
+    let (header, users) = names(&backend, AuthQuery::Users).await?;
+    Ok(pb::AuthUserListResponse { header, users })
+}
+
+pub async fn user_delete(
+    backend: Arc<Backend>,
+    request: pb::AuthUserDeleteRequest,
+) -> Answer<pb::AuthUserDeleteResponse> {
+    let header = update(&backend, AuthUpdate::DeleteUser(request.name.into())).await?;
+    Ok(pb::AuthUserDeleteResponse { header })
+}
+
+pub async fn user_grant_role(
+    backend: Arc<Backend>,
+    request: pb::AuthUserGrantRoleRequest,
+) -> Answer<pb::AuthUserGrantRoleResponse> {
+    let grant = AuthUpdate::GrantRole { user: request.user.into(), role: request.role.into() };
+    Ok(pb::AuthUserGrantRoleResponse { header: update(&backend, grant).await? })
+}
+
+pub async fn user_revoke_role(
+    backend: Arc<Backend>,
+    request: pb::AuthUserRevokeRoleRequest,
+) -> Answer<pb::AuthUserRevokeRoleResponse> {
+    let revoke = AuthUpdate::RevokeRole { user: request.name.into(), role: request.role.into() };
+    Ok(pb::AuthUserRevokeRoleResponse { header: update(&backend, revoke).await? })
+}
+
+pub async fn role_add(
+    backend: Arc<Backend>,
+    request: pb::AuthRoleAddRequest,
+) -> Answer<pb::AuthRoleAddResponse> {
+    Ok(pb::AuthRoleAddResponse { header: update(&backend, AuthUpdate::AddRole(request.name.into())).await? })
+}
+
+pub async fn role_get(
+    backend: Arc<Backend>,
+    request: pb::AuthRoleGetRequest,
+) -> Answer<pb::AuthRoleGetResponse> {
+    let (header, outcome) = query(&backend, AuthQuery::Role(request.role.into())).await?;
+    let AuthOutcome::Permissions(permissions) = outcome else { return Err(mismatch()) };
+    Ok(pb::AuthRoleGetResponse { header, perm: permissions.into_iter().map(Into::into).collect() })
+}
+
+pub async fn role_list(backend: Arc<Backend>, (): ()) -> Answer<pb::AuthRoleListResponse> {
+    let (header, roles) = names(&backend, AuthQuery::Roles).await?;
+    Ok(pb::AuthRoleListResponse { header, roles })
+}
+
+pub async fn role_delete(
+    backend: Arc<Backend>,
+    request: pb::AuthRoleDeleteRequest,
+) -> Answer<pb::AuthRoleDeleteResponse> {
+    let header = update(&backend, AuthUpdate::DeleteRole(request.role.into())).await?;
+    Ok(pb::AuthRoleDeleteResponse { header })
+}
+
+pub async fn role_grant_permission(
+    backend: Arc<Backend>,
+    request: pb::AuthRoleGrantPermissionRequest,
+) -> Answer<pb::AuthRoleGrantPermissionResponse> {
+    let permission =
+        request.perm.ok_or_else(|| errors::etcd(Code::InvalidArgument, "permission not given"))?;
+    let grant = AuthUpdate::GrantPermission { role: request.name.into(), permission: permission.try_into()? };
+    Ok(pb::AuthRoleGrantPermissionResponse { header: update(&backend, grant).await? })
+}
+
+pub async fn role_revoke_permission(
+    backend: Arc<Backend>,
+    request: pb::AuthRoleRevokePermissionRequest,
+) -> Answer<pb::AuthRoleRevokePermissionResponse> {
+    let keys = Keys { key: request.key, end: request.range_end };
+    let revoke = AuthUpdate::RevokePermission { role: request.role.into(), keys };
+    Ok(pb::AuthRoleRevokePermissionResponse { header: update(&backend, revoke).await? })
+}
+
+/// The update is checked again in its turn. This first check only spares the hashing for a caller who would fail.
+async fn new_hash(backend: &Backend, password: String) -> Answer<PasswordHash> {
+    query(backend, AuthQuery::RequireRoot).await?;
+    backend.caller.hasher.hash(password).await
+}
+
+async fn update(backend: &Backend, update: AuthUpdate) -> Answer<Header> {
+    Ok(backend.header(backend.run(Command::AuthUpdate(update)).await?.revision))
+}
+
+async fn query(backend: &Backend, query: AuthQuery) -> Answer<(Header, AuthOutcome)> {
+    let response = backend.run(Command::AuthQuery(query)).await?;
+    let Outcome::Auth(outcome) = response.outcome else { return Err(mismatch()) };
+    Ok((backend.header(response.revision), outcome))
+}
+
+async fn names(backend: &Backend, of: AuthQuery) -> Answer<(Header, Vec<String>)> {
+    let (header, AuthOutcome::Names(names)) = query(backend, of).await? else { return Err(mismatch()) };
+    Ok((header, names.iter().map(ToString::to_string).collect()))
+}
+
+impl From<Permission> for authpb::Permission {
+    fn from(Permission { access, keys }: Permission) -> authpb::Permission {
+        let kind = match access {
+            Access::Read => Type::Read,
+            Access::Write => Type::Write,
+            Access::ReadWrite => Type::Readwrite,
+        };
+        authpb::Permission { perm_type: kind.into(), key: keys.key, range_end: keys.end }
+    }
+}
+
+impl TryFrom<authpb::Permission> for Permission {
+    type Error = Status;
+
+    fn try_from(permission: authpb::Permission) -> Answer<Permission> {
+        let access = match permission.perm_type.try_into() {
+            Ok(Type::Read) => Access::Read,
+            Ok(Type::Write) => Access::Write,
+            Ok(Type::Readwrite) => Access::ReadWrite,
+            Err(_) => return Err(errors::auth(AuthError::InvalidManagement)),
+        };
+        Ok(Permission { access, keys: Keys { key: permission.key, end: permission.range_end } })
+    }
+}

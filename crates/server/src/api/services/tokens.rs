@@ -1,0 +1,76 @@
+//! Tokens: what they look like, and how being used keeps them alive.
+//!
+//! A token is 128 random bits. The replicated state maps its digest to a user and a deadline, so every node knows
+//! it. As with etcd's simple tokens, its time counts from its last use, which many clients rely on: they
+//! authenticate once and never again. Logging every use would double the writes, so a node renews each token that
+//! is in use a few times in its time to live.
+
+use crate::Handle;
+use caulk_node::kv::{AuthUpdate, Command, Credential, TokenDigest};
+use caulk_node::{Error, Request};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+const RENEWALS_PER_TTL: u32 = 4;
+/// A token that finds no room works all the same, but this use does not renew it.
+const MAX_IN_USE: usize = 1 << 16;
+
+/// A new token, from a generator that is fit for secrets.
+pub fn generate() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+pub fn digest(token: &[u8]) -> TokenDigest {
+    TokenDigest(*Sha256::digest(token).first_chunk().expect("SHA-256 is longer"))
+}
+
+/// Held by each call that came with the token. The flag says that one has begun since the last renewal.
+pub type TokenUse = Arc<AtomicBool>;
+
+/// The tokens that this node has seen lately. Each has a task that renews it.
+pub struct TokensInUse {
+    pub ttl: Duration,
+    in_use: Mutex<HashMap<TokenDigest, TokenUse>>,
+}
+
+impl TokensInUse {
+    pub fn new(ttl: Duration) -> TokensInUse {
+        TokensInUse { ttl, in_use: Mutex::default() }
+    }
+
+    pub fn note_use(self: &Arc<Self>, token: TokenDigest, handle: &Handle) -> Option<TokenUse> {
+        let mut in_use = self.in_use.lock();
+        if let Some(used) = in_use.get(&token) {
+            used.store(true, Relaxed);
+            return Some(used.clone());
+        }
+        if in_use.len() == MAX_IN_USE {
+            return None;
+        }
+        tokio::spawn(self.clone().keep_alive(token, handle.clone()));
+        Some(in_use.entry(token).or_default().clone())
+    }
+
+    /// Every use is followed by a renewal, so a token ends no sooner than `ttl` after its last use.
+    async fn keep_alive(self: Arc<Self>, token: TokenDigest, handle: Handle) {
+        let command = Command::AuthUpdate(AuthUpdate::RenewToken { token, ttl: self.ttl });
+        loop {
+            let request = Request::Kv { command: command.clone(), serializable: false };
+            // Other errors are those of an outage, during which the token's time stands still.
+            if let Err(Error::Kv(_)) = handle.request(Credential::Node, request).await {
+                return drop(self.in_use.lock().remove(&token));
+            }
+            // A call that ends during the wait was still a use.
+            let was_held = Arc::strong_count(&self.in_use.lock()[&token]) > 1;
+            tokio::time::sleep(self.ttl / RENEWALS_PER_TTL).await;
+            let mut in_use = self.in_use.lock();
+            if !in_use[&token].swap(false, Relaxed) && !was_held {
+                return drop(in_use.remove(&token));
+            }
+        }
+    }
+}
