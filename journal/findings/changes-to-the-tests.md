@@ -84,7 +84,7 @@ are in [the glossary](../../docs/internals/glossary.md).
 | The oracle looks for new entries when a node lengthens a segment or writes past its end, and after a disk has lied | Zeros completed an entry whose write had been cut short, and the oracle said that nobody had written it (seed 9095565). An entry still counts only if its checksums hold and its parent is known | Sound: it reads the same bytes by the same rules, at more moments |
 | The oracle looks again at where a log ends, after a boot that has made an entry intact on an injured disk | It had judged by the fill in a torn repair, which the boot then completed from the journal; the next segment was gone (seed 9077775). The test of the bytes is the same, and a boot that completes nothing earns no excuse | Sound: the disk must be injured, the boot must add an entry, and the bytes must then show no end |
 | The excuse for memos that cannot be confirmed ends when all have served together for a while, and one seed in sixteen then wipes a majority in place | It hid real needless refusals, for followers never heard each other's stays | Stricter. The excuse still holds in other seeds from their first recovery on, and always with W = 0 |
-| `a_head_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Sound: the faults and the expected output are the same, and an event that never comes fails it. The reader did not repeat the run without the fix |
+| `an_ack_bound_falls_to_the_target` waits for its two events, not for 750 ms each | Greetings made the election 200 ms quicker, so the entry that was to be dropped unacknowledged was committed, and `lost` was right. With its fix taken out the script still fails | Sound: the faults and the expected output are the same, and an event that never comes fails it. The reader did not repeat the run without the fix |
 | The oracle joins the writes of one step even where a segment was filled and then written in it | That segment was listed twice, which parted an entry that spanned it: "nobody ever wrote it", of an entry that the trace shows written and synced (2 seeds of 2,000, once batches were built by background jobs). Only exact repeats are dropped, and an entry still counts only if its checksums hold and its parent is known | Sound, by two readers: only identical bytes at the same offset are dropped |
 | A restart in mid-recovery excuses a hidden end only if the node has lost its metadata too | It was not wrong, but the node now leaves its bound in the memo's place | Stricter: it only adds a condition to two excuses |
 | Rack drill: the entry to lose is written before the load begins, and the drill waits for it. That cluster's load is at most 100 writes a second, not 500 | It was sent one second before the cut, and on a machine where a write takes longer the loss was never staged. The lighter load keeps it within the 8 MB that a start verifies | Sound: nothing promises a write within a second, and the verdict that accepted either outcome is gone. The price is a lighter load on those few clusters, and an entry that is no longer among the very last; the tests on real processes have that case |

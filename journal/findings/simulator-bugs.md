@@ -24,16 +24,16 @@ of 0785927: scripts of deleted features went with them.
 | A late append made a node record a permit that it had dropped, and so wait after a rack outage | `late_append_for_an_abandoned_trio` |
 | A corrupt entry beyond a dropped one did not count, and history was rewritten | `a_corrupt_entry_beyond_a_dropped_one` |
 | An old copy of the metadata bounded a garbled entry's term, and history was rewritten | `old_metadata_bounds_no_term` |
-| A bound stayed above entries that a recovery had given up | `a_head_falls_to_the_target` |
-| A crash in mid-recovery raised the bound, and so did a power loss | `a_head_outlives_a_crash_in_mid_recovery`, `a_refill_leaves_fill_in_its_gaps` |
+| A bound stayed above entries that a recovery had given up | `an_ack_bound_falls_to_the_target` |
+| A crash in mid-recovery raised the bound, and so did a power loss | `an_ack_bound_outlives_a_crash_in_mid_recovery`, `a_refill_leaves_fill_in_its_gaps` |
 | A manifest that rotted during a repair stopped it for ever | `a_manifest_is_damaged_during_its_repair` |
 | One late message took a member's seat | `a_lone_knock_takes_no_seat` |
-| Transfers and the scrubber's pass did not end where jobs were late | `a_follower_catches_up_though_jobs_are_late`, `a_repair_crosses_many_short_reigns`, `the_scrubber_ends_its_pass_under_load`, `the_scrubber_ends_its_pass_over_a_long_log` |
+| Transfers and the scrubber's pass did not end where jobs were late | `a_follower_catches_up_though_jobs_are_late`, `a_repair_crosses_many_short_leaderships`, `the_scrubber_ends_its_pass_under_load`, `the_scrubber_ends_its_pass_over_a_long_log` |
 | A `lost` came just before two witnesses would have settled it | `no_loss_while_two_witnesses_could_settle_it` |
 | A failed sync of entries that are set aside did not cost the memo | `a_failed_sync_of_what_is_set_aside` |
-| Rewriting a block cost its other entries, in several ways | `a_cut_spares_a_block_that_it_cannot_read`, `an_append_spares_a_block_that_it_cannot_read`, `an_old_journal_undoes_no_repair`, `what_an_append_replaced_shows_through_its_padding`, `a_strays_padding_hides_no_entry` |
+| Rewriting a block cost its other entries, in several ways | `a_cut_spares_a_block_that_it_cannot_read`, `an_append_spares_a_block_that_it_cannot_read`, `an_old_journal_undoes_no_repair`, `what_an_append_replaced_shows_through_its_padding`, `a_discarded_entrys_padding_hides_no_entry` |
 | An election never ended over slow links (found by the rack drill) | `an_election_ends_over_slow_links` |
-| A fetch overtook a forced recovery, and the silence counted as a refusal | `a_fetch_overtakes_the_ruling` |
+| A fetch overtook a forced recovery, and the silence counted as a refusal | `a_fetch_overtakes_the_recovery` |
 | A forced recovery kept a dead branch | `no_dead_branch_takes_the_place_of_a_loss` |
 | A candidate that had missed a move counted the old machine, and history was rewritten | `a_member_that_missed_a_move_counts_no_old_machine` |
 | Each heartbeat paused a follower again, for ever | `a_heartbeat_does_not_pause_a_follower` |
@@ -43,11 +43,11 @@ of 0785927: scripts of deleted features went with them.
 | The survivors never heard that a permit was dropped | `row2_for_a_node_that_forgot_dropping_its_permit`, `a_drop_reaches_the_survivors_by_the_leader` |
 | A repair waited ever longer for peers that had lost power | `a_repair_waits_for_no_silent_peer` |
 | A leader transferred leadership because its state lagged for a moment | `a_leader_whose_state_lags_a_moment_stays` |
-| A failed read raised a bound, which was saved | `a_failed_read_raises_no_head_for_good` |
+| A failed read raised a bound, which was saved | `a_failed_read_raises_no_ack_bound_for_good` |
 | A disk with no metadata was searched only up to a long gap, and the bound that this gave was saved | `no_metadata_and_a_long_gap` |
 | A node that had jumped waited for a checkpoint that only a peer with no target had | `a_checkpoint_from_a_peer_with_no_target` |
 | A loss was reported below a trim that only a wiped node had acted on | `a_trim_that_only_a_wiped_node_knew_of` |
-| A failed sync garbled a lone member's tail, and took with it the memo that bounded it | `a_failed_sync_leaves_the_head` |
+| A failed sync garbled a lone member's tail, and took with it the memo that bounded it | `a_failed_sync_leaves_the_ack_bound` |
 | A lone member took a stale memo for the end of its log, and history was rewritten | `a_lone_member_takes_no_stale_memo` |
 | A checkpoint that could not be renamed stayed on the disk | `a_checkpoint_that_cannot_be_renamed` |
 | A transfer began again for ever | `a_transfer_outlasts_its_pin` |
@@ -66,7 +66,7 @@ of 0785927: scripts of deleted features went with them.
 | A leader sent its very first entries from memory, for ever, to a follower that had trimmed them | `a_follower_that_shares_nothing_jumps` |
 | A loss was reported while a node with a target was about to complete it | `no_loss_while_a_target_can_be_completed` |
 | A member that had never written was taken for a wiped one, and a trim that was not committed counted | a unit test of the recovery table: scripts begin with an entry on every node |
-| The bound that a node left for its next start stopped short of intact entries past a gap. When those were ruined, history was rewritten | `a_head_that_is_left_covers_entries_past_a_gap` |
+| The bound that a node left for its next start stopped short of intact entries past a gap. When those were ruined, history was rewritten | `an_ack_bound_in_the_memo_covers_entries_past_a_gap` |
 | A trim ended a repair, and the metadata said so only 100 ms later | `a_trim_ends_a_repair` |
 | A forced recovery kept a dead branch that ended at the very offset where the named history began | a unit test of consensus, in `tests/ruling.rs` |
 | With W = 0, a block of a late spare segment was misplaced onto the same offset of its segment, and unwrote a commit | a unit test of storage: it is two files that must not exist together |

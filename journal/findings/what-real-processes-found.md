@@ -11,7 +11,7 @@ found seven faults, and each was fixed in the system. Tests on real processes sh
 5. At 9e3ab5a two tests of moved disks **rewrote history**: [a wiped member believed the memory of a machine that it had
    left](../stale-memos.md).
 6. At eb51940 **a forced recovery could vanish**, with all that was written after it, if those who had heard it were
-   wiped. The simulator's script was `a_stale_memo_does_not_undo_a_ruling`.
+   wiped. The simulator's script was `a_stale_memo_does_not_undo_a_recovery`.
 7. With `--fsync-window 0`, `caulk init` founded an empty cluster over a `lost` one whose disks had been emptied twice.
 
 The first run on five machines, at 9e3ab5a, also failed: `bench` had four watchers behind. The recorder had been

@@ -1,7 +1,7 @@
 //! The faults themselves. Which to apply, and when, is up to a schedule or a script.
 
 use super::dice::Dice;
-use super::mishap::{Blow, Injury};
+use super::fault_kinds::{DiskDamage, Kill};
 use super::oracle::Cause;
 use super::outcome::Check;
 use super::setup::BLOCK_BYTES;
@@ -15,15 +15,15 @@ use std::time::Duration;
 
 impl World {
     /// The power can also fail on a machine whose node is already down.
-    pub fn strike(&mut self, member: Member, blow: Blow) -> Check {
+    pub fn kill(&mut self, member: Member, kill: Kill) -> Check {
         let was_running = self.end_process(member);
-        match blow {
-            Blow::Crash if was_running => {
+        match kill {
+            Kill::Crash if was_running => {
                 note!(self, Story, "{member:?} CRASHES");
                 self.hint_links(member, false);
             }
-            Blow::Crash => {}
-            Blow::PowerLoss { forget, remains } => {
+            Kill::Crash => {}
+            Kill::PowerLoss { forget, remains } => {
                 self.tally.add("power losses", 1);
                 self.oracle.handle_memo_lost(member);
                 if forget.is_zero() && remains == Remains::Garbled {
@@ -40,21 +40,22 @@ impl World {
     }
 
     /// Strikes after `calls` more changes to the disk or the memo, in the middle of whatever the node is doing.
-    pub fn light_fuse(&mut self, member: Member, calls: u32, blow: Blow) {
+    pub fn light_fuse(&mut self, member: Member, calls: u32, kill: Kill) {
         self[member].host.state().fuse = Some(calls);
-        self[member].doom = Some(blow);
+        self[member].pending_kill = Some(kill);
     }
 
     /// Garbles the next write that shares a block with other entries.
     pub fn set_trap(&mut self, member: Member) {
         self[member].host.state().trap = true;
-        self[member].doom = Some(Blow::PowerLoss { forget: Duration::ZERO, remains: Remains::Garbled });
+        self[member].pending_kill =
+            Some(Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Garbled });
     }
 
-    pub fn put_out_fuse(&mut self, member: Member) -> Option<Blow> {
+    pub fn put_out_fuse(&mut self, member: Member) -> Option<Kill> {
         self[member].host.state().fuse = None;
         self[member].host.state().trap = false;
-        self[member].doom.take()
+        self[member].pending_kill.take()
     }
 
     pub(super) fn handle_blown(&mut self, member: Member) -> Check {
@@ -62,8 +63,8 @@ impl World {
         self.tally.add("crashes between two calls to the disk", 1);
         // One that was still starting is not yet a process.
         self.tally.add("crashes", self[member].process.is_none().into());
-        let blow = self[member].doom.expect("a lit fuse leads somewhere");
-        self.strike(member, blow)
+        let kill = self[member].pending_kill.expect("a lit fuse leads somewhere");
+        self.kill(member, kill)
     }
 
     /// Returns whether there was one.
@@ -80,7 +81,7 @@ impl World {
         self.put_out_fuse(member);
         let mut host = self[member].host.state();
         host.blown = false;
-        host.ghosts.clear();
+        host.unlinked.clear();
         host.advance(self.now);
         was_running
     }
@@ -104,34 +105,34 @@ impl World {
         })
     }
 
-    pub fn injure(&mut self, member: Member, injury: Injury) {
+    pub fn damage_disk(&mut self, member: Member, disk_damage: DiskDamage) {
         let applied = self.try_fault(member, |world| {
-            note!(world, Story, "{member:?} IS DAMAGED: {injury:?}");
+            note!(world, Story, "{member:?} IS DAMAGED: {disk_damage:?}");
             let (host, backup) = (world[member].host.clone(), world[member].backup.clone());
             let disk = &*host.disk;
-            let done = match &injury {
-                Injury::At(harm, spot) => {
-                    let ghost = disk.open(&spot.file).ok().filter(|_| *harm == Harm::Remove);
-                    host.state().ghosts.extend(ghost.map(|file| (spot.file.clone(), file)));
+            let done = match &disk_damage {
+                DiskDamage::At(harm, spot) => {
+                    let open_file = disk.open(&spot.file).ok().filter(|_| *harm == Harm::Remove);
+                    host.state().unlinked.extend(open_file.map(|file| (spot.file.clone(), file)));
                     harm.apply(disk, spot)
                 }
-                Injury::Unreadable(spot) => {
+                DiskDamage::Unreadable(spot) => {
                     disk.open(&spot.file).and_then(|file| file.origin()).map(|origin| {
                         host.state().unreadable.push((origin.inode, spot.offset / BLOCK_BYTES * BLOCK_BYTES));
                     })
                 }
-                Injury::AllMetadata => damage::ruin_metadata(disk, &mut world.rng),
-                Injury::Wipe => damage::wipe(disk),
-                Injury::OlderCopy => backup.expect("a backup comes first").put_back(disk),
+                DiskDamage::AllMetadata => damage::ruin_metadata(disk, &mut world.rng),
+                DiskDamage::Wipe => damage::wipe(disk),
+                DiskDamage::OlderCopy => backup.expect("a backup comes first").put_back(disk),
             };
             done.expect("the file is there");
-            Cause::Injury(injury.clone())
+            Cause::DiskDamage(disk_damage.clone())
         });
-        let name = match injury {
-            Injury::Wipe => "disks wiped",
-            Injury::OlderCopy => "older copies put back",
-            _ if self[member].process.is_some() => "injuries to a running node",
-            _ => "injuries to a stopped node",
+        let name = match disk_damage {
+            DiskDamage::Wipe => "disks wiped",
+            DiskDamage::OlderCopy => "older copies put back",
+            _ if self[member].process.is_some() => "faults to the disk of a running node",
+            _ => "faults to the disk of a stopped node",
         };
         self.tally.add(name, applied.into());
     }
@@ -149,7 +150,7 @@ impl World {
         let host = self[member].host.clone();
         let may_spare = self.setup.hazards.spare_last_copy && !self.rng.percent(1);
         let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));
-        let (before, ghosts) = (self.oracle.before_fault(member), host.state().ghosts.len());
+        let (before, unlinked) = (self.oracle.before_fault(member), host.state().unlinked.len());
         let cause = fault(self);
         let is_harmless = matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         let effect = self.oracle.weigh(member, &before, cause);
@@ -157,7 +158,7 @@ impl World {
             Some((image, unreadable)) if effect.is_fatal && !is_harmless => {
                 note!(self, Story, "{member:?}: that is taken back, to spare the last copy");
                 host.disk.revert(image);
-                host.state().ghosts.truncate(ghosts);
+                host.state().unlinked.truncate(unlinked);
                 host.state().unreadable = unreadable;
                 false
             }

@@ -3,7 +3,7 @@
 //! Random bytes never get past a checksum. So an input is a list of edits to something real, taken from a
 //! simulated cluster in mid-work, and the checksum is then made good. `fuzz/` runs these under libFuzzer.
 
-use super::mishap::Blow;
+use super::fault_kinds::Kill;
 use super::outcome::{Check, Stop};
 use super::panics;
 use super::process::Input;
@@ -36,7 +36,7 @@ pub fn peer(input: &[u8]) {
 pub fn disk(input: &[u8]) {
     in_world(input, |world, choice, edits| {
         let member = Member::new(0);
-        world.strike(member, Blow::Crash)?;
+        world.kill(member, Kill::Crash)?;
         let disk = world[member].host.disk.clone();
         let mut files = Vec::new();
         disk.visit(|name, _, bytes| files.push((name.to_owned(), bytes.to_vec())));
@@ -79,7 +79,7 @@ fn in_world(input: &[u8], forge: impl FnOnce(&mut World, usize, &[u8]) -> Check)
     let result = panics::capture(|| {
         let mut world = World::from_seed(u16::from_le_bytes([low, high]).into(), Climate::Usual, Detail::Off);
         world.found()?;
-        world.be_hostile(3)?;
+        world.suffer_episodes(3)?;
         forge(&mut world, choice.into(), edits)?;
         world.run_for(world.setup.config.election_timeout)
     });

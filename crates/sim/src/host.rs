@@ -1,4 +1,4 @@
-//! A simulated machine: a clock, a memo, and the gremlin in its disk.
+//! A simulated machine: a clock, a memo, and the faults of its disk.
 //!
 //! A node calls its disk synchronously, so this is where it can be killed in the middle of a step. A lit
 //! *fuse* counts the calls that change something. Once it blows every call fails and changes nothing, and the
@@ -6,7 +6,7 @@
 
 use super::dice::Dice;
 use super::setup::{BLOCK_BYTES, Setup};
-use crate::disk::{Call, Change, Fate, Faults, FaultyDisk, Gremlin, Medium, MemoryDisk, Record, Rng};
+use crate::disk::{Call, Change, Fate, FaultInjector, Faults, FaultyDisk, Medium, MemoryDisk, Record, Rng};
 use caulk_node::{Clock, Machine};
 use caulk_storage::{Disk, File, Memory};
 use std::io;
@@ -31,7 +31,7 @@ pub struct HostState {
     /// Blocks, as inode and offset, that cannot be read until they are written.
     pub unreadable: Vec<(u64, u64)>,
     /// Segments that were removed under the running process, which may go on writing to them.
-    pub ghosts: Vec<(String, Box<dyn File>)>,
+    pub unlinked: Vec<(String, Box<dyn File>)>,
     /// The next sync of a file whose name begins so fails.
     pub bad_file: Option<String>,
     /// So does the next renaming of one whose name begins so.
@@ -83,7 +83,7 @@ impl Host {
             faults: Faults { dropped_syncs, ..Faults::default() },
             sync_time: setup.timing.sync,
             unreadable: Vec::new(),
-            ghosts: Vec::new(),
+            unlinked: Vec::new(),
             bad_file: None,
             stuck_file: None,
             flaky_block: None,
@@ -158,7 +158,7 @@ impl HostState {
     }
 
     /// The disk works again, but goes on lying if it did.
-    pub fn mend(&mut self) {
+    pub fn end_faults(&mut self) {
         self.faults = Faults { dropped_syncs: self.faults.dropped_syncs, ..Faults::default() };
     }
 
@@ -230,7 +230,7 @@ fn overlaps((file, block): (u64, u64), inode: u64, span: Range<u64>) -> bool {
     file == inode && span.start < block + BLOCK_BYTES && block < span.end
 }
 
-impl Gremlin for Host {
+impl FaultInjector for Host {
     fn fate(&self, call: Call) -> Fate {
         let mut state = self.state();
         let was_alive = !state.blown;

@@ -1,35 +1,81 @@
-//! The deterministic simulator: real nodes, on simulated machines, under a schedule that a seed decides.
+//! The deterministic simulator: real nodes on simulated machines, under faults that a seed decides.
+//!
+//! A node has no threads, sockets or clock of its own, so a whole cluster can run in one thread, on disks in memory.
+//! The same seed takes the same course every time, on the same commit. `--first-seed S --seeds 1 --trace` tells it.
+//!
+//! # One seed
+//!
+//! 1. `setup` draws the cluster's size and timeouts, the clients' load, and which faults are switched on.
+//! 2. `schedule` runs *episodes*. Each connects some nodes, lets them work until a *milestone* such as a vote or a commit,
+//!    and then kills some and damages disks. A kill can come between any two calls to a disk (`host`). A power loss can
+//!    tear what was not synced, and take back what was synced in the last `--fsync-window` ([`disk`]).
+//! 3. `liveness` stops the faults. The cluster then has 30 simulated seconds to serve, or to report a loss.
+//! 4. If it was right to refuse, `operator` runs `caulk recover`, and the cluster must serve after that.
+//!
+//! `--climate rack` replaces the second step with rack outages alone (`rack`).
+//!
+//! # Two judges
+//!
+//! `clients` runs every committed request on a naive store, and compares each answer and watch event with it.
+//!
+//! The faults are not limited to what can be survived, so someone must know whether a refusal is right. The `oracle`
+//! sees every byte that is written, and reads the disks itself. It never takes a node's word for what it holds.
+//!
+//! | A seed ends in | Because | Passes |
+//! |---|---|---|
+//! | Nothing | Every node serves, and every disk holds every commit | Yes |
+//! | A correct refusal | A commit has no intact copy, and the cluster says so | Yes |
+//! | A violation | A client got a wrong answer, a rule was broken, or a node panicked | No |
+//! | A needless refusal | The disks show that the cluster could have gone on | No |
+//! | An excuse | See below | Yes, and it is counted |
+//!
+//! # What is excused
+//!
+//! Two histories can leave the same bytes on every disk. Where the cluster must go on in one and refuse in the other, it
+//! is bound to be wrong in one of them. [`Excuse`] lists those cases, and the oracle accepts no other.
+//!
+//! **Going on without a commit** is excused only if all of these hold. The run then ends.
+//!
+//! - Some disk silently dropped the entry, by undoing a sync or by being put back from a copy.
+//! - No disk has an intact copy. One that its node tried and failed to read does not count.
+//! - No node has a record, in its metadata or its memo, of having written that far.
+//! - Fewer than a majority got that far on disks that have dropped nothing since. A majority would have to refuse.
+//!
+//! Entries that only this one committed go with it. `--climate rack` excuses no lost write at all.
+//!
+//! **Refusing though every commit is intact** is excused only if an entry that was never committed is gone and the disks
+//! still point to it, or if a majority cannot tell where their logs ended. The report must name no committed entry. The
+//! seed is then run again, and `caulk recover` with every member present must keep every commit.
+//!
+//! # The other modules
 //!
 //! | Module | Knows |
 //! |---|---|
-//! | `setup` | what a seed switches on |
-//! | `world`, `process`, `host`, `network` | how time passes, and how a node is fed |
-//! | `mishap`, `faults` | what can go wrong |
-//! | `schedule`, `wandering`, `liveness` | when it does, and what the cluster owes once it has stopped |
-//! | `oracle` | what is truly on the disks, and so whether to recover or to refuse |
-//! | `clients` | what the answers must be |
-//! | `moving`, `ruling`, `aftermath` | what an operator does: replace a machine, or rule on a refusal |
-//! | `script`, `fuzz` | stories that are written by hand instead, and forged bytes |
+//! | `world`, `process`, `network` | how time passes, and how a node is fed |
+//! | `fault_kinds`, `faults` | what can go wrong, and how it is carried out |
+//! | `moved_disks`, `replacement` | rare runs of faults that chance would not line up |
+//! | `campaign`, `outcome`, `trace` | running many seeds, and reporting on them |
+//! | `script`, `fuzz` | stories that are written by hand, and forged bytes |
 
-mod aftermath;
 mod campaign;
 mod clients;
 mod dice;
 pub mod disk;
+mod fault_kinds;
 mod faults;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod host;
 mod liveness;
-mod mishap;
-mod moving;
+mod moved_disks;
 mod network;
+mod operator;
 mod oracle;
 mod outcome;
 mod panics;
 mod process;
 mod rack;
-mod ruling;
+mod replacement;
 mod schedule;
 #[cfg(test)]
 mod script;
@@ -37,11 +83,10 @@ mod setup;
 #[cfg(test)]
 mod tests;
 mod trace;
-mod wandering;
 mod world;
 
 pub use campaign::{Args, Report, run};
-pub use outcome::{Stop, Tally};
+pub use outcome::{Excuse, Stop, Tally};
 pub use setup::Climate;
 pub use trace::Detail;
 
@@ -64,10 +109,10 @@ pub struct Run {
 }
 
 pub fn run_seed(seed: u64, climate: Climate, detail: Detail) -> Run {
-    let mut run = play(seed, climate, detail, World::overrule_refusal);
+    let mut run = play(seed, climate, detail, World::recover_from_refusal);
     // That operator may have missed members or met new faults, so the same refusal is reached again for another.
     if matches!(run.stop, Some(Stop::Excused(excuse)) if excuse.is_refusal()) {
-        let again = play(seed, climate, detail, World::overrule_false_loss);
+        let again = play(seed, climate, detail, World::recover_from_false_loss);
         if again.stop == run.stop {
             run.tally.add("excused refusals after which recover kept every commit", 1);
         } else {
@@ -104,7 +149,7 @@ impl World {
     }
 
     fn suffer_mixed_faults(&mut self, seed: u64, episodes: u32) -> Check {
-        self.be_hostile(episodes)?;
+        self.suffer_episodes(episodes)?;
         self.tally.add("steps under faults", self.steps);
         // Chosen without the dice, so that it adds to the other seeds and changes none of them.
         match seed % 32 {

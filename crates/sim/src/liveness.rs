@@ -1,9 +1,9 @@
 //! The fair part of a run: once the faults have stopped, the cluster must resume, or refuse for a true reason.
 
 use super::dice::{Dice, millis};
-use super::mishap::{Blow, Injury};
+use super::fault_kinds::{DiskDamage, Kill};
 use super::outcome::{Check, Stop, require};
-use super::process::Deed;
+use super::process::Milestone;
 use super::trace::{note, standing};
 use super::world::World;
 use crate::disk::Remains;
@@ -27,7 +27,7 @@ impl World {
         }
         self.everyone_resumes()?;
         self.release(self.setup.everyone(), 100);
-        self.everything_is_mended()?;
+        self.everything_is_repaired()?;
         match self.rng.u32(..6) {
             0 | 1 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
                 self.rack_outage_ends()?
@@ -44,7 +44,7 @@ impl World {
 
     pub fn everyone_ends_whole(&mut self) -> Check {
         self.everyone_resumes()?;
-        self.everything_is_mended()?;
+        self.everything_is_repaired()?;
         self.audit()
     }
 
@@ -59,7 +59,7 @@ impl World {
         self.tally.add("checks that a bare healthy majority resumes", 1);
         self.network.isolate(group, self.setup.everyone());
         if self.rng.percent(40) {
-            group.iter().try_for_each(|member| self.strike(member, Blow::Crash))?;
+            group.iter().try_for_each(|member| self.kill(member, Kill::Crash))?;
             self.start_all(group)?;
         }
         self.must_resume(group, "a healthy majority")
@@ -74,13 +74,13 @@ impl World {
     }
 
     /// Damage that a node has not found is found by its next pass over the disk, at the latest after a restart.
-    pub fn everything_is_mended(&mut self) -> Check {
+    pub fn everything_is_repaired(&mut self) -> Check {
         let everyone = self.setup.everyone();
-        for member in everyone.filter(|member| self.oracle.was_injured_while_running(member)).iter() {
-            self.strike(member, Blow::Crash)?;
+        for member in everyone.filter(|member| self.oracle.was_damaged_while_running(member)).iter() {
+            self.kill(member, Kill::Crash)?;
         }
         self.start_all(everyone)?;
-        self.await_or_judge(everyone, "verify and mend its disk", |world| {
+        self.await_or_judge(everyone, "verify and repair its disk", |world| {
             world.those(|status| status.state == State::Serving && status.verified && status.loaded)
                 == everyone
         })
@@ -109,8 +109,8 @@ impl World {
     pub fn two_survivors_and_one_more_resume(&mut self, rack: Members) -> Check {
         let everyone = self.setup.everyone();
         let mut promises = self.rng.u32(1..10);
-        self.run_until(self.patience(), |_, deed| {
-            promises -= u32::from(matches!(deed, Deed::Promised(_) | Deed::Committed));
+        self.run_until(self.patience(), |_, milestone| {
+            promises -= u32::from(matches!(milestone, Milestone::Promised(_) | Milestone::Committed));
             promises == 0
         })?;
         note!(self, Story, "== rack outage of {rack:?}");
@@ -120,19 +120,19 @@ impl World {
         self.tally.add("checks that two survivors and one more resume", 1);
         for member in rack.iter() {
             // This leaves at least one copy of the metadata: a node without any must wait for all five.
-            let blow = match self.draw_blow() {
-                Blow::PowerLoss { forget, remains: Remains::Nothing }
+            let kill = match self.draw_kill() {
+                Kill::PowerLoss { forget, remains: Remains::Nothing }
                     if forget <= self.setup.config.fsync_window =>
                 {
-                    Blow::PowerLoss { forget, remains: Remains::Nothing }
+                    Kill::PowerLoss { forget, remains: Remains::Nothing }
                 }
-                Blow::PowerLoss { forget, remains: Remains::Prefix } => {
-                    Blow::PowerLoss { forget, remains: Remains::Prefix }
+                Kill::PowerLoss { forget, remains: Remains::Prefix } => {
+                    Kill::PowerLoss { forget, remains: Remains::Prefix }
                 }
-                _ => Blow::PowerLoss { forget: Duration::ZERO, remains: Remains::random(&mut self.rng) },
+                _ => Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::random(&mut self.rng) },
             };
-            self.strike(member, blow)?;
-            self.injure_sparing_metadata(member);
+            self.kill(member, kill)?;
+            self.damage_sparing_metadata(member);
         }
         let returning = self.rng.subset(rack, 1);
         self.start_all(returning)?;
@@ -153,15 +153,15 @@ impl World {
         }
     }
 
-    fn injure_sparing_metadata(&mut self, member: Member) {
+    fn damage_sparing_metadata(&mut self, member: Member) {
         let mut copies_hit = 0;
         for _ in 0..self.rng.pick(&[0, 1, 1, 4]) {
-            let Some(injury) = self.draw_injury(member) else { continue };
-            let (Injury::At(_, spot) | Injury::Unreadable(spot)) = &injury else { continue };
+            let Some(disk_damage) = self.draw_damage(member) else { continue };
+            let (DiskDamage::At(_, spot) | DiskDamage::Unreadable(spot)) = &disk_damage else { continue };
             let is_metadata = spot.file.starts_with("meta-");
             copies_hit += u32::from(is_metadata);
             if !is_metadata || copies_hit == 1 {
-                self.injure(member, injury);
+                self.damage_disk(member, disk_damage);
             }
         }
     }
@@ -174,8 +174,8 @@ impl World {
         let follower = self.rng.subset(self.setup.everyone().without(leader), 1);
         self.tally.add("checks that a follower recovers without an election", 1);
         for member in follower.iter() {
-            let blow = self.draw_blow();
-            self.strike(member, blow)?;
+            let kill = self.draw_kill();
+            self.kill(member, kill)?;
         }
         self.everyone_resumes()?;
         let now = self.leader().and_then(|leader| self.status(leader)).map(|status| status.term);
@@ -188,7 +188,7 @@ impl World {
         self.await_normal_operation()?;
         let Some(leader) = self.leader() else { return Ok(()) };
         self.tally.add("checks that an election ends over slow links", 1);
-        self.strike(leader, Blow::Crash)?;
+        self.kill(leader, Kill::Crash)?;
         let (timeout, everyone) = (self.setup.config.election_timeout, self.setup.everyone());
         self.network.distant = (everyone, timeout / self.rng.pick(&[5, 10]));
         self.clients.wind_down(false);
@@ -210,8 +210,8 @@ impl World {
         let Some(member) = self.rng.one_of(followers) else { return Ok(()) };
         self.tally.add("checks that a transfer outruns trimming", 1);
         let (timeout, pause) = (self.setup.config.election_timeout, self.setup.load.pause);
-        self.strike(member, Blow::Crash)?;
-        self.injure(member, Injury::Wipe);
+        self.kill(member, Kill::Crash)?;
+        self.damage_disk(member, DiskDamage::Wipe);
         (self.network.distant, self.setup.load.pause) =
             ((Members::default().with(member), timeout / 5), timeout / 12);
         self.everyone_resumes()?;

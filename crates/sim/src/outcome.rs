@@ -20,18 +20,26 @@ pub type Check<T = ()> = Result<T, Stop>;
 /// The cases that no protocol can tell apart from others in which it must act as it did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Excuse {
+    /// Went on: every disk that had a commit silently dropped it.
     QuorumDropped,
+    /// Went on: some disks dropped a commit, and a minority lost it to damage, along with every record of it.
     DroppedAndDestroyed,
+    /// Refused: a node finished writing an entry that now has no copy. Others might have acknowledged it, and dropped it.
     FinishedEntryGone,
+    /// Refused: a majority lost power, and damage hides where their logs ended.
     TailsUnknown,
+    /// Refused: the same, though some kept their power. Their disks are gone, and a memo says nothing without its disk.
     MajorityWiped,
+    /// Refused: the same, where one of them has only an old copy of its metadata, which may lack a later term.
     OldMetadata,
-    TornWithoutMark,
-    MarkCameBack,
+    /// Refused: the same, where one of them lost its metadata, and has a gap that may be a tear or a dropped write.
+    TornWithoutMetadata,
+    /// Refused: a node cut its log, and its disk brought back a `synced_to` that names an entry which was cut.
+    SyncedToCameBack,
 }
 
 impl Excuse {
-    /// Otherwise the cluster went on.
+    /// Whether the cluster refused with nothing lost. Otherwise it went on without a commit.
     pub fn is_refusal(self) -> bool {
         !matches!(self, Excuse::QuorumDropped | Excuse::DroppedAndDestroyed)
     }
@@ -54,10 +62,12 @@ impl Excuse {
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"
             }
-            Excuse::TornWithoutMark => {
+            Excuse::TornWithoutMetadata => {
                 "refused for a write that was torn before its end, on a disk that then lost all its metadata"
             }
-            Excuse::MarkCameBack => "refused because a disk kept a cut, and forgot that its mark was lowered",
+            Excuse::SyncedToCameBack => {
+                "refused because a disk kept a cut, and forgot that it had lowered synced_to first"
+            }
         }
     }
 }

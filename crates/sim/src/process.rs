@@ -1,7 +1,7 @@
 //! A running node: what is handed to it, one step of it, and what it can be seen to have done.
 
 use super::network::Packet;
-use super::oracle::Sighting;
+use super::oracle::Observation;
 use caulk_consensus::{EntryId, LeaderId, Member};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId};
@@ -26,12 +26,12 @@ pub enum Input {
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
     Done(Done),
-    HandOver,
+    TransferLeadership,
 }
 
-/// Something that a node has just done, at which a schedule may want to strike.
+/// Something that a node has just done. A fault right after it is the most likely to find a bug.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deed {
+pub enum Milestone {
     /// It synced, and then answered this peer.
     Promised(Member),
     Voted(Member),
@@ -47,10 +47,10 @@ pub enum Deed {
 
 impl Process {
     /// Also returns the last message that it heard. `due` is left as a reading of the node's clock.
-    pub fn step(&mut self, first: impl FnOnce(&mut Node)) -> (Vec<Output>, Sighting, Option<Packet>) {
+    pub fn step(&mut self, first: impl FnOnce(&mut Node)) -> (Vec<Output>, Observation, Option<Packet>) {
         let (node, mut heard) = (&mut self.node, None);
         first(node);
-        // A ruling may come in between, and what was committed before it belongs to the old era.
+        // A forced recovery may come in between, and what was committed before it belongs to the old era.
         let newer = |seen: (LeaderId, EntryId), node: &Node| {
             std::cmp::max_by_key(seen, (node.era(), node.commit()), |(era, commit)| (*era, commit.end))
         };
@@ -69,7 +69,7 @@ impl Process {
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),
                 Input::Done(done) => node.handle_done(done),
-                Input::HandOver => node.hand_over(),
+                Input::TransferLeadership => node.hand_over(),
             }
             // A disk that fails later in the step takes the node's commit back with it, though not its answers.
             seen = newer(seen, node);
@@ -79,7 +79,7 @@ impl Process {
         let outputs = std::iter::from_fn(|| node.poll_output()).collect();
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
-        let sighting = Sighting {
+        let observed = Observation {
             before,
             era,
             commit,
@@ -90,21 +90,21 @@ impl Process {
             sync_failed: false,
             time: Duration::ZERO,
         };
-        (outputs, sighting, heard)
+        (outputs, observed, heard)
     }
 }
 
-pub fn deeds(before: &Status, after: &Status, asker: Option<Member>, synced: bool) -> Vec<Deed> {
+pub fn milestones(before: &Status, after: &Status, asker: Option<Member>, synced: bool) -> Vec<Milestone> {
     let (old, new) = (&before.counters, &after.counters);
-    let deeds = [
-        asker.filter(|_| new.votes_cast > old.votes_cast).map(Deed::Voted),
-        asker.filter(|_| synced && after.role == Role::Follower).map(Deed::Promised),
-        asker.filter(|_| new.bytes_served > old.bytes_served).map(Deed::Served),
-        (after.role == Role::Leader && before.role != Role::Leader).then_some(Deed::Won),
-        (after.state == State::Serving && before.state != State::Serving).then_some(Deed::Recovered),
-        (new.bytes_fetched > old.bytes_fetched).then_some(Deed::Fetched),
-        (after.checkpoint_index > before.checkpoint_index).then_some(Deed::Checkpointed),
-        (after.first_index > before.first_index).then_some(Deed::Trimmed),
+    let milestones = [
+        asker.filter(|_| new.votes_cast > old.votes_cast).map(Milestone::Voted),
+        asker.filter(|_| synced && after.role == Role::Follower).map(Milestone::Promised),
+        asker.filter(|_| new.bytes_served > old.bytes_served).map(Milestone::Served),
+        (after.role == Role::Leader && before.role != Role::Leader).then_some(Milestone::Won),
+        (after.state == State::Serving && before.state != State::Serving).then_some(Milestone::Recovered),
+        (new.bytes_fetched > old.bytes_fetched).then_some(Milestone::Fetched),
+        (after.checkpoint_index > before.checkpoint_index).then_some(Milestone::Checkpointed),
+        (after.first_index > before.first_index).then_some(Milestone::Trimmed),
     ];
-    deeds.into_iter().flatten().collect()
+    milestones.into_iter().flatten().collect()
 }

@@ -5,7 +5,7 @@
 //! of them. In this climate a lost write is therefore a violation, whether or not the cluster reports it.
 
 use super::dice::Dice;
-use super::mishap::Blow;
+use super::fault_kinds::Kill;
 use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
@@ -24,7 +24,7 @@ impl World {
                 self.rack_fails_repeatedly(rack)?;
             }
             self.everyone_resumes()?;
-            self.everything_is_mended()?;
+            self.everything_is_repaired()?;
         }
         self.audit()
     }
@@ -55,13 +55,13 @@ impl World {
         self.tally.add("rack outages", 1);
         let with_fuses = self.rng.bool();
         for member in rack.iter() {
-            let blow = std::iter::repeat_with(|| self.draw_blow()).find(|blow| !matches!(blow, Blow::Crash));
-            let blow = blow.expect("most blows are power losses");
+            let kill = std::iter::repeat_with(|| self.draw_kill()).find(|kill| !matches!(kill, Kill::Crash));
+            let kill = kill.expect("most kills are power losses");
             if with_fuses {
                 let calls = self.rng.u32(..10);
-                self.light_fuse(member, calls, blow);
+                self.light_fuse(member, calls, kill);
             } else {
-                self.strike(member, blow)?;
+                self.kill(member, kill)?;
             }
         }
         self.burn_fuses(rack)

@@ -1,13 +1,13 @@
 //! The hostile part of a run: episodes, each of which connects a few nodes, lets them work, and ends in faults.
 //!
-//! Faults at random moments mostly hit idle nodes. So an episode usually ends at a *deed* (a vote, a promise,
+//! Faults at random moments mostly hit idle nodes. So an episode usually ends at a *milestone* (a vote, a promise,
 //! a commit), and the next often belongs to those who know least about it.
 
 use super::dice::{Dice, millis, union};
-use super::mishap::{Blow, Injury};
+use super::fault_kinds::{DiskDamage, Kill};
 use super::network::Weather;
 use super::outcome::Check;
-use super::process::{Deed, Input};
+use super::process::{Input, Milestone};
 use super::trace::note;
 use super::world::World;
 use crate::disk::damage::{Backup, Files, Harm, Spot};
@@ -17,22 +17,21 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 impl World {
-    pub fn be_hostile(&mut self, episodes: u32) -> Check {
+    pub fn suffer_episodes(&mut self, episodes: u32) -> Check {
         let mut group = self.setup.everyone();
         for _ in 0..episodes {
             group = self.next_group(group);
             self.connect(group)?;
             self.unsettle(group);
-            let last_deed = self.work()?;
+            let last_milestone = self.work()?;
             let hazards = self.setup.hazards;
-            match last_deed {
-                Some((victim, Deed::Promised(asker) | Deed::Voted(asker) | Deed::Served(asker)))
-                    if self.rng.percent(hazards.ambush) =>
-                {
-                    self.ambush(victim, asker)?
-                }
-                _ if self.rng.percent(hazards.strike) => {
-                    self.attack(group, last_deed.map(|(doer, _)| doer))?
+            match last_milestone {
+                Some((
+                    victim,
+                    Milestone::Promised(asker) | Milestone::Voted(asker) | Milestone::Served(asker),
+                )) if self.rng.percent(hazards.ambush) => self.ambush(victim, asker)?,
+                _ if self.rng.percent(hazards.kill) => {
+                    self.attack(group, last_milestone.map(|(doer, _)| doer))?
                 }
                 _ => {}
             }
@@ -47,7 +46,7 @@ impl World {
     /// This does: each node that holds it loses power, and then that entry, in one of a few ways.
     pub fn destroy_newest_commit(&mut self) -> Check {
         self.calm();
-        if self.run_until(self.patience(), |_, deed| deed == Deed::Committed)?.is_none() {
+        if self.run_until(self.patience(), |_, milestone| milestone == Milestone::Committed)?.is_none() {
             return Ok(());
         }
         let (commit, holders) = (self.oracle.newest_commit(), self.oracle.holders_of_newest_commit());
@@ -58,8 +57,8 @@ impl World {
             .everyone()
             .iter()
             .for_each(|member| self.network.isolate(Members::default().with(member), self.setup.everyone()));
-        let until_marked = self.rng.pick(&[Duration::ZERO, Duration::ZERO, millis(150)]);
-        self.run_for(until_marked)?;
+        let until_recorded = self.rng.pick(&[Duration::ZERO, Duration::ZERO, millis(150)]);
+        self.run_for(until_recorded)?;
         let ways = [self.rng.u32(..3), self.rng.u32(..3)];
         for member in holders.iter() {
             let way = self.rng.pick(&ways);
@@ -68,10 +67,12 @@ impl World {
             } else {
                 Duration::ZERO
             };
-            self.strike(member, Blow::PowerLoss { forget, remains: Remains::Nothing })?;
+            self.kill(member, Kill::PowerLoss { forget, remains: Remains::Nothing })?;
             match self.oracle.spot_in_entry(member, commit, &mut self.rng) {
-                _ if way == 1 => self.injure(member, Injury::Wipe),
-                Some(spot) if forget.is_zero() => self.injure(member, Injury::At(Harm::Flip(0), spot)),
+                _ if way == 1 => self.damage_disk(member, DiskDamage::Wipe),
+                Some(spot) if forget.is_zero() => {
+                    self.damage_disk(member, DiskDamage::At(Harm::Flip(0), spot))
+                }
                 _ => {}
             }
         }
@@ -84,9 +85,9 @@ impl World {
         self.start_all(self.setup.everyone())?;
         let victim = self.rng.subset(self.setup.everyone(), 1);
         for member in std::iter::repeat_n(victim, 12).flat_map(Members::iter) {
-            self.strike(member, Blow::Crash)?;
+            self.kill(member, Kill::Crash)?;
             let spot = self.oracle.spot_in_log(member, &mut self.rng);
-            spot.into_iter().for_each(|spot| self.injure(member, Injury::At(Harm::Flip(0), spot)));
+            spot.into_iter().for_each(|spot| self.damage_disk(member, DiskDamage::At(Harm::Flip(0), spot)));
             self.start_all(victim)?;
             self.set_trap(member);
             self.run_for(self.setup.config.heartbeat_interval * 2)?;
@@ -138,9 +139,9 @@ impl World {
             note!(self, Story, "== {:?}", self.network.weather);
         }
         for member in group.except(self.running()).iter() {
-            if self.rng.percent(hazards.strike / 8) {
-                let (calls, blow) = (self.rng.u32(..30), self.draw_blow());
-                self.light_fuse(member, calls, blow);
+            if self.rng.percent(hazards.kill / 8) {
+                let (calls, kill) = (self.rng.u32(..30), self.draw_kill());
+                self.light_fuse(member, calls, kill);
             }
         }
         self.start_all(group)?;
@@ -162,7 +163,7 @@ impl World {
     pub fn calm(&mut self) {
         self.network.heal();
         for member in self.setup.everyone().iter() {
-            self[member].host.state().mend();
+            self[member].host.state().end_faults();
             self[member].process.iter_mut().for_each(|process| process.paused = false);
         }
     }
@@ -187,10 +188,10 @@ impl World {
         for member in self.victims(hazards.wipe * 3, group).iter() {
             self[member].backup = Backup::take(&*self[member].host.disk).ok();
         }
-        if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.hand_over)) {
-            note!(self, Story, "{leader:?} is asked to hand over");
+        if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.transfer)) {
+            note!(self, Story, "{leader:?} is asked to transfer its leadership");
             let delay = self.rng.up_to(self.setup.config.heartbeat_interval);
-            self.hand_in(leader, delay, Input::HandOver);
+            self.hand_in(leader, delay, Input::TransferLeadership);
         }
     }
 
@@ -206,9 +207,9 @@ impl World {
         self.rng.subset(pool, size)
     }
 
-    /// Runs until some deed has been done a few times, or for a while.
-    pub fn work(&mut self) -> Check<Option<(Member, Deed)>> {
-        use Deed::*;
+    /// Runs until some milestone has been reached a few times, or for a while.
+    pub fn work(&mut self) -> Check<Option<(Member, Milestone)>> {
+        use Milestone::*;
         let anyone = Member::new(0);
         let (promised, voted, served) = (Promised(anyone), Voted(anyone), Served(anyone));
         let kinds =
@@ -226,11 +227,11 @@ impl World {
             Voted(_) | Recovered | Fetched => self.rng.u32(1..=3),
             _ => 1,
         };
-        // A deed that does not come is not waited for beyond a few commits.
+        // A milestone that does not come is not waited for beyond a few commits.
         let mut commits_left: u32 = self.rng.pick(&[2, 4, 12]);
-        self.run_until(self.patience(), |_, deed| {
-            left -= u32::from(discriminant(&deed) == discriminant(&kind));
-            commits_left -= u32::from(deed == Committed && kind != Committed);
+        self.run_until(self.patience(), |_, milestone| {
+            left -= u32::from(discriminant(&milestone) == discriminant(&kind));
+            commits_left -= u32::from(milestone == Committed && kind != Committed);
             left == 0 || commits_left == 0
         })
     }
@@ -249,25 +250,30 @@ impl World {
         let frozen = self.rng.percent(70);
         self[asker].process.iter_mut().for_each(|process| process.paused = frozen);
         if self.rng.percent(self.setup.hazards.rot) {
-            let injury = self.draw_injury(victim);
-            injury.into_iter().for_each(|injury| self.injure(victim, injury));
-            self.strike(victim, Blow::Crash)?;
+            let disk_damage = self.draw_damage(victim);
+            disk_damage.into_iter().for_each(|disk_damage| self.damage_disk(victim, disk_damage));
+            self.kill(victim, Kill::Crash)?;
         } else {
             let forget =
                 if self.setup.hazards.lies { self.setup.config.fsync_window } else { Duration::ZERO };
-            self.strike(victim, Blow::PowerLoss { forget, remains: Remains::Nothing })?;
+            self.kill(victim, Kill::PowerLoss { forget, remains: Remains::Nothing })?;
         }
         self.start_all(group)?;
-        let awaited = self.rng.pick(&[Deed::Recovered, Deed::Recovered, Deed::Recovered, Deed::Committed]);
-        self.run_until(self.patience(), |doer, deed| {
-            deed == awaited && (doer == victim || deed == Deed::Committed)
+        let awaited = self.rng.pick(&[
+            Milestone::Recovered,
+            Milestone::Recovered,
+            Milestone::Recovered,
+            Milestone::Committed,
+        ]);
+        self.run_until(self.patience(), |doer, milestone| {
+            milestone == awaited && (doer == victim || milestone == Milestone::Committed)
         })?;
         self.calm();
         answers.into_iter().for_each(|packet| self.deliver(packet.to, Input::Message(packet)));
         let share = self.rng.pick(&[0, 100]);
         self.release(everyone, share);
-        self.run_until(self.setup.config.heartbeat_interval * 2, |doer, deed| {
-            doer == asker && matches!(deed, Deed::Committed | Deed::Won)
+        self.run_until(self.setup.config.heartbeat_interval * 2, |doer, milestone| {
+            doer == asker && matches!(milestone, Milestone::Committed | Milestone::Won)
         })
         .map(drop)
     }
@@ -283,15 +289,15 @@ impl World {
             (4 | 5, Some(doer)) => self.victims(50, group).with(doer),
             _ => self.victims(100, group),
         };
-        let shared = self.rng.percent(60).then(|| self.draw_blow());
+        let shared = self.rng.percent(60).then(|| self.draw_kill());
         let with_fuses = self.rng.percent(40);
         for member in victims.iter() {
-            let blow = shared.unwrap_or_else(|| self.draw_blow());
+            let kill = shared.unwrap_or_else(|| self.draw_kill());
             if with_fuses {
                 let calls = self.rng.pick(&[0, 1, 1, 2, 2, 3, 4, 6, 9, 14]);
-                self.light_fuse(member, calls, blow);
+                self.light_fuse(member, calls, kill);
             } else {
-                self.strike(member, blow)?;
+                self.kill(member, kill)?;
             }
         }
         if with_fuses {
@@ -310,43 +316,46 @@ impl World {
     pub fn burn_fuses(&mut self, victims: Members) -> Check {
         let slice = self.setup.config.heartbeat_interval / 2 + millis(1);
         for _ in 0..6 {
-            if victims.iter().any(|member| self[member].doom.is_some() && self[member].process.is_some()) {
+            if victims
+                .iter()
+                .any(|member| self[member].pending_kill.is_some() && self[member].process.is_some())
+            {
                 self.run_for(slice)?;
             }
         }
         victims
             .iter()
-            .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |blow| self.strike(member, blow)))
+            .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |kill| self.kill(member, kill)))
     }
 
     pub fn damage_disks(&mut self, members: Members, rot: u32, wipe: u32) {
-        // Damage that strikes the same place on several disks is the kind that is hard to mend.
+        // Damage that strikes the same place on several disks is the kind that is hard to repair.
         let shared = self.rng.percent(30).then(|| self.rng.u64(..));
         for member in members.iter() {
             if self.rng.percent(rot) {
                 for _ in 0..self.rng.pick(&[1, 1, 1, 2, 5]) {
                     let own = shared
                         .map(|seed| std::mem::replace(&mut self.rng, crate::disk::Rng::with_seed(seed)));
-                    let injury = self.draw_injury(member);
+                    let disk_damage = self.draw_damage(member);
                     own.into_iter().for_each(|own| self.rng = own);
-                    injury.into_iter().for_each(|injury| self.injure(member, injury));
+                    disk_damage.into_iter().for_each(|disk_damage| self.damage_disk(member, disk_damage));
                 }
             }
             if self.rng.percent(wipe) && self[member].process.is_none() {
                 let can_restore = self[member].backup.is_some() && !self.setup.trusts_disks();
-                let injury = match self.rng.u32(..3) {
-                    0 => Injury::AllMetadata,
-                    1 if can_restore => Injury::OlderCopy,
-                    _ => Injury::Wipe,
+                let disk_damage = match self.rng.u32(..3) {
+                    0 => DiskDamage::AllMetadata,
+                    1 if can_restore => DiskDamage::OlderCopy,
+                    _ => DiskDamage::Wipe,
                 };
-                self.injure(member, injury);
+                self.damage_disk(member, disk_damage);
             }
         }
     }
 
-    pub fn draw_blow(&mut self) -> Blow {
+    pub fn draw_kill(&mut self) -> Kill {
         if self.rng.percent(30) {
-            return Blow::Crash;
+            return Kill::Crash;
         }
         let (hazards, window) = (self.setup.hazards, self.setup.config.fsync_window);
         let remains = match Remains::random(&mut self.rng) {
@@ -359,15 +368,15 @@ impl World {
             1..=3 => self.rng.up_to(window),
             // A block-level restore of an older image, which only strict recovery is meant to withstand.
             4 if self.setup.config.strict_recovery && self.setup.size() == 5 => {
-                return Blow::PowerLoss { forget: self.rng.up_to(window * 10), remains: Remains::Nothing };
+                return Kill::PowerLoss { forget: self.rng.up_to(window * 10), remains: Remains::Nothing };
             }
             _ => window,
         };
-        Blow::PowerLoss { forget, remains }
+        Kill::PowerLoss { forget, remains }
     }
 
     /// Any byte of any file, but more often one that matters.
-    pub fn draw_injury(&mut self, member: Member) -> Option<Injury> {
+    pub fn draw_damage(&mut self, member: Member) -> Option<DiskDamage> {
         let disk = self[member].host.disk.clone();
         let spot = match self.rng.u32(..10) {
             0..=2 => self.oracle.spot_near_end(member, &mut self.rng),
@@ -375,9 +384,9 @@ impl World {
             _ => self.spot_in(member),
         }?;
         if self.rng.percent(8) {
-            return Some(Injury::Unreadable(spot));
+            return Some(DiskDamage::Unreadable(spot));
         }
-        Some(Injury::At(Harm::random(&*disk, &mut self.rng).ok()?, spot))
+        Some(DiskDamage::At(Harm::random(&*disk, &mut self.rng).ok()?, spot))
     }
 
     fn spot_in(&mut self, member: Member) -> Option<Spot> {

@@ -63,7 +63,7 @@ pub struct Hazards {
     pub garbles: bool,
     /// Take back a fault that destroys the last copy of something, so that the run goes on.
     pub spare_last_copy: bool,
-    pub strike: u32,
+    pub kill: u32,
     pub ambush: u32,
     pub partition: u32,
     pub bad_network: u32,
@@ -73,7 +73,7 @@ pub struct Hazards {
     pub bad_disk: u32,
     pub full_disk: u32,
     pub move_disk: u32,
-    pub hand_over: u32,
+    pub transfer: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -207,7 +207,7 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         watch_progress_interval: election_timeout * 3,
         ..small_config(size)
     };
-    // Bursts are small here. With the smaller slices, they are made aside as a saturated leader's are.
+    // Bursts are small here. With the smaller io units, they are made aside as a saturated leader's are.
     let background_batch_commands =
         if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
     Config { background_batch_commands, ..config }
@@ -218,7 +218,7 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         lies: !trusts_disks(config) && rng.percent(75),
         garbles: rng.percent(40),
         spare_last_copy: rng.percent(85),
-        strike: rng.pick(&[40, 70, 95]),
+        kill: rng.pick(&[40, 70, 95]),
         ambush: rng.pick(&[0, 10, 30, 60]),
         partition: rng.pick(&[0, 30, 60, 90]),
         bad_network: rng.pick(&[0, 0, 20, 60]),
@@ -228,7 +228,7 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         bad_disk: rng.pick(&[0, 0, 0, 20]),
         full_disk: rng.pick(&[0, 0, 0, 0, 20]),
         move_disk: rng.pick(&[0, 0, 0, 0, 10]),
-        hand_over: rng.pick(&[0, 0, 10, 40]),
+        transfer: rng.pick(&[0, 0, 10, 40]),
     }
 }
 

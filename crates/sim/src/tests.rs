@@ -20,7 +20,7 @@ fn simulate(climate: Climate, first_seed: u64, seeds: u64) -> super::Report {
 #[test]
 fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
     let report = simulate(Climate::Usual, 0, 1500);
-    let marks = [
+    let kinds = [
         "ambushes",
         "answers checked after a forced recovery",
         "checks that a bare healthy majority resumes",
@@ -33,7 +33,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "disks moved",
         "disks wiped",
         "histories by which clients were judged afresh",
-        "injuries to a running node",
+        "faults to the disk of a running node",
         "leases ended",
         "older copies put back",
         "power losses that tore a write",
@@ -47,7 +47,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "watch events checked",
         "wipes of a quorum whose members had moved",
     ];
-    marks.iter().for_each(|mark| assert!(report.tally.contains_key(mark), "there were no {mark}"));
+    kinds.iter().for_each(|kind| assert!(report.tally.contains_key(kind), "there were no {kind}"));
     assert!(report.correct_refusals > 0);
 }
 
@@ -55,8 +55,8 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
 fn rack_outages_lose_no_write() {
     let report = simulate(Climate::Rack, 0, 200);
     assert_eq!((report.excused_lost_writes, report.correct_refusals), (0, 0));
-    for mark in ["power losses that undid a sync", "disks wiped", "older copies put back"] {
-        assert!(report.tally.contains_key(mark), "there were no {mark}");
+    for kind in ["power losses that undid a sync", "disks wiped", "older copies put back"] {
+        assert!(report.tally.contains_key(kind), "there were no {kind}");
     }
 }
 

@@ -73,10 +73,10 @@ struct Call {
     request: Request,
     sent: Duration,
     /// `seen` and `seen_compacted` when it was sent.
-    floor: Revision,
-    compacted_floor: Revision,
+    min_revision: Revision,
+    min_compacted: Revision,
     /// What its node had `shown` by then. Not even a serializable read may be older.
-    node_floor: Revision,
+    shown_by_node: Revision,
     /// When it was sent, by the leases' clock.
     lease_time: Duration,
     /// What became of it in the log.
@@ -165,15 +165,15 @@ impl Clients {
         if let Request::Kv { command: Command::Revoke(lease), .. } = request {
             self.leases.handle_revoke_sent(lease);
         }
-        let (floor, compacted_floor) = (self.seen, self.seen_compacted);
+        let (min_revision, min_compacted) = (self.seen, self.seen_compacted);
         let (effect, answer) = (None, None);
         self.calls.push(Call {
             member,
             request: request.clone(),
             sent,
-            floor,
-            compacted_floor,
-            node_floor: self.shown[member],
+            min_revision,
+            min_compacted,
+            shown_by_node: self.shown[member],
             lease_time: sent - self.leaderless,
             effect,
             answer,
@@ -236,15 +236,15 @@ impl Clients {
 
     /// Takes the committed entries in order.
     pub fn handle_commit(&mut self, entry: &Written, now: Duration) -> Check {
-        let identity = entry.identity;
+        let id = entry.id;
         match &entry.content {
             Content::Data(payload) => {
-                self.handle_payload(Receipt { index: identity.index, hash: identity.hash }, payload, now)?
+                self.handle_payload(Receipt { index: id.index, hash: id.hash }, payload, now)?
             }
             Content::Trim(to) => self.handle_trim(to.index),
             _ => {}
         }
-        self.committed = identity.index;
+        self.committed = id.index;
         Ok(())
     }
 
@@ -298,12 +298,13 @@ impl Clients {
         Ok(())
     }
 
-    /// History begins two epochs into what is left.
+    /// History begins two trim units into what is left.
     fn handle_trim(&mut self, to: Index) {
         self.tally.add("trims", 1);
         self.trim_units.retain(|&(index, _)| index > to);
-        let floor = self.trim_units.get(2).map_or(self.model.latest().revision, |&(_, revision)| revision);
-        self.compacted = self.compacted.max(floor);
+        let min_revision =
+            self.trim_units.get(2).map_or(self.model.latest().revision, |&(_, revision)| revision);
+        self.compacted = self.compacted.max(min_revision);
     }
 
     /// The request that a committed value came from. It takes effect once, and not after it was denied.

@@ -63,8 +63,8 @@ impl Clients {
                 expect(self.model.at(response.revision).is_some(), "its revision is not committed")?;
                 match command {
                     Command::Op(op) => {
-                        expect(*serializable || response.revision >= call.floor, "it is stale")?;
-                        expect(response.revision >= call.node_floor, "its node has gone back in time")?;
+                        expect(*serializable || response.revision >= call.min_revision, "it is stale")?;
+                        expect(response.revision >= call.shown_by_node, "its node has gone back in time")?;
                         self.judge_op(call, op, response, *serializable)
                     }
                     Command::Compact(revision) => expect(self.compacted >= *revision, "it is not committed"),
@@ -104,7 +104,7 @@ impl Clients {
             (Some(Effect::Executed(expected)), _) => expected.clone(),
             (_, Op::Range(range @ Range { revision: Revision(1..), .. })) => {
                 expect(range.revision <= response.revision, "it reads the future")?;
-                expect(serializable || range.revision >= call.compacted_floor, "that was compacted")?;
+                expect(serializable || range.revision >= call.min_compacted, "that was compacted")?;
                 Response { revision: response.revision, outcome: at(range.revision)?.range(range) }
             }
             (_, Op::Range(range)) => {
@@ -147,7 +147,7 @@ impl Clients {
         };
         let is_possible = match (error, &call.request) {
             (Error::Kv(kv::Error::Compacted), _) => revision.0 > 0 && self.may_be_compacted(revision),
-            (Error::Kv(kv::Error::FutureRevision), _) => serializable || revision > call.floor,
+            (Error::Kv(kv::Error::FutureRevision), _) => serializable || revision > call.min_revision,
             (Error::Kv(kv::Error::LeaseNotFound), Request::Kv { command, .. }) => lease_of(command).0 != 0,
             (Error::Trimmed { .. }, Request::ReadLog { from, .. }) => *from <= self.trimmed,
             (Error::Contradicted, Request::Append { after: Some(after), .. }) => !self.is_genuine(*after),

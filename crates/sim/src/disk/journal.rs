@@ -11,7 +11,7 @@ pub type Gauge = Box<dyn Fn() -> io::Result<u64> + Send + Sync>;
 
 /// A data directory as the lab sees it: writable at any byte, and with a journal beside it.
 ///
-/// A medium may forget its oldest records. Those changes have then reached the platter, as they would.
+/// A medium may forget its oldest records. Those changes have then reached the raw_disk, as they would.
 pub trait Medium: Disk {
     fn gauge(&self, name: &str) -> io::Result<Gauge>;
     fn note(&self, record: Record) -> io::Result<()>;

@@ -1,4 +1,4 @@
-//! The layer itself: it asks its gremlin about each call, and journals each change.
+//! The layer itself: it asks its fault injector about each call, and journals each change.
 
 use super::journal::{Change, Gauge, Medium, Record};
 use super::power::spoil_unsynced;
@@ -68,7 +68,7 @@ pub enum Fate {
 }
 
 /// Decides what goes wrong. It may take its time.
-pub trait Gremlin: Send + Sync {
+pub trait FaultInjector: Send + Sync {
     fn fate(&self, call: Call) -> Fate;
     /// The clock by which the fsync window is measured.
     fn now(&self) -> Duration;
@@ -78,18 +78,22 @@ pub trait Gremlin: Send + Sync {
 pub struct FaultyDisk {
     device: Arc<dyn Disk>,
     medium: Arc<dyn Medium>,
-    gremlin: Arc<dyn Gremlin>,
+    injector: Arc<dyn FaultInjector>,
 }
 
 impl FaultyDisk {
     /// `device` and `medium` are two views of the same files.
-    pub fn new(device: Arc<dyn Disk>, medium: Arc<dyn Medium>, gremlin: Arc<dyn Gremlin>) -> FaultyDisk {
-        FaultyDisk { device, medium, gremlin }
+    pub fn new(
+        device: Arc<dyn Disk>,
+        medium: Arc<dyn Medium>,
+        injector: Arc<dyn FaultInjector>,
+    ) -> FaultyDisk {
+        FaultyDisk { device, medium, injector }
     }
 
     /// For calls that happen whole or not at all.
     fn admit(&self, call: Call) -> io::Result<Fate> {
-        match self.gremlin.fate(call) {
+        match self.injector.fate(call) {
             Fate::Refused(kind) => Err(injected(kind)),
             Fate::Botched(_) => Err(injected(io::ErrorKind::Other)),
             fate => Ok(fate),
@@ -97,7 +101,7 @@ impl FaultyDisk {
     }
 
     fn note(&self, file: Option<u64>, change: Change) -> io::Result<()> {
-        self.medium.note(Record { at: self.gremlin.now(), file, change })
+        self.medium.note(Record { at: self.injector.now(), file, change })
     }
 
     fn inode(&self, name: &str) -> io::Result<u64> {
@@ -203,7 +207,7 @@ impl File for FaultyFile {
         assert!(offset.is_multiple_of(block) && bytes.is_multiple_of(block), "unaligned write");
         let old_len = (self.len)()?;
         let growth = (offset + bytes).saturating_sub(old_len);
-        match self.disk.gremlin.fate(Call::Write { inode: self.inode, offset, bytes, growth }) {
+        match self.disk.injector.fate(Call::Write { inode: self.inode, offset, bytes, growth }) {
             Fate::Done | Fate::Dropped => self.write_through(offset, blocks, old_len),
             Fate::Refused(kind) => Err(injected(kind)),
             Fate::Botched(seed) => {
@@ -225,7 +229,7 @@ impl File for FaultyFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        match self.disk.gremlin.fate(Call::Sync { inode: self.inode }) {
+        match self.disk.injector.fate(Call::Sync { inode: self.inode }) {
             Fate::Refused(kind) => Err(injected(kind)),
             Fate::Botched(seed) => {
                 spoil_unsynced(&*self.disk.medium, self.inode, seed)?;

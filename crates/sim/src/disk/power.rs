@@ -12,7 +12,7 @@ const SECTOR: usize = 512;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PowerLoss {
-    /// When it happened, by the gremlin's clock.
+    /// When it happened, by the fault injector's clock.
     pub at: Duration,
     /// Syncs that were dropped this long before, or less, never took effect. Keep it within the fsync window.
     pub forget: Duration,

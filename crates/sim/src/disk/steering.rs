@@ -1,8 +1,8 @@
-//! The gremlin of a real process, which takes its orders from another.
+//! The fault injector of a real process, which takes its orders from another.
 
 use super::faults::Faults;
 use super::folder::{Folder, wall_clock};
-use super::layer::{Call, Fate, FaultyDisk, Gremlin};
+use super::layer::{Call, Fate, FaultInjector, FaultyDisk};
 use caulk_storage::Disk;
 use fastrand::Rng;
 use std::sync::{Arc, Mutex};
@@ -37,7 +37,7 @@ impl Steered {
     }
 }
 
-impl Gremlin for Steered {
+impl FaultInjector for Steered {
     fn fate(&self, call: Call) -> Fate {
         while self.faults().stalled {
             std::thread::sleep(POLL_INTERVAL);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 struct Scripted(Mutex<(Faults, Duration)>);
 
-impl Gremlin for Scripted {
+impl FaultInjector for Scripted {
     fn fate(&self, call: Call) -> Fate {
         self.0.lock().unwrap().0.fate(call, &MemoryDisk::new(512), &mut Rng::with_seed(1))
     }
@@ -22,7 +22,7 @@ impl Gremlin for Scripted {
 struct Bench {
     disk: FaultyDisk,
     medium: Arc<dyn Medium>,
-    gremlin: Arc<Scripted>,
+    injector: Arc<Scripted>,
 }
 
 impl Bench {
@@ -36,11 +36,11 @@ impl Bench {
     }
 
     fn set(&self, faults: Faults, seconds: u64) {
-        *self.gremlin.0.lock().unwrap() = (faults, Duration::from_secs(seconds));
+        *self.injector.0.lock().unwrap() = (faults, Duration::from_secs(seconds));
     }
 
     fn lose_power(&self, remains: Remains, seed: u64) -> Aftermath {
-        let loss = PowerLoss { at: self.gremlin.now(), forget: Duration::from_secs(2), remains };
+        let loss = PowerLoss { at: self.injector.now(), forget: Duration::from_secs(2), remains };
         lose_power(&*self.medium, loss, &mut Rng::with_seed(seed)).unwrap()
     }
 
@@ -59,11 +59,11 @@ fn on_both_media(story: impl Fn(Bench)) {
     let root = tempfile::tempdir().unwrap();
     let folder = Folder::new(&root.path().join("data"), &root.path().join("side")).unwrap();
     for medium in [Arc::new(MemoryDisk::new(4096)) as Arc<dyn Medium>, Arc::new(folder)] {
-        let gremlin = Arc::new(Scripted(Mutex::default()));
+        let injector = Arc::new(Scripted(Mutex::default()));
         story(Bench {
-            disk: FaultyDisk::new(medium.clone(), medium.clone(), gremlin.clone()),
+            disk: FaultyDisk::new(medium.clone(), medium.clone(), injector.clone()),
             medium,
-            gremlin,
+            injector,
         });
     }
 }

@@ -16,7 +16,7 @@ impl Oracle {
     /// A byte of an entry's header or payload. Most of a log with small batches is padding.
     pub fn spot_in_log(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
         let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim))?;
-        self.spot_in_entry(member, entry.identity, rng)
+        self.spot_in_entry(member, entry.id, rng)
     }
 
     pub fn spot_in_entry(&self, member: Member, entry: EntryId, rng: &mut Rng) -> Option<Spot> {
@@ -40,7 +40,7 @@ impl Oracle {
     /// Puts the fill back, as if the disk had dropped that one write.
     #[cfg(test)]
     pub fn unwrite(&self, member: Member, entry: &super::Written) {
-        for at in (entry.start()..entry.identity.end).step_by(8) {
+        for at in (entry.start()..entry.id.end).step_by(8) {
             self.overwrite(member, at, &format::fill(self.cluster(), at));
         }
     }

@@ -1,6 +1,6 @@
 //! What must hold after each step of a node, and of its disk at the end of a run.
 
-use super::{Oracle, Sighting, platter};
+use super::{Observation, Oracle, raw_disk};
 use crate::outcome::{Check, Stop, require};
 use crate::trace::standing;
 use caulk_consensus::{EntryId, Index, Member, Term};
@@ -11,7 +11,7 @@ impl Oracle {
     pub(super) fn check_vote(&mut self, member: Member, before: &Status, status: &Status) -> Check {
         let leads = (status.role == Role::Leader).then_some(status.term);
         if std::mem::replace(&mut self.nodes[member].leads, leads) != leads {
-            self.forget_reign(member);
+            self.forget_leadership(member);
         }
         if let Some((leader, term)) = self.nodes[member].led_at_start
             && status.counters.recoveries > 0
@@ -26,8 +26,8 @@ impl Oracle {
         Ok(())
     }
 
-    /// Once a reign is over, every disk may forget its term, and that may be won again.
-    pub(super) fn forget_reign(&mut self, leader: Member) {
+    /// Once a leadership is over, every disk may forget its term, and that may be won again.
+    pub(super) fn forget_leadership(&mut self, leader: Member) {
         for known in &mut self.nodes.0 {
             known.led_at_start.take_if(|(member, _)| *member == leader);
         }
@@ -39,48 +39,48 @@ impl Oracle {
             return Ok(());
         }
         for entry in std::mem::take(&mut self.nodes[member].synced) {
-            // One that lies past the end of its log, both then and now, is a stray, which a boot may cut on purpose.
+            // One that lies past the end of its log, both then and now, is a discarded entry, which a boot may cut on
+            // purpose.
             let end = status.last_index.max(self.nodes[member].reached.index.0);
             let owed = self.ledger.trim.index.0 + 1..=end;
-            let is_owed = owed.contains(&entry.identity.index.0) && !self.nodes[member].misread;
+            let is_owed = owed.contains(&entry.id.index.0) && !self.nodes[member].misread;
             require!(
                 !is_owed || self.holds(member, &entry),
                 "a torn write has ruined {:?} on {member:?}",
-                entry.identity
+                entry.id
             );
         }
         Ok(())
     }
 
-    /// A node may serve without having met a block that cannot be read, so serving alone does not show it mended.
-    pub(super) fn forget_mended_blocks(&mut self, member: Member) {
+    /// A node may serve without having met a block that cannot be read, so serving alone does not show it repaired.
+    pub(super) fn forget_repaired_blocks(&mut self, member: Member) {
         let mut unreadable = std::mem::take(&mut self.nodes[member].unreadable);
-        unreadable
-            .retain(|entry| entry.identity.index > self.nodes[member].trim && !self.holds(member, entry));
+        unreadable.retain(|entry| entry.id.index > self.nodes[member].trim && !self.holds(member, entry));
         self.nodes[member].unreadable = unreadable;
     }
 
-    /// Known damage stays known until it is mended, also across a crash.
-    pub(super) fn check_repairs(&mut self, member: Member, seen: &Sighting, status: &Status) -> Check {
+    /// Known damage stays known until it is repaired, also across a crash.
+    pub(super) fn check_repairs(&mut self, member: Member, seen: &Observation, status: &Status) -> Check {
         let known = &mut self.nodes[member];
         for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
             if let Damage::Entries { first, last, .. } = *damage {
-                known.confessed.push(first..=last);
+                known.reported_damage.push(first..=last);
             }
         }
-        if status.state != State::Serving || known.confessed.is_empty() {
+        if status.state != State::Serving || known.reported_damage.is_empty() {
             return Ok(());
         }
-        let confessed = std::mem::take(&mut known.confessed);
+        let reported_damage = std::mem::take(&mut known.reported_damage);
         let shared = self.ledger.branch(seen.end).last().map_or(seen.end, |entry| entry.parent);
         let owed = self.ledger.committed_after(seen.trim.index).iter();
         for entry in
-            owed.take_while(|entry| self.ledger.is_committed(shared) && entry.identity.index <= shared.index)
+            owed.take_while(|entry| self.ledger.is_committed(shared) && entry.id.index <= shared.index)
         {
-            let was_damaged = confessed.iter().any(|entries| entries.contains(&entry.identity.index.0));
+            let was_damaged = reported_damage.iter().any(|entries| entries.contains(&entry.id.index.0));
             let is_sound =
-                !was_damaged || self.nodes[member].injured_while_running || self.holds(member, entry);
-            require!(is_sound, "{member:?} serves, and has not mended {:?}", entry.identity);
+                !was_damaged || self.nodes[member].damaged_while_running || self.holds(member, entry);
+            require!(is_sound, "{member:?} serves, and has not repaired {:?}", entry.id);
         }
         Ok(())
     }
@@ -100,10 +100,10 @@ impl Oracle {
         }
     }
 
-    /// A leader that never heard of a forgiven commit needs no election and no commit to go on without it. Once a
-    /// majority is proven without it, that leader answers reads.
-    pub(super) fn notice_forgiven_rewrite(&self) -> Check {
-        let Some((from, excuse)) = self.forgiven else { return Ok(()) };
+    /// A leader that never heard of a commit whose loss is excusable needs no election and no commit to go on without
+    /// it. Once a majority is proven without it, that leader answers reads.
+    pub(super) fn notice_excusable_rewrite(&self) -> Check {
+        let Some((from, excuse)) = self.excusable else { return Ok(()) };
         let first_lacked = |member: Member| {
             let end = self.nodes[member].end;
             let first = self.ledger.fork(end).ok()?.unwrap_or(Index(end.index.0 + 1));
@@ -116,13 +116,13 @@ impl Oracle {
         if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }
     }
 
-    pub(super) fn judge_rewrite(&self, index: Index, deed: String) -> Stop {
+    pub(super) fn judge_rewrite(&self, index: Index, milestone: String) -> Stop {
         let entry = self.ledger.committed(index).expect("a rewrite is of something");
-        match self.forgiven {
+        match self.excusable {
             Some((from, excuse)) if from <= index => Stop::Excused(excuse),
             _ => Stop::Violation(format!(
-                "history is rewritten: {deed}, without the committed {:?}, of which {:?} hold a copy",
-                entry.identity,
+                "history is rewritten: {milestone}, without the committed {:?}, of which {:?} hold a copy",
+                entry.id,
                 self.copies(entry)
             )),
         }
@@ -131,12 +131,12 @@ impl Oracle {
     /// A stopped node's disk must be whole, and hold each committed entry, byte for byte, at its offset.
     pub fn audit(&self, member: Member, status: &Status) -> Check {
         let owed = self.ledger.committed_after(self.nodes[member].trim);
-        let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.identity);
+        let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.id);
         require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
         let damage = self.damage(member);
         require!(damage.is_empty(), "in the end {member:?} serves, and inspection finds {damage:?}");
         let mut odd = None;
-        platter::visit(self.host(member), |name, bytes| {
+        raw_disk::visit(self.host(member), |name, bytes| {
             if self.ledger.checkpoints.get(name).is_some_and(|first| first != bytes) {
                 odd = Some(name.to_owned());
             }
@@ -146,11 +146,11 @@ impl Oracle {
     }
 
     pub fn damage(&self, member: Member) -> Vec<String> {
-        platter::inspect(self.host(member)).damage
+        raw_disk::inspect(self.host(member)).damage
     }
 }
 
-/// Promise 4. A node may find damage later in the step in which it voted, or mend it earlier in that step.
+/// Promise 4. A node may find damage later in the step in which it voted, or repair it earlier in that step.
 pub(super) fn check_standing(member: Member, before: &Status, after: &Status) -> Check {
     let is_damaged = |status: &Status| !status.damage.is_empty();
     let (old, new) = (&before.counters, &after.counters);
@@ -158,7 +158,7 @@ pub(super) fn check_standing(member: Member, before: &Status, after: &Status) ->
     // A disk that has failed twice in the same way was open in between.
     let mut lasting = before.damage.iter().filter(|damage| !matches!(damage, Damage::Disk { .. }));
     let stayed_damaged = lasting.any(|damage| after.damage.contains(damage));
-    require!(!(took_part && stayed_damaged), "{member:?} voted or stood, and is {}", standing(after));
+    require!(!(took_part && stayed_damaged), "{member:?} voted or campaigned, and is {}", standing(after));
     let is_fit = !is_damaged(after) && after.state == State::Serving;
     require!(
         after.role == Role::Follower || is_fit,

@@ -2,7 +2,7 @@
 //!
 //! They err towards silence: they follow a node only while it stays proven, and on one machine.
 
-use super::Sighting;
+use super::Observation;
 use crate::outcome::{Check, require};
 use crate::setup::Setup;
 use caulk_consensus::{EntryId, Member, Members, PerMember, TermIndex};
@@ -36,7 +36,7 @@ impl Duties {
     }
 
     /// Raft: a vote is synced before it is sent, and a node that crashes still knows that it has voted.
-    pub fn check_vote(&mut self, member: Member, seen: &Sighting, status: &Status) -> Check {
+    pub fn check_vote(&mut self, member: Member, seen: &Observation, status: &Status) -> Check {
         let (old, new, term) = (&seen.before.counters, &status.counters, status.term);
         if !status.proven || !seen.before.proven || new.recoveries > old.recoveries {
             self.forget_vote(member);
@@ -55,7 +55,7 @@ impl Duties {
         &mut self,
         setup: &Setup,
         member: Member,
-        seen: &Sighting,
+        seen: &Observation,
         status: &Status,
         new_commit: Option<EntryId>,
     ) -> Check {
@@ -95,7 +95,13 @@ impl Duties {
     }
 
     /// R6: a node whose sync failed is unproven when it opens its disk again.
-    pub fn check_memo(&mut self, setup: &Setup, member: Member, seen: &Sighting, status: &Status) -> Check {
+    pub fn check_memo(
+        &mut self,
+        setup: &Setup,
+        member: Member,
+        seen: &Observation,
+        status: &Status,
+    ) -> Check {
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
         let duty = &mut self.0[member];
         // An honest disk needs no memo, and a lone member may recover within the step.

@@ -1,6 +1,6 @@
 //! What the disks show now, byte for byte, whatever brought that about.
 
-use super::{Oracle, Written, format, platter};
+use super::{Oracle, Written, format, raw_disk};
 use crate::setup::BLOCK_BYTES;
 use caulk_consensus::{AckBound, Index, Member, Members, Offset, TermIndex};
 use caulk_storage::{HEADER_BYTES, Header};
@@ -10,23 +10,23 @@ use std::rc::Rc;
 impl Oracle {
     /// The entries that end within `span` and lie on a disk just as they were written, in order.
     fn intact(&self, member: Member, span: Range<Offset>) -> Vec<Rc<Written>> {
-        let extent = platter::extent(self.host(member));
+        let extent = raw_disk::extent(self.host(member));
         let entries = self.ledger.ending_in(span.start.max(extent.start)..span.end);
         let entries: Vec<_> = entries.filter(|entry| extent.contains(&entry.start())).collect();
         let start = entries.iter().map(|entry| entry.start()).min().unwrap_or(0);
         let log =
-            platter::read_log(self.host(member), start..entries.last().map_or(0, |entry| entry.identity.end));
+            raw_disk::read_log(self.host(member), start..entries.last().map_or(0, |entry| entry.id.end));
         let is_intact =
             |entry: &&Rc<Written>| log[(entry.start() - start) as usize..].starts_with(&entry.bytes);
         entries.into_iter().filter(is_intact).cloned().collect()
     }
 
-    pub(super) fn survey(&self, member: Member) -> Vec<Rc<Written>> {
+    pub(super) fn intact_entries(&self, member: Member) -> Vec<Rc<Written>> {
         self.intact(member, 0..Offset::MAX)
     }
 
     pub(super) fn holds(&self, member: Member, entry: &Written) -> bool {
-        platter::read_log(self.host(member), entry.start()..entry.start() + entry.bytes.len() as u64)
+        raw_disk::read_log(self.host(member), entry.start()..entry.start() + entry.bytes.len() as u64)
             == entry.bytes
     }
 
@@ -44,7 +44,7 @@ impl Oracle {
     }
 
     pub(super) fn has_saved_open_end(&self, member: Member) -> bool {
-        platter::metadata(self.host(member))
+        raw_disk::metadata(self.host(member))
             .saved_bound
             .is_some_and(|head| head.term == AckBound::OPEN_ENDED.term)
     }
@@ -56,30 +56,30 @@ impl Oracle {
 
     pub(super) fn has_header(&self, member: Member, entry: &Written) -> bool {
         let header = entry.start()..entry.start() + HEADER_BYTES as u64;
-        entry.bytes.starts_with(&platter::read_log(self.host(member), header))
+        entry.bytes.starts_with(&raw_disk::read_log(self.host(member), header))
     }
 
     pub(super) fn shows_fill(&self, member: Member, entry: &Written) -> bool {
-        let bytes = platter::read_log(self.host(member), entry.start()..entry.identity.end);
+        let bytes = raw_disk::read_log(self.host(member), entry.start()..entry.id.end);
         format::fill_words(self.cluster(), entry.start(), &bytes).next().is_some()
     }
 
-    /// Whether, past the mark, the last thing before the fill is an intact entry or a visibly unfinished one.
+    /// Whether, past `synced_to`, the last thing before the fill is an intact entry or a visibly unfinished one.
     pub(super) fn shows_its_end(&self, member: Member) -> bool {
-        let (host, intact) = (self.host(member), self.survey(member));
-        let start = match platter::mark(host) {
-            Some(mark) => mark.end,
+        let (host, intact) = (self.host(member), self.intact_entries(member));
+        let start = match raw_disk::synced_to(host) {
+            Some(synced_to) => synced_to.end,
             None if self.setup.trusts_disks() && self.setup.size() > 1 => return false,
-            None => intact.last().map_or(0, |entry| entry.identity.end),
+            None => intact.last().map_or(0, |entry| entry.id.end),
         };
-        let log = platter::read_log(host, start..platter::extent(host).end);
-        let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.identity.end);
+        let log = raw_disk::read_log(host, start..raw_disk::extent(host).end);
+        let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.id.end);
         // What stands for a missing byte can happen to complete a word.
         let shows = |at: Offset| !is_padding(at) && self.spot(member, at + 7).is_some();
         let Some(fill) = format::fill_words(self.cluster(), start, &log).find(|&at| shows(at)) else {
             return false;
         };
-        let ends = intact.iter().map(|entry| entry.identity.end).filter(|&end| end <= fill);
+        let ends = intact.iter().map(|entry| entry.id.end).filter(|&end| end <= fill);
         let end = ends.fold(start, Offset::max);
         let is_torn = |entry: &Rc<Written>| {
             entry.start() == end && log[(end - start) as usize..].starts_with(&entry.bytes[..HEADER_BYTES])
@@ -87,7 +87,7 @@ impl Oracle {
         // The ledger does not know an entry whose write was cut short.
         let is_unfinished = || {
             let header = Header::read(self.cluster(), end, &log[(end - start) as usize..]);
-            !self.nodes[member].injured && header.is_some_and(|header| fill < header.id.end)
+            !self.nodes[member].damaged && header.is_some_and(|header| fill < header.id.end)
         };
         fill < end + HEADER_BYTES as u64
             || is_unfinished()
@@ -99,7 +99,9 @@ impl Oracle {
     pub(super) fn witnesses_up_to(&self, member: Member) -> TermIndex {
         let known = &self.nodes[member];
         let remembered = Some(known.end.term_index().min(known.proven_end)).filter(|_| !known.unproven);
-        remembered.max(platter::mark(self.host(member)).map(|mark| mark.term_index())).unwrap_or_default()
+        remembered
+            .max(raw_disk::synced_to(self.host(member)).map(|synced_to| synced_to.term_index()))
+            .unwrap_or_default()
     }
 
     /// The entries up to this one are owed to nobody: their trim is decided, and some node has heard so.
@@ -112,7 +114,7 @@ impl Oracle {
         let is_whole = |(name, bytes): &(&String, &bytes::Bytes)| {
             let mut lacking = format::pieces(bytes, BLOCK_BYTES as usize);
             for member in self.setup.everyone().iter() {
-                platter::visit(self.host(member), |file, copy| {
+                raw_disk::visit(self.host(member), |file, copy| {
                     lacking
                         .retain(|piece| file != *name || copy.get(piece.clone()) != bytes.get(piece.clone()));
                 });
@@ -129,7 +131,7 @@ impl Oracle {
                 .ledger
                 .committed_after(base)
                 .iter()
-                .take_while(|entry| entry.identity.index <= self.highest_trim_heard);
+                .take_while(|entry| entry.id.index <= self.highest_trim_heard);
             base >= self.owed_after() && between.all(|entry| !self.copies(entry).is_empty())
         };
         self.highest_trim_heard.0 == 0 || leads_on(self.whole_checkpoints().next().unwrap_or_default())

@@ -23,20 +23,19 @@ pub fn checkpoint(name: &str) -> Option<Index> {
     name.strip_prefix(CHECKPOINT)?.parse().ok().map(Index)
 }
 
-/// The identity that a header claims, and the length of header and payload, if it names `parent` as its parent.
+/// The id that a header claims, and the length of header and payload, if it names `parent` as its parent.
 pub fn header(parent: EntryId, header: &[u8]) -> Option<(EntryId, u64)> {
     let number =
         |span: Range<usize>| header[span].iter().rfold(0, |number, &byte| number << 8 | u64::from(byte));
-    let identity = EntryId {
+    let id = EntryId {
         leader_id: LeaderId { term: Term(number(28..32) as u32), nonce: number(32..40) },
         index: Index(number(40..48)),
         end: parent.end + number(24..28),
         hash: Hash(header[4..20].try_into().ok()?),
     };
     let bytes = HEADER_BYTES as u64 + number(20..24) % (1 << 30);
-    let is_child = header[48..64] == parent.hash.0 && identity.index.0 == parent.index.0 + 1;
-    (is_child && parent.end + bytes <= identity.end && identity.end - parent.end < 1 << 20)
-        .then_some((identity, bytes))
+    let is_child = header[48..64] == parent.hash.0 && id.index.0 == parent.index.0 + 1;
+    (is_child && parent.end + bytes <= id.end && id.end - parent.end < 1 << 20).then_some((id, bytes))
 }
 
 /// `None` if the write that made these bytes was cut short.

@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 pub struct Written {
     pub parent: EntryId,
-    pub identity: EntryId,
+    pub id: EntryId,
     pub content: Content,
     /// Its header and payload. Padding holds nothing that could be lost.
     pub bytes: Bytes,
@@ -44,7 +44,7 @@ pub struct Ledger {
     entries: BTreeMap<(Offset, Hash), Rc<Written>>,
     /// Entry 1 first.
     committed: Vec<Rc<Written>>,
-    /// For each of those, the first entry that could not have been committed without it, of the reign that did.
+    /// For each of those, the first entry that could not have been committed without it, of the leadership that did.
     committers: Vec<EntryId>,
     /// The highest trim point that is in force, and the highest that a leader has written.
     pub trim: EntryId,
@@ -67,18 +67,18 @@ impl Ledger {
         }
     }
 
-    pub fn get(&self, identity: EntryId) -> Option<&Rc<Written>> {
-        self.entries.get(&(identity.end, identity.hash)).filter(|entry| entry.identity == identity)
+    pub fn get(&self, id: EntryId) -> Option<&Rc<Written>> {
+        self.entries.get(&(id.end, id.hash)).filter(|entry| entry.id == id)
     }
 
     /// Of every branch.
     pub fn ending_in(&self, span: Range<Offset>) -> impl Iterator<Item = &Rc<Written>> {
         let entries = self.entries.range((span.start.saturating_add(1), Hash::default())..);
-        entries.map(|(_, entry)| entry).take_while(move |entry| entry.identity.end <= span.end)
+        entries.map(|(_, entry)| entry).take_while(move |entry| entry.id.end <= span.end)
     }
 
     pub fn top(&self) -> EntryId {
-        self.committed.last().map_or(EntryId::GENESIS, |entry| entry.identity)
+        self.committed.last().map_or(EntryId::GENESIS, |entry| entry.id)
     }
 
     pub fn committed(&self, index: Index) -> Option<&Written> {
@@ -89,9 +89,8 @@ impl Ledger {
         self.committed.get(index.0 as usize..).unwrap_or_default()
     }
 
-    pub fn is_committed(&self, identity: EntryId) -> bool {
-        identity == EntryId::GENESIS
-            || self.committed(identity.index).is_some_and(|entry| entry.identity == identity)
+    pub fn is_committed(&self, id: EntryId) -> bool {
+        id == EntryId::GENESIS || self.committed(id.index).is_some_and(|entry| entry.id == id)
     }
 
     pub fn committer(&self, index: Index) -> Option<EntryId> {
@@ -106,7 +105,7 @@ impl Ledger {
     /// The entries that lead to `end` and are not committed, newest first.
     pub fn branch(&self, end: EntryId) -> impl Iterator<Item = &Rc<Written>> {
         let chain = std::iter::successors(self.get(end), |entry| self.get(entry.parent));
-        chain.take_while(|entry| !self.is_committed(entry.identity))
+        chain.take_while(|entry| !self.is_committed(entry.id))
     }
 
     /// The first index at which the chain to `end` has another entry than the committed one.
@@ -129,17 +128,10 @@ impl Ledger {
         }
         let mut new: Vec<_> = self.branch(end).cloned().collect();
         new.reverse();
-        let opening = new
-            .iter()
-            .map(|entry| entry.identity)
-            .find(|entry| entry.leader_id == end.leader_id)
-            .unwrap_or(end);
+        let opening =
+            new.iter().map(|entry| entry.id).find(|entry| entry.leader_id == end.leader_id).unwrap_or(end);
         for entry in &new {
-            self.committers.push(if entry.identity.leader_id == end.leader_id {
-                entry.identity
-            } else {
-                opening
-            });
+            self.committers.push(if entry.id.leader_id == end.leader_id { entry.id } else { opening });
             self.committed.push(entry.clone());
             if let Content::Trim(to) = entry.content {
                 self.trim = std::cmp::max_by_key(self.trim, to, |trim| trim.index);
@@ -169,7 +161,7 @@ impl Ledger {
             }
         });
         let mut vanished = Vec::new();
-        for (name, file) in &host.state().ghosts {
+        for (name, file) in &host.state().unlinked {
             for (start, span) in place(name, file.origin().expect("memory does not fail").inode) {
                 let mut bytes = vec![0; (span.end - span.start) as usize];
                 file.read(span.start, &mut bytes).expect("memory does not fail");
@@ -194,17 +186,16 @@ impl Ledger {
 
     /// A new entry can begin only where a known one ends.
     pub fn read_entries(&mut self, start: Offset, bytes: &[u8]) {
-        let known =
-            self.ending_in(start.saturating_sub(1)..start + bytes.len() as u64).map(|entry| entry.identity);
+        let known = self.ending_in(start.saturating_sub(1)..start + bytes.len() as u64).map(|entry| entry.id);
         let mut parents: Vec<_> = known.chain((start == 0).then_some(EntryId::GENESIS)).collect();
         while let Some(parent) = parents.pop() {
             let rest = &bytes[(parent.end - start) as usize..];
-            if let Some((identity, length)) =
+            if let Some((id, length)) =
                 rest.get(..HEADER_BYTES).and_then(|header| format::header(parent, header))
-                && self.get(identity).is_none()
+                && self.get(id).is_none()
                 && let Some(bytes) = rest.get(..length as usize)
                 && let Some(entry) =
-                    format::entry(self.cluster, EntryRange { after: parent, last: identity }, bytes)
+                    format::entry(self.cluster, EntryRange { after: parent, last: id }, bytes)
             {
                 if let Content::Trim(to) = entry.content
                     && to.index > self.written_trim.index
@@ -212,11 +203,8 @@ impl Ledger {
                     self.written_trim = to;
                 }
                 let (content, bytes, fate) = (entry.content, Bytes::copy_from_slice(bytes), Cell::default());
-                self.entries.insert(
-                    (identity.end, identity.hash),
-                    Rc::new(Written { parent, identity, content, bytes, fate }),
-                );
-                parents.extend(Some(identity).filter(|_| identity.end - parent.end <= rest.len() as u64));
+                self.entries.insert((id.end, id.hash), Rc::new(Written { parent, id, content, bytes, fate }));
+                parents.extend(Some(id).filter(|_| id.end - parent.end <= rest.len() as u64));
             }
         }
     }

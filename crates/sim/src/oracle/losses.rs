@@ -1,10 +1,10 @@
 //! What a fault destroyed, and whether that is a reason to refuse, or an excuse for going on without it.
 
 use super::ledger::Fate;
-use super::{Known, Oracle, Written, format, platter};
+use super::{NodeHistory, Oracle, Written, format, raw_disk};
 use crate::disk::damage::Harm;
 use crate::disk::{PowerLoss, Remains, Rng, lose_power};
-use crate::mishap::Injury;
+use crate::fault_kinds::DiskDamage;
 use crate::outcome::{Excuse, Stop};
 use caulk_consensus::{AckBound, EntryId, Index, Member, Offset, TermIndex};
 use std::rc::Rc;
@@ -18,7 +18,7 @@ pub enum Cause {
         garbled: bool,
         since: Duration,
     },
-    Injury(Injury),
+    DiskDamage(DiskDamage),
 }
 
 /// What one disk held before a fault.
@@ -44,8 +44,8 @@ pub struct Effect {
 impl Oracle {
     /// For [`Oracle::weigh`] to compare with after a fault.
     pub fn before_fault(&self, member: Member) -> Before {
-        let entries = self.survey(member);
-        let begun = entries.last().into_iter().flat_map(|last| self.ledger.branch(last.identity));
+        let entries = self.intact_entries(member);
+        let begun = entries.last().into_iter().flat_map(|last| self.ledger.branch(last.id));
         let torn = begun
             .filter(|entry| self.shows_fill(member, entry) && !self.holds(member, entry))
             .cloned()
@@ -55,41 +55,39 @@ impl Oracle {
 
     /// Finds the committed entries that no honest power loss could take, by trying the one that takes most.
     pub fn note_what_is_synced(&mut self, member: Member) {
-        let (disk, mut synced) = (self.host(member).disk.clone(), self.survey(member));
+        let (disk, mut synced) = (self.host(member).disk.clone(), self.intact_entries(member));
         let (image, loss) = (
             disk.image(),
             PowerLoss { at: Duration::ZERO, forget: Duration::ZERO, remains: Remains::Nothing },
         );
         lose_power(&*disk, loss, &mut Rng::with_seed(0)).expect("memory does not fail");
-        synced.retain(|entry| self.ledger.is_committed(entry.identity) && self.holds(member, entry));
-        // Taking back the write that mended an unreadable block shows its old bytes, which no reader could have had.
-        synced.retain(|entry| {
-            self.nodes[member].unreadable.iter().all(|other| other.identity != entry.identity)
-        });
+        synced.retain(|entry| self.ledger.is_committed(entry.id) && self.holds(member, entry));
+        // Taking back the write that repaired an unreadable block shows its old bytes, which no reader could have had.
+        synced.retain(|entry| self.nodes[member].unreadable.iter().all(|other| other.id != entry.id));
         disk.revert(image);
         self.nodes[member].synced = synced;
     }
 
     pub fn weigh(&self, member: Member, before: &Before, cause: Cause) -> Effect {
-        let after = self.survey(member);
-        let key = |entry: &Rc<Written>| (entry.identity.end, entry.identity.hash);
+        let after = self.intact_entries(member);
+        let key = |entry: &Rc<Written>| (entry.id.end, entry.id.hash);
         let lost: Vec<_> = before
             .entries
             .iter()
             .filter(|entry| after.binary_search_by_key(&key(entry), key).is_err())
             .cloned()
             .collect();
-        let is_injury = matches!(cause, Cause::Injury(_));
-        let matters = |entry: &Written| match self.ledger.is_committed(entry.identity) {
-            true => entry.identity.index > self.owed_after(),
-            false => is_injury && entry.identity.term_index() > self.ledger.top().term_index(),
+        let is_disk_damage = matches!(cause, Cause::DiskDamage(_));
+        let matters = |entry: &Written| match self.ledger.is_committed(entry.id) {
+            true => entry.id.index > self.owed_after(),
+            false => is_disk_damage && entry.id.term_index() > self.ledger.top().term_index(),
         };
         let wiped = self.setup.everyone().filter(|other| self.nodes[other].wiped).with(member);
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
-            || matches!(cause, Cause::Injury(Injury::Wipe)) && wiped.len() >= self.setup.majority()
+            || matches!(cause, Cause::DiskDamage(DiskDamage::Wipe)) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild();
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
-        let is_local = matches!(cause, Cause::Injury(Injury::At(..) | Injury::Unreadable(_)));
+        let is_local = matches!(cause, Cause::DiskDamage(DiskDamage::At(..) | DiskDamage::Unreadable(_)));
         let is_disguised = |entry: &&Rc<Written>| is_local && !self.shows_fill(member, entry);
         let disguised = before.torn.iter().filter(is_disguised).cloned().collect();
         Effect { cause, reopened_end, lost, disguised, is_fatal }
@@ -102,22 +100,22 @@ impl Oracle {
     ) {
         disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
         // Zeros, also where the fill is taken back, or a misplaced block can happen to complete an entry that was torn.
-        if let Cause::Injury(Injury::At(Harm::Zero | Harm::Misplace(_), _))
+        if let Cause::DiskDamage(DiskDamage::At(Harm::Zero | Harm::Misplace(_), _))
         | Cause::PowerLoss { lied: true, .. } = cause
         {
             self.look_for_new_entries(member);
         }
         let is_silent =
-            matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::Injury(Injury::OlderCopy));
-        let is_damage = matches!(cause, Cause::Injury(_)) && !is_silent;
-        if let Cause::Injury(Injury::Unreadable(_)) = cause {
+            matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::DiskDamage(DiskDamage::OlderCopy));
+        let is_damage = matches!(cause, Cause::DiskDamage(_)) && !is_silent;
+        if let Cause::DiskDamage(DiskDamage::Unreadable(_)) = cause {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
         let known = &mut self.nodes[member];
-        let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.identity.term_index());
+        let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.id.term_index());
         known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
-        if let Cause::Injury(Injury::Wipe | Injury::OlderCopy) = cause {
-            let highest = lost.iter().map(|entry| entry.identity.term_index()).max().unwrap_or_default();
+        if let Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::OlderCopy) = cause {
+            let highest = lost.iter().map(|entry| entry.id.term_index()).max().unwrap_or_default();
             known.left_in_memo = known.left_in_memo.map(|left| left.max(highest));
         }
         for entry in lost {
@@ -126,8 +124,7 @@ impl Oracle {
             let is_ambiguous =
                 matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_fill(member, &entry);
             if is_ambiguous {
-                self.nodes[member].torn_unseen =
-                    self.nodes[member].torn_unseen.max(entry.identity.term_index());
+                self.nodes[member].torn_unseen = self.nodes[member].torn_unseen.max(entry.id.term_index());
             }
             let is_silent = is_silent || is_damage && self.is_hidden_by_a_drop(member, &entry);
             let (dropped, destroyed) =
@@ -141,17 +138,17 @@ impl Oracle {
                 entry.fate.set(Fate { dropped: true, ..entry.fate.get() });
             }
         }
-        self.checkpoints_injured |= match &cause {
-            Cause::Injury(Injury::At(_, spot) | Injury::Unreadable(spot)) => {
+        self.checkpoints_damaged |= match &cause {
+            Cause::DiskDamage(DiskDamage::At(_, spot) | DiskDamage::Unreadable(spot)) => {
                 format::checkpoint(&spot.file).is_some()
             }
-            Cause::Injury(injury) => matches!(injury, Injury::Wipe | Injury::OlderCopy),
+            Cause::DiskDamage(disk_damage) => matches!(disk_damage, DiskDamage::Wipe | DiskDamage::OlderCopy),
             Cause::PowerLoss { lied, .. } => *lied && self.setup.config.strict_recovery,
         };
         let known = &mut self.nodes[member];
         known.end_hidden |= match cause {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
-            Cause::Injury(_) => is_silent && known.end_hidden_at.is_some(),
+            Cause::DiskDamage(_) => is_silent && known.end_hidden_at.is_some(),
         };
         if reopened_end && known.end_hidden_at.is_some() {
             known.end_blurred = Some(Excuse::OldMetadata);
@@ -160,19 +157,19 @@ impl Oracle {
             (known.reached, known.has_lied) = (TermIndex::default(), true);
         }
         if is_silent || is_damage {
-            known.confessed.clear();
+            known.reported_damage.clear();
             known.synced.clear();
         }
         // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
-        known.memo_lost |= matches!(cause, Cause::Injury(Injury::OlderCopy));
-        known.wiped |= matches!(cause, Cause::Injury(Injury::Wipe));
-        known.unproven |= matches!(cause, Cause::Injury(Injury::Wipe | Injury::OlderCopy));
-        known.injured |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
+        known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
+        known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe));
+        known.unproven |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::OlderCopy));
+        known.damaged |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         known.write_spoiled |= matches!(cause, Cause::PowerLoss { torn: true, .. });
-        known.injured_while_running |= matches!(cause, Cause::Injury(_));
+        known.damaged_while_running |= matches!(cause, Cause::DiskDamage(_));
         self.look_for_metadata(member);
-        if self.nodes[member].injured {
-            self.look_at_unmarked_log(member);
+        if self.nodes[member].damaged {
+            self.look_at_log_without_metadata(member);
         }
         self.reconsider(member);
     }
@@ -186,36 +183,36 @@ impl Oracle {
         let looks_rotten = |entry: &Written| !self.holds(member, entry) && !self.shows_fill(member, entry);
         let mut highest = self.nodes[member].torn_unseen;
         for entry in self.ledger.ending_in(start..start + written.len() as u64) {
-            if !self.ledger.is_committed(entry.identity) && was_whole(entry) && looks_rotten(entry) {
+            if !self.ledger.is_committed(entry.id) && was_whole(entry) && looks_rotten(entry) {
                 entry.fate.set(Fate { destroyed: true, ..entry.fate.get() });
-                highest = highest.max(entry.identity.term_index());
+                highest = highest.max(entry.id.term_index());
             }
         }
         self.nodes[member].torn_unseen = highest;
     }
 
     pub(super) fn look_for_new_entries(&mut self, member: Member) {
-        let extent = platter::extent(self.host(member));
-        self.ledger.read_entries(extent.start, &platter::read_log(self.host(member), extent));
+        let extent = raw_disk::extent(self.host(member));
+        self.ledger.read_entries(extent.start, &raw_disk::read_log(self.host(member), extent));
     }
 
     /// A boot that completes a torn repair covers the fill that showed through it, which may have been the last.
     pub(super) fn look_after_boot(&mut self, member: Member) {
         let Some(before) = self.nodes[member].intact_at_start.take() else { return };
-        if self.survey(member).len() > before && !self.shows_its_end(member) {
+        if self.intact_entries(member).len() > before && !self.shows_its_end(member) {
             self.nodes[member].end_hidden = true;
         }
     }
 
-    /// With no mark, fill before an intact entry may as well be a finished write that was dropped.
-    fn look_at_unmarked_log(&mut self, member: Member) {
-        if platter::mark(self.host(member)).is_some() {
+    /// With no `synced_to`, fill before an intact entry may as well be a finished write that was dropped.
+    fn look_at_log_without_metadata(&mut self, member: Member) {
+        if raw_disk::synced_to(self.host(member)).is_some() {
             return;
         }
-        let Some(last) = self.survey(member).pop().map(|entry| entry.identity) else { return };
+        let Some(last) = self.intact_entries(member).pop().map(|entry| entry.id) else { return };
         let has_gap = self.ledger.branch(last).any(|entry| !self.holds(member, entry));
         if last.term_index() > self.ledger.top().term_index() && has_gap {
-            self.nodes[member].end_blurred = Some(Excuse::TornWithoutMark);
+            self.nodes[member].end_blurred = Some(Excuse::TornWithoutMetadata);
         }
     }
 
@@ -227,9 +224,9 @@ impl Oracle {
     /// Looks at what the evidence now is, after some of it was lost.
     fn reconsider(&mut self, member: Member) {
         let known = &self.nodes[member];
-        let may_be_hidden = known.injured || known.write_spoiled;
+        let may_be_hidden = known.damaged || known.write_spoiled;
         self.nodes[member].end_hidden = known.end_hidden || may_be_hidden && !self.shows_its_end(member);
-        self.forgive_the_traceless();
+        self.find_excusable_loss();
     }
 
     /// A block that a node has given up reading is damaged, as far as anyone can tell. One that it read at a second
@@ -237,12 +234,12 @@ impl Oracle {
     pub(super) fn handle_unread_blocks(&mut self, member: Member, blocks: &[(u64, u64)]) {
         let lasting = self.host(member).state().unreadable.len();
         self.host(member).state().unreadable.extend(blocks);
-        self.forgive_the_traceless();
+        self.find_excusable_loss();
         self.host(member).state().unreadable.truncate(lasting);
     }
 
     /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
-    pub(super) fn forgive_the_traceless(&mut self) {
+    pub(super) fn find_excusable_loss(&mut self) {
         let is_gone = |entry: &Written| self.copies(entry).is_empty();
         let is_dropped = |entry: &&Rc<Written>| entry.fate.get().dropped && is_gone(entry);
         if !self.ledger.committed_after(self.ledger.trim.index).iter().any(|entry| is_dropped(&entry)) {
@@ -251,28 +248,23 @@ impl Oracle {
         let witnessed =
             self.setup.everyone().iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
         let committed = self.ledger.committed_after(Index(0));
-        let unwitnessed =
-            &committed[committed.partition_point(|entry| entry.identity.term_index() <= witnessed)..];
+        let unwitnessed = &committed[committed.partition_point(|entry| entry.id.term_index() <= witnessed)..];
         // A majority that lost it to damage alone must refuse, whatever the others dropped.
         let is_traceless = |entry: &&Rc<Written>| {
-            let scarred =
-                self.setup.everyone().filter(|m| self.nodes[m].reached >= entry.identity.term_index());
-            is_dropped(entry) && scarred.len() < self.setup.majority()
+            let got_so_far = self.setup.everyone().filter(|m| self.nodes[m].reached >= entry.id.term_index());
+            is_dropped(entry) && got_so_far.len() < self.setup.majority()
         };
         let Some(dropped) = unwitnessed.iter().find(is_traceless) else { return };
         // A disk that goes back in time also takes back the checkpoints for which earlier entries were deleted.
         let checkpointed = self.whole_checkpoints().next().unwrap_or_default();
         let was_deleted = |entry: &&Rc<Written>| {
-            checkpointed < entry.identity.index
-                && entry.identity.index <= self.ledger.trim.index
-                && is_gone(entry)
+            checkpointed < entry.id.index && entry.id.index <= self.ledger.trim.index && is_gone(entry)
         };
-        let first =
-            unwitnessed.iter().find(was_deleted).map_or(dropped.identity.index, |entry| entry.identity.index);
-        let from = self.ledger.first_resting_on(first.min(dropped.identity.index));
+        let first = unwitnessed.iter().find(was_deleted).map_or(dropped.id.index, |entry| entry.id.index);
+        let from = self.ledger.first_resting_on(first.min(dropped.id.index));
         let is_mixed = dropped.fate.get().destroyed;
         let excuse = if is_mixed { Excuse::DroppedAndDestroyed } else { Excuse::QuorumDropped };
-        self.forgiven = self.forgiven.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
+        self.excusable = self.excusable.filter(|&(earlier, _)| earlier <= from).or(Some((from, excuse)));
     }
 
     /// A ruined header beyond a write that the disk dropped is, byte for byte, damage to unwritten space.
@@ -281,10 +273,10 @@ impl Oracle {
         if !self.nodes[member].unproven || self.has_header(member, entry) {
             return false;
         }
-        let Some(mark) = platter::mark(host) else { return false };
-        let since_mark = self.ledger.committed_after(mark.index).iter();
-        let mut before = since_mark.take_while(|earlier| earlier.identity.index < entry.identity.index);
-        self.ledger.is_committed(entry.identity)
+        let Some(synced_to) = raw_disk::synced_to(host) else { return false };
+        let since_synced_to = self.ledger.committed_after(synced_to.index).iter();
+        let mut before = since_synced_to.take_while(|earlier| earlier.id.index < entry.id.index);
+        self.ledger.is_committed(entry.id)
             && before.any(|earlier| earlier.fate.get().dropped && self.shows_fill(member, earlier))
     }
 
@@ -294,25 +286,22 @@ impl Oracle {
             .setup
             .everyone()
             .iter()
-            .flat_map(|member| self.survey(member))
-            .map(|entry| entry.identity.hash)
+            .flat_map(|member| self.intact_entries(member))
+            .map(|entry| entry.id.hash)
             .collect();
         held.sort();
-        let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.identity.hash).is_err();
+        let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.id.hash).is_err();
         for gone in self.ledger.committed_after(self.owed_after()).iter().filter(|entry| is_gone(entry)) {
             // Nodes that have already set out to go on without a traceless entry cut its predecessors themselves.
-            let is_forgiven = self.forgiven.is_some_and(|(from, _)| from <= gone.identity.index);
-            if gone.fate.get().extinct || is_forgiven {
+            let is_excusable = self.excusable.is_some_and(|(from, _)| from <= gone.id.index);
+            if gone.fate.get().extinct || is_excusable {
                 return Some(Stop::CorrectRefusal("an acknowledged entry has no intact copy"));
-            } else if gone.identity.index > self.highest_trim_heard {
-                return Some(Stop::Violation(format!(
-                    "{:?} is gone, and no fault is to blame",
-                    gone.identity
-                )));
+            } else if gone.id.index > self.highest_trim_heard {
+                return Some(Stop::Violation(format!("{:?} is gone, and no fault is to blame", gone.id)));
             }
         }
         if !self.can_rebuild() {
-            return Some(match self.checkpoints_injured {
+            return Some(match self.checkpoints_damaged {
                 true => Stop::CorrectRefusal("the log is trimmed, and no checkpoint can be pieced together"),
                 false => Stop::Violation(
                     "the log is trimmed with no checkpoint left, and no fault is to blame".into(),
@@ -320,22 +309,21 @@ impl Oracle {
             });
         }
         let top = self.ledger.top();
-        let mut beyond = self
-            .ledger
-            .ending_in(0..Offset::MAX)
-            .filter(|entry| entry.identity.term_index() > top.term_index());
+        let mut beyond =
+            self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.id.term_index() > top.term_index());
         let was_finished_and_is_gone =
             |entry: &Rc<Written>| (entry.fate.get().dropped || entry.fate.get().destroyed) && is_gone(entry);
         if beyond.any(|entry| {
-            self.ledger.branch(entry.identity).any(was_finished_and_is_gone) && self.is_pointed_to(entry)
+            self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry)
         }) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
-        let names_the_gone =
-            |mark: EntryId| mark.term_index() > top.term_index() && self.ledger.branch(mark).any(is_gone);
+        let names_the_gone = |synced_to: EntryId| {
+            synced_to.term_index() > top.term_index() && self.ledger.branch(synced_to).any(is_gone)
+        };
         let liars = self.setup.everyone().filter(|member| self.nodes[member].has_lied);
-        if liars.iter().filter_map(|member| platter::mark(self.host(member))).any(names_the_gone) {
-            return Some(Stop::Excused(Excuse::MarkCameBack));
+        if liars.iter().filter_map(|member| raw_disk::synced_to(self.host(member))).any(names_the_gone) {
+            return Some(Stop::Excused(Excuse::SyncedToCameBack));
         }
         self.why_tails_are_unknown().map(Stop::Excused)
     }
@@ -343,19 +331,20 @@ impl Oracle {
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished
     /// writing that far, or a majority that cannot rule it out.
     fn is_pointed_to(&self, entry: &Written) -> bool {
-        let (everyone, rank) = (self.setup.everyone(), entry.identity.term_index());
-        let knows = |member| self.nodes[member].end.term_index().max(self.witnesses_up_to(member)) >= rank;
+        let (everyone, position) = (self.setup.everyone(), entry.id.term_index());
+        let knows =
+            |member| self.nodes[member].end.term_index().max(self.witnesses_up_to(member)) >= position;
         let doubts = |member| {
-            let known: &Known = &self.nodes[member];
-            let holds_more = || self.survey(member).iter().any(|held| held.identity.term_index() >= rank);
+            let known: &NodeHistory = &self.nodes[member];
+            let holds_more =
+                || self.intact_entries(member).iter().any(|held| held.id.term_index() >= position);
             // Its memo, or an earlier start, saw the entry before the disk took it back, and it has saved that.
-            // A saved head is no excuse alone: the node must really have written so far.
-            let saved_bound = || platter::metadata(self.host(member)).saved_bound;
-            let remembers =
-                || known.taken_back >= rank && saved_bound() >= Some(AckBound::of(entry.identity));
+            // A saved bound is no excuse alone: the node must really have written so far.
+            let saved_bound = || raw_disk::metadata(self.host(member)).saved_bound;
+            let remembers = || known.taken_back >= position && saved_bound() >= Some(AckBound::of(entry.id));
             known.end_hidden
                 || known.end_blurred.is_some()
-                || known.reached.max(known.torn_unseen) >= rank
+                || known.reached.max(known.torn_unseen) >= position
                 || holds_more()
                 || self.has_ruined_copy(member, entry)
                 || remembers()

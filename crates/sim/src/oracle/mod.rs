@@ -2,26 +2,26 @@
 //!
 //! The oracle sees every byte that is written and every fault. It asks no node what it holds: it compares the
 //! disks with what was written. From that it knows whether an acknowledged entry still has a copy, and so
-//! whether the cluster must recover or must refuse. It knows nothing of surveys or stamps.
+//! whether the cluster must recover or must refuse. It knows nothing of surveys or nonces.
 //!
 //! - `ledger`: every entry ever written, and the chain of those that were committed.
 //! - `evidence`: what the disks hold of that now.
 //! - `losses`: what each fault destroyed, and what follows from that.
 //! - `checks`: what must hold after each step.
-//! - `duties`: that permits are kept, and that a failed sync is not forgiven.
-//! - `rulings`: what `caulk recover` should keep.
-//! - `platter`, `format`: how it reads a disk, and the little that it must know about the bytes.
+//! - `duties`: that permits are kept, and that a failed sync leaves its node unproven.
+//! - `forced_recovery`: what `caulk recover` should keep.
+//! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
 //! - `aim`: where a fault should strike.
 
 mod aim;
 mod checks;
 mod duties;
 mod evidence;
+mod forced_recovery;
 mod format;
 mod ledger;
 mod losses;
-mod platter;
-mod rulings;
+mod raw_disk;
 
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
@@ -44,10 +44,10 @@ pub struct Oracle {
     hosts: Vec<Arc<Host>>,
     ledger: Ledger,
     duties: Duties,
-    nodes: PerMember<Known>,
-    /// From this entry on, the committed history may be rewritten, for nothing shows that it ever was.
-    forgiven: Option<(Index, Excuse)>,
-    checkpoints_injured: bool,
+    nodes: PerMember<NodeHistory>,
+    /// If the cluster goes on without this commit, or a later one, that is excused: the disks show no trace of it.
+    excusable: Option<(Index, Excuse)>,
+    checkpoints_damaged: bool,
     /// Disks can forget a trim point, but what was deleted below it stays deleted.
     highest_trim_heard: Index,
     /// R9: a node that cannot read its metadata may take a trim from its log, committed or not.
@@ -55,9 +55,9 @@ pub struct Oracle {
     pub tally: Tally,
 }
 
-/// What has happened to a node.
+/// What has happened to a node. From this the oracle works out what the node can still know of its own past.
 #[derive(Clone, Default)]
-struct Known {
+struct NodeHistory {
     /// Where its log ended when it was last seen.
     end: EntryId,
     /// The same, when it was last seen proven. Beyond that, `end` is a target that it may never have written.
@@ -75,16 +75,16 @@ struct Known {
     /// Since it last served, it has lost its memo, or come back with another disk.
     unproven: bool,
     memo_lost: bool,
-    /// It has begun to recover, so it leaves only a head in place of its memo.
+    /// It has begun to recover, so it leaves only its `acked_at_most` in place of its memo.
     recovering: bool,
-    /// Since it last served. The head that it leaves in place of a memo is then of no disk that it can recognise.
+    /// Since it last served. The bound that it leaves in place of a memo is then of no disk that it can recognise.
     lost_metadata: bool,
-    /// It has been damaged, and has not since read its whole disk and mended it.
-    injured: bool,
-    injured_while_running: bool,
+    /// It has been damaged, and has not since read its whole disk and repaired it.
+    damaged: bool,
+    damaged_while_running: bool,
     /// Since it last served, a tear or a failed sync has spoiled a write. That too can leave no word of the fill.
     write_spoiled: bool,
-    /// How many entries its injured disk held before the boot that is under way.
+    /// How many entries its damaged disk held before the boot that is under way.
     intact_at_start: Option<usize>,
     /// Since it last served, a fault has hidden where its log ended.
     end_hidden: bool,
@@ -99,7 +99,7 @@ struct Known {
     has_lied: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
     synced: Vec<Rc<Written>>,
-    /// Entries in blocks that have become unreadable, until it serves with them mended. Only a write does that.
+    /// Entries in blocks that have become unreadable, until it serves with them repaired. Only a write does that.
     unreadable: Vec<Rc<Written>>,
     /// The term in which it leads.
     leads: Option<u32>,
@@ -108,11 +108,11 @@ struct Known {
     /// Since it last served, a read has failed that need not fail again.
     misread: bool,
     /// The entries that it has called damaged since it last served, and since the last fault to its disk.
-    confessed: Vec<RangeInclusive<u64>>,
+    reported_damage: Vec<RangeInclusive<u64>>,
 }
 
 /// What the world saw of one step.
-pub struct Sighting {
+pub struct Observation {
     pub before: Status,
     pub era: LeaderId,
     pub commit: EntryId,
@@ -134,8 +134,8 @@ impl Oracle {
             ledger: Ledger::new(cluster),
             duties: Duties::default(),
             nodes: PerMember::default(),
-            forgiven: None,
-            checkpoints_injured: false,
+            excusable: None,
+            checkpoints_damaged: false,
             highest_trim_heard: Index(0),
             trim_without_metadata: EntryId::GENESIS,
             tally: Tally::default(),
@@ -162,27 +162,27 @@ impl Oracle {
         self.ledger.get(self.ledger.top()).map_or(self.setup.everyone(), |entry| self.copies(entry))
     }
 
-    /// Those who have no need of anyone's word, though they may be down.
+    /// The members that need no recovery, though they may be down.
     pub fn proven(&self) -> Members {
         self.setup.everyone().filter(|member| !self.nodes[member].unproven)
     }
 
     pub fn is_unharmed(&self, member: Member) -> bool {
-        !self.nodes[member].injured
+        !self.nodes[member].damaged
     }
 
-    pub fn was_injured_while_running(&self, member: Member) -> bool {
-        self.nodes[member].injured_while_running
+    pub fn was_damaged_while_running(&self, member: Member) -> bool {
+        self.nodes[member].damaged_while_running
     }
 
     pub fn handle_start(&mut self, member: Member) {
         self.duties.handle_new_process(member);
         // It may be killed before it is seen to be unproven, and its terms may then be used again.
-        if self.nodes[member].unproven && (self.nodes[member].injured || !self.setup.trusts_disks()) {
+        if self.nodes[member].unproven && (self.nodes[member].damaged || !self.setup.trusts_disks()) {
             self.duties.forget_vote(member);
         }
         self.nodes[member].leads = None;
-        self.forget_reign(member);
+        self.forget_leadership(member);
         let leaders =
             self.setup.everyone().iter().filter_map(|other| Some((other, self.nodes[other].leads?)));
         let leader = leaders.max_by_key(|&(_, term)| term).filter(|_| self.nodes[member].unproven);
@@ -194,13 +194,14 @@ impl Oracle {
         }
         known.taken_back = known.taken_back.max(known.left_in_memo[host.machine]);
         drop(host);
-        known.injured_while_running = false;
+        known.damaged_while_running = false;
         known.memo_lost |= known.recovering && known.lost_metadata;
-        let copies = known.injured.then(|| platter::metadata(&self.hosts[member.position()]).metadata_copies);
+        let copies =
+            known.damaged.then(|| raw_disk::metadata(&self.hosts[member.position()]).metadata_copies);
         // With no metadata it begins to recover, even if it dies before it is seen to.
         known.recovering |= known.unproven || copies == Some(0);
         known.fell_back |= copies == Some(1);
-        self.nodes[member].intact_at_start = known.injured.then(|| self.survey(member).len());
+        self.nodes[member].intact_at_start = known.damaged.then(|| self.intact_entries(member).len());
         self.look_for_metadata(member);
     }
 
@@ -209,11 +210,12 @@ impl Oracle {
         self.duties.handle_new_process(member);
         self.duties.forget_vote(member);
         self.hosts[member.position()] = host;
-        self.nodes[member] = Known { unproven: true, memo_lost: true, end_hidden: true, ..Known::default() };
+        self.nodes[member] =
+            NodeHistory { unproven: true, memo_lost: true, end_hidden: true, ..NodeHistory::default() };
     }
 
     fn lacks_metadata(&self, member: Member) -> bool {
-        self.nodes[member].injured && platter::mark(self.host(member)).is_none()
+        self.nodes[member].damaged && raw_disk::synced_to(self.host(member)).is_none()
     }
 
     fn look_for_metadata(&mut self, member: Member) {
@@ -227,7 +229,7 @@ impl Oracle {
     fn look_before_reopening(&mut self, member: Member) {
         if self.lacks_metadata(member) {
             self.nodes[member].lost_metadata = true;
-            for entry in self.survey(member) {
+            for entry in self.intact_entries(member) {
                 if let Content::Trim(to) = entry.content
                     && to.index > self.trim_without_metadata.index
                 {
@@ -266,7 +268,7 @@ impl Oracle {
     pub fn handle_step(
         &mut self,
         member: Member,
-        seen: &Sighting,
+        seen: &Observation,
         status: &Status,
     ) -> Check<Vec<Rc<Written>>> {
         let known = &mut self.nodes[member];
@@ -283,7 +285,7 @@ impl Oracle {
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
             (known.taken_back, known.torn_unseen, known.has_lied, known.write_spoiled) = Default::default();
             known.left_in_memo[self.hosts[member.position()].state().machine] = TermIndex::default();
-            known.injured &= !status.verified || known.injured_while_running;
+            known.damaged &= !status.verified || known.damaged_while_running;
         }
         if has_failed {
             self.look_before_reopening(member);
@@ -293,7 +295,7 @@ impl Oracle {
         self.check_neighbours(member, status)?;
         if status.state == State::Serving {
             self.nodes[member].reached = seen.end.term_index();
-            self.forget_mended_blocks(member);
+            self.forget_repaired_blocks(member);
         }
         self.check_vote(member, &seen.before, status)?;
         if status.role == Role::Leader && (seen.before.role, seen.before.term) != (Role::Leader, status.term)
@@ -304,16 +306,16 @@ impl Oracle {
         if let Some(index) = self.ledger.fork(seen.commit)? {
             return Err(self.judge_rewrite(index, format!("{member:?} committed {:?}", seen.commit)));
         }
-        self.notice_forgiven_rewrite()?;
+        self.notice_excusable_rewrite()?;
         let entries = self.ledger.commit(seen.commit);
-        let new_commit = entries.last().map(|entry| entry.identity);
+        let new_commit = entries.last().map(|entry| entry.id);
         self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
         self.duties.check_vote(member, seen, status)?;
         self.duties.check_memo(&self.setup, member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);
-        // A commit on top of what was forgiven shows that it had a trace after all.
-        if !entries.is_empty() && self.forgiven.take().is_some() {
-            self.forgive_the_traceless();
+        // A commit on top of a commit whose loss seemed excusable shows that it had a trace after all.
+        if !entries.is_empty() && self.excusable.take().is_some() {
+            self.find_excusable_loss();
         }
         if self.ledger.trim.index < seen.trim.index && self.may_take_for_committed(seen.trim) {
             self.ledger.trim = seen.trim;
@@ -327,7 +329,7 @@ impl Oracle {
     /// that the member did not commit it, and delete the last copy.
     fn may_take_for_committed(&self, trim: EntryId) -> bool {
         let owed = self.ledger.committed_after(self.ledger.trim.index).iter();
-        let mut below = owed.take_while(|entry| entry.identity.index <= trim.index);
+        let mut below = owed.take_while(|entry| entry.id.index <= trim.index);
         trim.index <= self.trim_without_metadata.index
             || trim.index <= self.ledger.written_trim.index
                 && self.nodes.0.iter().any(|known| known.lost_metadata)
@@ -337,9 +339,9 @@ impl Oracle {
     /// A node reports this loss, and by the oracle there is none.
     pub fn deny_loss(&self, loss: Option<&Loss>, context: &str) -> Stop {
         let first = Index(loss.map_or(1, |loss| loss.first));
-        let entries = self.ledger.ending_in(0..u64::MAX).filter(|entry| entry.identity.index == first);
+        let entries = self.ledger.ending_in(0..u64::MAX).filter(|entry| entry.id.index == first);
         let copies: String =
-            entries.map(|entry| format!(", {:?} is on {:?}", entry.identity, self.copies(entry))).collect();
+            entries.map(|entry| format!(", {:?} is on {:?}", entry.id, self.copies(entry))).collect();
         let (top, hidden) =
             (self.ledger.top(), self.setup.everyone().filter(|member| self.nodes[member].end_hidden));
         Stop::NeedlessRefusal(format!(

@@ -85,11 +85,11 @@ impl Story {
         self.call(leader, Request::MoveLeader(member)).map(drop)
     }
 
-    /// Makes many short reigns.
-    pub fn hand_over(&mut self, times: u64) -> Result<()> {
+    /// Makes many short leaderships.
+    pub fn transfer_leadership(&mut self, times: u64) -> Result<()> {
         for _ in 0..times {
             let leader = self.world.leader().ok_or("no leader")?;
-            self.world.deliver(leader, Input::HandOver);
+            self.world.deliver(leader, Input::TransferLeadership);
             self.world.run_for(millis(200))?;
         }
         Ok(())

@@ -30,7 +30,7 @@ impl Story {
         }
         if let Some(loss) = &status.loss {
             let is_first = |value| {
-                self.world.oracle.find(value).is_some_and(|(entry, _)| entry.identity.index.0 == loss.first)
+                self.world.oracle.find(value).is_some_and(|(entry, _)| entry.id.index.0 == loss.first)
             };
             let key = self
                 .values
@@ -88,17 +88,17 @@ impl Story {
         }
     }
 
-    /// `caulk recover --accept-loss`, on these nodes. It ends a story, for the usual judges retire.
+    /// `caulk recover --accept-loss`, on these nodes. From here on each era is judged apart.
     pub fn recover(&mut self, present: Members) -> Result {
         let top = self.world.oracle.newest_commit();
         self.world.recover_at_once(present, present)?;
-        let rulings = self.world.overrule(present, 0)?;
+        let recoveries = self.world.force_recovery(present, 0)?;
         let describe = |kept: EntryId| match kept {
-            EntryId::GENESIS => "a ruling keeps nothing\n",
-            _ if self.world.oracle.leads_to(top, kept) => "a ruling keeps every commit\n",
-            _ => "a ruling gives up some commits\n",
+            EntryId::GENESIS => "recover keeps nothing\n",
+            _ if self.world.oracle.leads_to(top, kept) => "recover keeps every commit\n",
+            _ => "recover gives up some commits\n",
         };
-        Ok(rulings.into_iter().map(describe).collect())
+        Ok(recoveries.into_iter().map(describe).collect())
     }
 
     /// Brings everyone back, and has the oracle judge the end as it does a seed's.
@@ -106,7 +106,7 @@ impl Story {
         self.world.calm();
         match self.world.everyone_ends_whole() {
             Err(stop @ Stop::Excused(excuse)) if excuse.is_refusal() => {
-                self.world.overrule_false_loss().err().unwrap_or(stop).to_string()
+                self.world.recover_from_false_loss().err().unwrap_or(stop).to_string()
             }
             Ok(()) => "all serve, and every disk holds every committed entry".into(),
             Err(stop) => stop.to_string(),

@@ -4,8 +4,8 @@ use super::args::{Args, Result};
 use super::story::Story;
 use crate::disk::damage::{Backup, Files, Harm, Spot};
 use crate::disk::{Faults, MemoryDisk, Remains};
+use crate::fault_kinds::{DiskDamage, Kill};
 use crate::host::Host;
-use crate::mishap::{Blow, Injury};
 use crate::network::Packet;
 use crate::process::Input;
 use crate::setup::BLOCK_BYTES;
@@ -16,46 +16,46 @@ use caulk_storage::Disk;
 
 impl Story {
     pub fn harm(&mut self, member: Member, args: &Args) -> Result<()> {
-        let at_each = |harm: Harm| -> Result<Vec<Injury>> {
-            Ok(self.aim(member, args)?.into_iter().map(|spot| Injury::At(harm.clone(), spot)).collect())
+        let at_each = |harm: Harm| -> Result<Vec<DiskDamage>> {
+            Ok(self.aim(member, args)?.into_iter().map(|spot| DiskDamage::At(harm.clone(), spot)).collect())
         };
-        let injuries = match args.0.name.as_str() {
+        let damages = match args.0.name.as_str() {
             "flip" => at_each(Harm::Flip(0))?,
             "zero" => at_each(Harm::Zero)?,
             "truncate" => at_each(Harm::Truncate)?,
-            "unreadable" => self.aim(member, args)?.into_iter().map(Injury::Unreadable).collect(),
-            "add-bad-block" => vec![Injury::Unreadable(self.add_block(member, args)?)],
+            "unreadable" => self.aim(member, args)?.into_iter().map(DiskDamage::Unreadable).collect(),
+            "add-bad-block" => vec![DiskDamage::Unreadable(self.add_block(member, args)?)],
             "remove-log" => {
                 let segments = Files::Segments.on(&*self.world[member].host.disk)?.into_iter();
-                segments.map(|(file, _)| Injury::At(Harm::Remove, Spot { file, offset: 0 })).collect()
+                segments.map(|(file, _)| DiskDamage::At(Harm::Remove, Spot { file, offset: 0 })).collect()
             }
-            "ruin-metadata" => vec![Injury::AllMetadata],
-            "wipe" => vec![Injury::Wipe],
+            "ruin-metadata" => vec![DiskDamage::AllMetadata],
+            "wipe" => vec![DiskDamage::Wipe],
             "restore" if args.get("file").is_some() => return self.restore_file(member, args),
-            "restore" => vec![Injury::OlderCopy],
+            "restore" => vec![DiskDamage::OlderCopy],
             _ => return self.interrupt(member, args),
         };
-        injuries.into_iter().for_each(|injury| self.world.injure(member, injury));
+        damages.into_iter().for_each(|disk_damage| self.world.damage_disk(member, disk_damage));
         Ok(())
     }
 
     fn interrupt(&mut self, member: Member, args: &Args) -> Result<()> {
         let (world, forget) = (&mut self.world, args.time("forget")?.unwrap_or_default());
         match args.0.name.as_str() {
-            "crash" => world.strike(member, Blow::Crash)?,
-            "crash-after-next-write" => world.light_fuse(member, 1, Blow::Crash),
+            "crash" => world.kill(member, Kill::Crash)?,
+            "crash-after-next-write" => world.light_fuse(member, 1, Kill::Crash),
             "crash-in-next-write" => {
                 world[member].host.state().blocks_landed = args.number("blocks")?;
-                world.light_fuse(member, 0, Blow::Crash);
+                world.light_fuse(member, 0, Kill::Crash);
             }
             "power-loss-after" => {
                 let calls = args.number("calls")?.ok_or("how many calls to the disk?")? as u32;
-                world.light_fuse(member, calls, Blow::PowerLoss { forget, remains: Remains::All });
+                world.light_fuse(member, calls, Kill::PowerLoss { forget, remains: Remains::All });
             }
             "power-loss" if args.has("landed") => {
-                world.strike(member, Blow::PowerLoss { forget, remains: Remains::All })?
+                world.kill(member, Kill::PowerLoss { forget, remains: Remains::All })?
             }
-            "power-loss" => world.strike(member, Blow::PowerLoss { forget, remains: Remains::Nothing })?,
+            "power-loss" => world.kill(member, Kill::PowerLoss { forget, remains: Remains::Nothing })?,
             "tear" => self.tear(member, args)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
             "move-disk" => world.move_disk(member),
@@ -119,7 +119,7 @@ impl Story {
         }
         let offset = match self.entry(args)? {
             (entry, _) if args.has("header") => entry.start(),
-            (entry, _) if args.has("after") => entry.identity.end + args.number("by")?.unwrap_or(0),
+            (entry, _) if args.has("after") => entry.id.end + args.number("by")?.unwrap_or(0),
             (entry, within) => entry.start() + within,
         };
         Ok(vec![self.world.oracle.spot(member, offset).ok_or("that is not on the disk")?])

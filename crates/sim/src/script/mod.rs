@@ -65,7 +65,7 @@ impl Story {
             "verdict" => return Ok(self.verdict()),
             "fence" => world.fence(nodes)?.then_some(()).ok_or("they were not fenced")?,
             "recover" => return self.recover(nodes),
-            "rule" => {
+            "recover-partly" => {
                 world.recover_at_once(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
             }
             "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
@@ -91,7 +91,9 @@ impl Story {
             "heal" => world.calm(),
             "late-jobs" => world.setup.timing.job = args.time("by")?.ok_or("by how much?")?,
             "lead" => self.lead(args.node(everyone)?)?,
-            "hand-over" => self.hand_over(args.number("times")?.ok_or("how many times?")?)?,
+            "transfer-leadership" => {
+                self.transfer_leadership(args.number("times")?.ok_or("how many times?")?)?
+            }
             _ => nodes.iter().try_for_each(|member| self.harm(member, args))?,
         }
         Ok(String::new())

@@ -36,7 +36,7 @@ impl Story {
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
         config.background_batch_commands =
             args.number("aside")?.map_or(config.background_batch_commands, |count: u64| count as usize);
-        config.io_unit_bytes = args.number("slice")?.unwrap_or(config.io_unit_bytes);
+        config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
         let mut story =
@@ -57,7 +57,7 @@ impl Story {
 
     /// Runs until one of the nodes `says` some words, or a job of its is `held`, or it is `down`, or it `trims` the entry `at`.
     pub fn until(&mut self, args: &Args) -> Result<()> {
-        let index = if args.has("trims") { self.entry(args)?.0.identity.index.0 } else { 0 };
+        let index = if args.has("trims") { self.entry(args)?.0.id.index.0 } else { 0 };
         let world = &mut self.world;
         let (nodes, end) = (args.nodes(world.setup.everyone()), world.now + PATIENCE);
         while world.now < end {

@@ -5,20 +5,37 @@
 //! the newest era that has committed an entry of its own. What nodes of other eras say is left out of that.
 
 use super::World;
-use crate::aftermath::Aftermath;
-use crate::oracle::Sighting;
+use crate::oracle::Observation;
 use crate::outcome::{Check, require};
 use caulk_consensus::{EntryId, LeaderId, Member};
+use caulk_node::kv::Revision;
 use caulk_node::{Error, Reply, RequestId};
+use std::collections::BTreeMap;
+
+#[derive(Default)]
+pub struct Eras {
+    /// The era that each node was last seen in.
+    pub of_member: BTreeMap<Member, LeaderId>,
+    /// The newest commit of each era.
+    pub commits: BTreeMap<LeaderId, EntryId>,
+    /// The highest revision that a client has had from each era.
+    pub shown: BTreeMap<LeaderId, Revision>,
+    /// The era that each request's node was in when it was sent.
+    pub sent_in: BTreeMap<RequestId, LeaderId>,
+    /// The era whose history the clients are judged by, and the last entry of it that they have been given.
+    pub judged: (LeaderId, EntryId),
+    /// The last entry that each forced recovery keeps.
+    pub kept: Vec<EntryId>,
+}
 
 impl World {
-    pub fn aftermath(&mut self) -> &mut Aftermath {
-        self.aftermath.as_mut().expect("an operator is at work")
+    pub fn eras(&mut self) -> &mut Eras {
+        self.eras.as_mut().expect("an operator is at work")
     }
 
-    pub(super) fn judge_step_in_era(&mut self, member: Member, seen: &Sighting) -> Check {
-        self.aftermath().eras.insert(member, seen.era);
-        let top = self.aftermath().commits.entry(seen.era).or_insert(EntryId::GENESIS);
+    pub(super) fn judge_step_in_era(&mut self, member: Member, seen: &Observation) -> Check {
+        self.eras().of_member.insert(member, seen.era);
+        let top = self.eras().commits.entry(seen.era).or_insert(EntryId::GENESIS);
         let (low, high) =
             if top.index < seen.commit.index { (*top, seen.commit) } else { (seen.commit, *top) };
         *top = high;
@@ -29,15 +46,15 @@ impl World {
         );
         self.clients.trimmed = self.clients.trimmed.max(seen.trim.index);
         let has_own_commit = seen.era != LeaderId::default() && high.leader_id.term >= seen.era.term;
-        if has_own_commit && seen.era >= self.aftermath().judged.0 {
+        if has_own_commit && seen.era >= self.eras().judged.0 {
             self.judge_clients_by(seen, high)?;
         }
         Ok(())
     }
 
     /// Hands the clients' judge what it lacks of the history up to `top`.
-    fn judge_clients_by(&mut self, seen: &Sighting, top: EntryId) -> Check {
-        let (_, mut known) = std::mem::replace(&mut self.aftermath().judged, (seen.era, top));
+    fn judge_clients_by(&mut self, seen: &Observation, top: EntryId) -> Check {
+        let (_, mut known) = std::mem::replace(&mut self.eras().judged, (seen.era, top));
         if !self.oracle.leads_to(known, top) {
             self.tally.add("histories by which clients were judged afresh", 1);
             self.clients.forget_history();
@@ -49,8 +66,8 @@ impl World {
 
     /// Whether what `member` says now belongs to the history that clients are judged by.
     pub(super) fn is_judged(&self, member: Member) -> bool {
-        self.aftermath.as_ref().is_none_or(|Aftermath { eras, judged: (era, _), .. }| {
-            *era != LeaderId::default() && eras.get(&member) == Some(era)
+        self.eras.as_ref().is_none_or(|Eras { of_member, judged: (era, _), .. }| {
+            *era != LeaderId::default() && of_member.get(&member) == Some(era)
         })
     }
 
@@ -60,15 +77,15 @@ impl World {
         id: RequestId,
         result: Result<Reply, Error>,
     ) -> Check {
-        let aftermath = self.aftermath();
-        let (sent_in, era) = (aftermath.sent_in.remove(&id).unwrap_or_default(), aftermath.eras[&member]);
+        let eras = self.eras();
+        let (sent_in, era) = (eras.sent_in.remove(&id).unwrap_or_default(), eras.of_member[&member]);
         if let Ok(Reply::Kv(response)) = &result {
-            let before = aftermath.shown.range(..sent_in).map(|(_, &revision)| revision).max();
+            let before = eras.shown.range(..sent_in).map(|(_, &revision)| revision).max();
             require!(
                 Some(response.revision) > before,
                 "{member:?} in {sent_in:?} shows {response:?} after {before:?}"
             );
-            let shown = aftermath.shown.entry(era).or_default();
+            let shown = eras.shown.entry(era).or_default();
             *shown = response.revision.max(*shown);
         }
         if sent_in == era && self.is_judged(member) {

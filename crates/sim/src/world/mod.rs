@@ -3,21 +3,21 @@
 mod eras;
 mod turn;
 
-use super::aftermath::Aftermath;
 use super::clients::{Clients, LONGEST_TTL};
 use super::dice::Dice;
+use super::fault_kinds::Kill;
 use super::host::Host;
-use super::mishap::Blow;
 use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::outcome::{Check, Tally, require};
-use super::process::{Deed, Input, Process};
+use super::process::{Input, Milestone, Process};
 use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
 use caulk_consensus::{Member, Members};
 use caulk_node::{ClusterId, Founding, Job, Pace, Role, State, Status};
+pub use eras::Eras;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -35,8 +35,8 @@ pub struct World {
     pub steps: u64,
     /// The longest that any demand for service has waited.
     pub slowest_recovery: Duration,
-    /// Set once an operator has begun to rule.
-    pub aftermath: Option<Aftermath>,
+    /// Set once an operator has begun a forced recovery.
+    pub eras: Option<Eras>,
     /// Set while one member has two machines.
     pub twin: Option<Twin>,
     sites: Vec<Site>,
@@ -55,7 +55,7 @@ pub struct Site {
     pub process: Option<Process>,
     pub backup: Option<Backup>,
     /// What happens when the host's fuse blows.
-    pub doom: Option<Blow>,
+    pub pending_kill: Option<Kill>,
     /// Counts the processes that have run here.
     pub life: u64,
     pub address: String,
@@ -67,15 +67,16 @@ pub struct Site {
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, doom, held, dials) = Default::default();
-        Site { host, process, backup, doom, life: 0, address, held, dials }
+        let (process, backup, pending_kill, held, dials) = Default::default();
+        Site { host, process, backup, pending_kill, life: 0, address, held, dials }
     }
 }
 
-/// The other machine of a member that has two. See `moving`.
+/// The other machine of a member that has two. See `replacement`.
 pub struct Twin {
     pub member: Member,
-    /// Messages reach either machine whichever address they are sent to, so that only the seats keep order.
+    /// Messages reach either machine whichever address they are sent to, so that only the nodes' own checks keep them
+    /// apart.
     pub hears_all: bool,
     /// The machine that stands still, and what was on its way to it from its own jobs.
     pub site: Site,
@@ -128,7 +129,7 @@ impl World {
             leader_busy_until: Duration::ZERO,
             steps: 0,
             slowest_recovery: Duration::ZERO,
-            aftermath: None,
+            eras: None,
             twin: None,
             sites,
             setup,
@@ -214,12 +215,12 @@ impl World {
         self.run_until(time, |_, _| false).map(drop)
     }
 
-    /// Returns at once when `stop` accepts a deed. That node's messages are then on their way.
+    /// Returns at once when `stop` accepts a milestone. That node's messages are then on their way.
     pub fn run_until(
         &mut self,
         longest: Duration,
-        mut stop: impl FnMut(Member, Deed) -> bool,
-    ) -> Check<Option<(Member, Deed)>> {
+        mut stop: impl FnMut(Member, Milestone) -> bool,
+    ) -> Check<Option<(Member, Milestone)>> {
         let end = self.now + longest;
         loop {
             let awake = self.setup.everyone().iter().filter_map(|member| {
@@ -234,8 +235,10 @@ impl World {
                 self.handle(event)?;
             } else if let Some((due, member)) = turn {
                 self.advance_to(due);
-                if let Some(deed) = self.turn(member, |_| {})?.into_iter().find(|&deed| stop(member, deed)) {
-                    return Ok(Some((member, deed)));
+                if let Some(milestone) =
+                    self.turn(member, |_| {})?.into_iter().find(|&milestone| stop(member, milestone))
+                {
+                    return Ok(Some((member, milestone)));
                 }
             } else {
                 self.advance_to(end);
@@ -289,8 +292,8 @@ impl World {
 
     /// Hands in what a client sent.
     pub fn submit(&mut self, member: Member, input: Input) {
-        if let (Some(aftermath), Input::Request(id, _)) = (&mut self.aftermath, &input) {
-            aftermath.sent_in.insert(*id, aftermath.eras.get(&member).copied().unwrap_or_default());
+        if let (Some(eras), Input::Request(id, _)) = (&mut self.eras, &input) {
+            eras.sent_in.insert(*id, eras.of_member.get(&member).copied().unwrap_or_default());
         }
         match &input {
             Input::Request(id, request) => note!(self, Clients, "{member:?} <- {id:?} {request:?}"),

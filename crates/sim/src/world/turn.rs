@@ -4,9 +4,9 @@ use super::{Event, Unpaced, World};
 use crate::dice::Dice;
 use crate::host::Activity;
 use crate::network::Packet;
-use crate::oracle::Sighting;
+use crate::oracle::Observation;
 use crate::outcome::{Check, Stop, require};
-use crate::process::{Deed, Input, Process, deeds};
+use crate::process::{Input, Milestone, Process, milestones};
 use crate::setup::address;
 use crate::trace::{Detail, note, standing};
 use caulk_consensus::{Member, Members};
@@ -109,57 +109,57 @@ impl World {
     }
 
     /// One step of a node, with all that has arrived for it.
-    pub fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Deed>> {
+    pub fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Milestone>> {
         self.steps += 1;
         if self.trace.detail == Detail::All {
             self.note_inbox(member);
         }
         let entered = self.enter(member, |process| process.expect("only a process has turns").step(first))?;
-        let Some(((outputs, mut sighting, heard), activity)) = entered else { return Ok(Vec::new()) };
+        let Some(((outputs, mut observed, heard), activity)) = entered else { return Ok(Vec::new()) };
         let site = &mut self.sites[member.position()];
         let (process, host) = (site.process.as_mut().expect("it survived"), site.host.state());
         process.busy_until = host.time + STEP_TIME;
         process.due = host.when(process.due);
         process.busy_steps = if process.due <= process.busy_until { process.busy_steps + 1 } else { 0 };
         require!(process.busy_steps < MAX_BUSY_STEPS, "{member:?} spins: {}", standing(&process.status));
-        (sighting.time, sighting.synced, sighting.sync_failed) =
+        (observed.time, observed.synced, observed.sync_failed) =
             (host.time, activity.synced, activity.sync_failed);
         drop(host);
         if self.trace.detail > Detail::Off {
-            self.note_changes(member, &sighting, &outputs);
+            self.note_changes(member, &observed, &outputs);
         }
         let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
-        let mut deeds =
-            deeds(&sighting.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
+        let mut milestones =
+            milestones(&observed.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
         if after.role == Role::Leader
-            && (deeds.contains(&Deed::Won) || after.commit_index > sighting.before.commit_index)
+            && (milestones.contains(&Milestone::Won) || after.commit_index > observed.before.commit_index)
         {
-            self.last_commit_at = self.last_commit_at.max(sighting.time);
+            self.last_commit_at = self.last_commit_at.max(observed.time);
         }
-        if self.aftermath.is_some() {
-            self.judge_step_in_era(member, &sighting)?;
-            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
-            return Ok(deeds);
+        if self.eras.is_some() {
+            self.judge_step_in_era(member, &observed)?;
+            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, observed.time))?;
+            return Ok(milestones);
         }
-        let committed = self.oracle.handle_step(member, &sighting, after)?;
+        let committed = self.oracle.handle_step(member, &observed, after)?;
         if !committed.is_empty() {
-            note!(self, Clients, "{member:?} commits up to {:?}", sighting.commit);
-            deeds.push(Deed::Committed);
+            note!(self, Clients, "{member:?} commits up to {:?}", observed.commit);
+            milestones.push(Milestone::Committed);
         }
         self.clients.trimmed = self.oracle.trim();
-        committed.iter().try_for_each(|entry| self.clients.handle_commit(entry, sighting.time))?;
+        committed.iter().try_for_each(|entry| self.clients.handle_commit(entry, observed.time))?;
         if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
             self.network.remember(packet, &mut self.rng);
         }
-        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, sighting.time))?;
-        Ok(deeds)
+        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, observed.time))?;
+        Ok(milestones)
     }
 
     fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
         match output {
             Output::Moved { member: moved, address } => drop(self[member].dials.insert(moved, address)),
             Output::Send { to, .. } if !self.finds(member, to) => {}
-            Output::Reply { id, result } if self.aftermath.is_some() => {
+            Output::Reply { id, result } if self.eras.is_some() => {
                 self.judge_reply_in_era(member, id, result)?
             }
             // Its client hangs up without having read this, and tries another node.
@@ -197,7 +197,7 @@ impl World {
             }
             // A node's own verdict, as opposed to a peer's that it repeats.
             Output::Notice { level: Level::Error, text }
-                if text.contains(" lost: ") && self.aftermath.is_none() =>
+                if text.contains(" lost: ") && self.eras.is_none() =>
             {
                 if let Some(loss) = self.status(member).and_then(|status| status.loss.as_ref()) {
                     self.oracle.check_report(loss, &format!("{member:?} says: {text}"))?;
@@ -237,15 +237,15 @@ impl World {
         }
     }
 
-    fn note_changes(&mut self, member: Member, sighting: &Sighting, outputs: &[Output]) {
+    fn note_changes(&mut self, member: Member, observed: &Observation, outputs: &[Output]) {
         for output in outputs {
             if let Output::Notice { text, .. } = output {
                 note!(self, Story, "{member:?} says: {text}");
             }
         }
         let now = self.status(member).map(standing).unwrap_or_default();
-        if now != standing(&sighting.before) {
-            note!(self, Story, "{member:?} is {now}; log {:?}..{:?}", sighting.trim, sighting.end);
+        if now != standing(&observed.before) {
+            note!(self, Story, "{member:?} is {now}; log {:?}..{:?}", observed.trim, observed.end);
         }
     }
 }

@@ -1,0 +1,24 @@
+//! What can befall a machine. `faults` carries these out, and the oracle is told of them.
+
+use crate::disk::Remains;
+use crate::disk::damage::{Harm, Spot};
+use std::time::Duration;
+
+/// How a process ends.
+#[derive(Clone, Copy, Debug)]
+pub enum Kill {
+    Crash,
+    PowerLoss { forget: Duration, remains: Remains },
+}
+
+/// What can happen to a disk, whether its node runs or not.
+#[derive(Clone, Debug)]
+pub enum DiskDamage {
+    At(Harm, Spot),
+    /// Reading that block fails until it is written.
+    Unreadable(Spot),
+    AllMetadata,
+    Wipe,
+    /// The site's backup is put back.
+    OlderCopy,
+}

@@ -1,0 +1,223 @@
+//! What follows a refusal: an operator runs `caulk recover`, and is interrupted, and members come late.
+//!
+//! Clients go on calling throughout. Most of the oracle knows of one history only, so `world::eras` judges from here
+//! on. In the end every node must serve, with a whole disk, and clients must be owed nothing.
+
+use super::dice::Dice;
+use super::outcome::{Check, Stop, require};
+use super::trace::note;
+use super::world::{Eras, World};
+use caulk_consensus::{EntryId, LeaderId, Member, Members, PLAUSIBLE_CLOCK};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, RequestId, State};
+use std::time::Duration;
+
+/// For all the forced recoveries that hidden damage may call for, one after another.
+const RESUME_WITHIN: Duration = Duration::from_secs(60);
+
+impl World {
+    /// Returns a failure, or `Ok` once service is back, or if every disk is empty.
+    pub fn recover_from_refusal(&mut self) -> Check {
+        let everyone = self.setup.everyone();
+        let absentees = self.rng.pick(&[0, 0, 1, 2]).min(self.setup.size() - self.setup.majority());
+        let present = everyone.except(self.rng.subset(everyone, absentees));
+        let interruptions = self.rng.pick(&[0, 1, 1, 3]);
+        self.force_recovery(present, interruptions).map(drop)
+    }
+
+    /// The README's word on a loss that is none: with every member present, every acknowledged write is kept.
+    pub fn recover_from_false_loss(&mut self) -> Check {
+        let owed = self.oracle.newest_commit();
+        let mut ends = self.force_recovery(self.setup.everyone(), 0)?;
+        ends.push(self.eras().commits.values().next_back().copied().unwrap_or(EntryId::GENESIS));
+        for end in ends {
+            require!(
+                self.oracle.leads_to(owed, end),
+                "{owed:?} was intact, and recover went on from {end:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// The others come back afterwards. Returns the last entry that each forced recovery kept.
+    pub fn force_recovery(&mut self, present: Members, interruptions: u32) -> Check<Vec<EntryId>> {
+        let everyone = self.setup.everyone();
+        self.begin_judging_by_era();
+        note!(self, Story, "== an operator runs recover, and reaches {present:?}");
+        self.network.isolate(present, everyone);
+        for _ in 0..interruptions {
+            self.interrupted_recover(present)?;
+        }
+        self.calm();
+        self.network.isolate(present, everyone);
+        if self.recover_until(present, |world| present.except(world.serving()).is_empty())? {
+            self.tally.add("late members after a forced recovery", everyone.except(present).len() as u64);
+        }
+        self.network.heal();
+        self.release(everyone, 100);
+        let is_whole = |world: &World| {
+            world.those(|status| status.state == State::Serving && status.verified && status.loaded)
+                == everyone
+        };
+        if self.recover_until(everyone, is_whole)? {
+            self.tally.add("refusals that recover brought back", 1);
+            self.audit_era()?;
+        }
+        Ok(self.eras().kept.clone())
+    }
+
+    /// A run that is interrupted as soon as these members are fenced. Returns whether they all are.
+    #[cfg(test)]
+    pub fn fence(&mut self, present: Members) -> Check<bool> {
+        self.begin_judging_by_era();
+        let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
+        let Ok(plan) = Plan::new(&statements, 0) else { return Ok(false) };
+        Ok(self.tell(present, &plan.fence(), &mut present.len())?.is_some())
+    }
+
+    /// A run that gives the scrubbers no time first, and whose decision reaches only `told`.
+    #[cfg(test)]
+    pub fn recover_at_once(&mut self, present: Members, told: Members) -> Check {
+        self.begin_judging_by_era();
+        self.recover(present, told, usize::MAX).map(drop)
+    }
+
+    fn begin_judging_by_era(&mut self) {
+        let shown = [(LeaderId::default(), self.clients.seen())].into();
+        let judged = (LeaderId::default(), self.oracle.newest_commit());
+        self.eras.get_or_insert(Eras { shown, judged, ..Eras::default() });
+    }
+
+    fn interrupted_recover(&mut self, present: Members) -> Check {
+        self.start_all(present)?;
+        self.run_and_ask(self.patience(), present)?;
+        // No more than a minority, for a whole quorum that forgets is beyond any protocol.
+        let size = self.rng.usize(..=(self.setup.size() / 2).max(1));
+        let victims = self.rng.subset(present, size);
+        for member in victims.iter() {
+            let (calls, kill) = (self.rng.u32(..60), self.draw_kill());
+            self.light_fuse(member, calls, kill);
+        }
+        let steps = self.rng.usize(1..=present.len() * 3);
+        self.recover(present, present, steps)?;
+        self.tally.add("recovers interrupted", 1);
+        let time = self.patience() / self.rng.pick(&[1, 10, 1000]);
+        self.run_and_ask(time, present)?;
+        victims
+            .iter()
+            .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |kill| self.kill(member, kill)))
+    }
+
+    /// Runs `recover` whenever it is willing. Returns false if these members have nothing to keep.
+    fn recover_until(&mut self, present: Members, goal: impl Fn(&World) -> bool) -> Check<bool> {
+        self.start_all(present)?;
+        let start = self.now;
+        while self.now < start + RESUME_WITHIN {
+            self.run_and_ask(self.patience(), present)?;
+            if goal(self) && self.clients.newest_acknowledged_write() >= Some(start) {
+                return Ok(true);
+            }
+            if self.recover(present, present, usize::MAX)? == Some(RecoverError::AllBlank) {
+                return Ok(false);
+            }
+        }
+        Err(Stop::NeedlessRefusal(format!("recover brought no service back: {}", self.describe(present))))
+    }
+
+    /// One run, which stops short after `steps` requests that change something. Its decision goes to `told`.
+    fn recover(&mut self, present: Members, told: Members, mut steps: usize) -> Check<Option<RecoverError>> {
+        let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
+        let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
+            Ok(plan) => plan,
+            Err(refusal) => return Ok(Some(refusal)),
+        };
+        let (mut step, give_up_at) =
+            (plan.fence(), self.now + self.patience() * self.rng.pick(&[0, 1, 1, 1]));
+        loop {
+            let Some(statements) = self.tell(present, &step, &mut steps)? else { return Ok(None) };
+            match plan.revise(&statements, self.now < give_up_at) {
+                Ok(revised) => plan = revised,
+                Err(refusal) => return Ok(Some(refusal)),
+            }
+            let Some(next) = plan.next_step() else { break };
+            require!(
+                self.now < give_up_at + RESUME_WITHIN,
+                "a search never ends: {}",
+                self.describe(present)
+            );
+            self.run_and_ask(self.setup.config.heartbeat_interval, present)?;
+            step = next;
+        }
+        note!(self, Story, "== FORCED RECOVERY {:?}", plan.recovery);
+        self.tally.add("forced recoveries", 1);
+        self.eras().kept.push(plan.recovery.forced_recovery.chain.end());
+        if self.eras().kept.len() == 1 {
+            self.oracle.judge_plan(&plan)?;
+        }
+        self.tell(told, &plan.apply(), &mut steps).map(|_| None)
+    }
+
+    /// `None` unless every one of them answers.
+    fn tell(
+        &mut self,
+        members: Members,
+        step: &RecoverStep,
+        steps: &mut usize,
+    ) -> Check<Option<Vec<RecoverReply>>> {
+        let (mut order, mut statements) = (Vec::from_iter(members.iter()), Vec::new());
+        self.rng.shuffle(&mut order);
+        for member in order {
+            let cost = usize::from(!matches!(step, RecoverStep::Ask));
+            let Some(left) = steps.checked_sub(cost) else { return Ok(None) };
+            *steps = left;
+            let mut answer = None;
+            if self.running().contains(member) {
+                self.turn(member, |node| answer = node.handle_recover(step.clone()).ok())?;
+            }
+            // One that died in the middle of it has not answered.
+            statements.extend(answer.filter(|_| self.running().contains(member)));
+            let pause = self.rng.up_to(self.setup.timing.message * 4);
+            self.run_for(pause)?;
+        }
+        Ok((statements.len() == members.len()).then_some(statements))
+    }
+
+    /// Meanwhile a client writes to these members, and reads from any.
+    fn run_and_ask(&mut self, time: Duration, members: Members) -> Check {
+        let end = self.now + time;
+        while self.now < end {
+            self.probe(members.filter(|member| self.running().contains(member)));
+            let serializable = self.rng.percent(70);
+            if let Some(member) = self.rng.one_of(self.running()) {
+                self.read_everything(member, serializable);
+            }
+            self.run_for((self.setup.config.heartbeat_interval * 2).min(end - self.now))?;
+        }
+        Ok(())
+    }
+
+    fn read_everything(&mut self, member: Member, serializable: bool) -> RequestId {
+        let (id, input) =
+            (self.clients.next_id(), self.clients.read_everything(member, serializable, self.now));
+        self.submit(member, input);
+        id
+    }
+
+    /// Every node answers a read, which is judged like any other, and clients are owed nothing.
+    fn audit_era(&mut self) -> Check {
+        let was_winding_down = self.clients.winding_down;
+        self.clients.wind_down(false);
+        self.run_for(self.patience())?;
+        for member in self.setup.everyone().iter() {
+            let id = self.read_everything(member, false);
+            self.run_for(self.patience())?;
+            require!(matches!(self.clients.answer(id), Some(Ok(_))), "in the end {member:?} does not answer");
+        }
+        let start = self.now;
+        while let Some(debt) = self.clients.debt() {
+            require!(self.now < start + RESUME_WITHIN, "after a forced recovery, {debt}");
+            self.run_for(self.setup.config.heartbeat_interval)?;
+        }
+        self.clients.winding_down = was_winding_down;
+        Ok(())
+    }
+}

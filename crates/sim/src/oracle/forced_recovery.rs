@@ -1,0 +1,92 @@
+//! Whether a forced recovery keeps all that it could, and says what it gives up.
+
+use super::{Oracle, Written, format, raw_disk};
+use crate::outcome::{Check, require};
+use caulk_consensus::{EntryId, Index, Members};
+use caulk_node::Plan;
+use std::rc::Rc;
+
+impl Oracle {
+    /// For the first forced recovery, while the disks still hold the old history.
+    pub fn judge_plan(&mut self, Plan { recovery, absent, .. }: &Plan) -> Check {
+        let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
+        let fork = self.ledger.fork(kept)?;
+        let present = self.setup.everyone().except(*absent);
+        let synced = present.iter().filter_map(|member| raw_disk::synced_to(self.host(member)));
+        let newest_synced =
+            synced.max_by_key(EntryId::term_index).filter(|&synced_to| self.ledger.is_committed(synced_to));
+        if let Some(fork) = fork.filter(|_| !self.shows_a_commit_above(present, kept))
+            && !self.has_a_checkpoint_from(present, fork)
+            && recovery.supplanted.is_none()
+            && recovery.rival.is_some_and(|(first, _)| first <= fork)
+        {
+            self.tally.add(
+                "forced recoveries that kept the wrong one of two branches, and said that they might",
+                1,
+            );
+            return Ok(());
+        }
+        require!(
+            fork.is_none_or(|fork| newest_synced.is_none_or(|synced_to| synced_to.index < fork)),
+            "recover keeps {kept:?}, which a synced_to of {newest_synced:?} shows is not of the history"
+        );
+
+        let first_lost = fork.unwrap_or(Index(kept.index.0 + 1));
+        if first_lost > top.index {
+            self.tally.add("forced recoveries that kept every commit", 1);
+            return Ok(());
+        }
+        let warned = recovery.discarded_to.is_some() || !recovery.open_ended.is_empty() || !absent.is_empty();
+        require!(warned || self.excusable.is_some(), "recover gives up {first_lost:?} and does not say so");
+        if self.excusable.is_some_and(|(from, _)| from <= first_lost) {
+            return Ok(());
+        }
+        let owed = self.ledger.committed_after(self.highest_trim_heard);
+        let gap = owed.iter().find(|entry| self.copies(entry).is_empty());
+        let reachable = gap.map_or(top, |entry| entry.parent);
+        require!(
+            first_lost > reachable.index || !absent.is_empty() || !self.can_rebuild(),
+            "recover keeps only {kept:?}, though {reachable:?} can be pieced together"
+        );
+        Ok(())
+    }
+
+    /// Whether these disks have a `synced_to`, or so much as a header, of a committed entry that is higher than `kept`.
+    fn shows_a_commit_above(&self, present: Members, kept: EntryId) -> bool {
+        let above =
+            self.ledger.committed_after(Index(0)).iter().filter(|e| e.id.term_index() > kept.term_index());
+        present.iter().any(|member| {
+            raw_disk::synced_to(self.host(member))
+                .is_some_and(|synced_to| synced_to.term_index() > kept.term_index())
+                || above.clone().any(|entry| self.has_header(member, entry))
+        })
+    }
+
+    /// Only what is committed is checkpointed, so an intact checkpoint past a fork shows which branch that was.
+    fn has_a_checkpoint_from(&self, present: Members, fork: Index) -> bool {
+        let mut found = false;
+        for member in present.iter() {
+            raw_disk::visit(self.host(member), |name, bytes| {
+                found |= format::checkpoint(name).is_some_and(|at| at >= fork)
+                    && self.ledger.checkpoints.get(name).is_some_and(|whole| whole[..] == *bytes);
+            });
+        }
+        found
+    }
+
+    pub fn leads_to(&self, ancestor: EntryId, mut entry: EntryId) -> bool {
+        while let Some(written) = self.ledger.get(entry).filter(|_| entry.index > ancestor.index) {
+            entry = written.parent;
+        }
+        entry == ancestor || ancestor == EntryId::GENESIS
+    }
+
+    /// The entries after `ancestor` that lead to `top`, oldest first.
+    pub fn entries_between(&self, ancestor: EntryId, top: EntryId) -> Vec<Rc<Written>> {
+        let chain = std::iter::successors(self.ledger.get(top), |entry| self.ledger.get(entry.parent));
+        let mut entries: Vec<_> =
+            chain.take_while(|entry| entry.id.index > ancestor.index).cloned().collect();
+        entries.reverse();
+        entries
+    }
+}

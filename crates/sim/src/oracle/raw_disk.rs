@@ -1,0 +1,79 @@
+//! A disk as a reader would find it, looked at without disturbing its fault injector.
+
+use super::format;
+use crate::disk::MemoryDisk;
+use crate::host::Host;
+use crate::setup::BLOCK_BYTES;
+use caulk_consensus::{EntryId, Offset};
+use caulk_storage::{Disk, Inspection};
+use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Stands for a byte that is missing or cannot be read.
+const NOTHING: u8 = 0xDB;
+
+pub fn visit(host: &Host, mut visitor: impl FnMut(&str, &[u8])) {
+    let unreadable = host.state().unreadable.clone();
+    host.disk.visit(|name, inode, bytes| {
+        let mut bytes = Cow::Borrowed(bytes);
+        for &(_, block) in unreadable.iter().filter(|&&(file, _)| file == inode) {
+            bytes
+                .to_mut()
+                .iter_mut()
+                .skip(block as usize)
+                .take(BLOCK_BYTES as usize)
+                .for_each(|byte| *byte = NOTHING);
+        }
+        visitor(name, &bytes);
+    });
+}
+
+/// The log's bytes, from whichever segments hold them.
+pub fn read_log(host: &Host, span: Range<Offset>) -> Vec<u8> {
+    let mut log = vec![NOTHING; span.end.saturating_sub(span.start) as usize];
+    visit(host, |name, bytes| {
+        let Some(segment) = format::segment(name) else { return };
+        let start = span.start.max(segment.start);
+        let end = span.end.min(segment.end).min(segment.start + bytes.len() as u64);
+        if start < end {
+            let from = |base: Offset| (start - base) as usize..(end - base) as usize;
+            log[from(span.start)].copy_from_slice(&bytes[from(segment.start)]);
+        }
+    });
+    log
+}
+
+/// From the start of the first segment to the end of the last.
+pub fn extent(host: &Host) -> Range<Offset> {
+    let mut extent: Option<Range<Offset>> = None;
+    host.disk.visit(|name, _, _| {
+        if let Some(segment) = format::segment(name) {
+            extent = Some(extent.as_ref().map_or(segment.start, |extent| extent.start)..segment.end);
+        }
+    });
+    extent.unwrap_or_default()
+}
+
+pub fn inspect(host: &Host) -> Inspection {
+    inspect_files(host, "")
+}
+
+/// `None` if no copy of the metadata can be read.
+pub fn synced_to(host: &Host) -> Option<EntryId> {
+    metadata(host).synced_to
+}
+
+pub fn metadata(host: &Host) -> Inspection {
+    inspect_files(host, "meta-")
+}
+
+fn inspect_files(host: &Host, prefix: &str) -> Inspection {
+    let copy = MemoryDisk::new(BLOCK_BYTES);
+    visit(host, |name, bytes| {
+        if name.starts_with(prefix) {
+            copy.create(name).and_then(|file| file.write(0, bytes)).expect("memory does not fail");
+        }
+    });
+    caulk_storage::inspect(Arc::new(copy)).expect("memory does not fail")
+}
