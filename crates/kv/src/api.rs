@@ -302,7 +302,7 @@ pub enum Outcome {
     Auth(AuthOutcome),
 }
 
-/// A command that was refused, and changed nothing. The texts are etcd's.
+/// A command that was refused, and changed nothing. The texts are etcd's, where etcd has the same refusal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The revision has been compacted, or the log that held it has been trimmed.
@@ -341,6 +341,37 @@ pub enum Error {
     /// The caller may not do this, or a change to users or roles breaks a rule.
     #[error(transparent)]
     Auth(#[from] AuthError),
+    /// The store has reached its quota, and the command would make it grow.
+    #[error("mvcc: database space exceeded")]
+    NoSpace,
+    /// The command passed one of the limits of its [`Meter`](crate::Meter).
+    #[error("the request was refused and had no effect: {0}")]
+    TooCostly(Resource),
+    /// A lease's keys are deleted together when it ends, so there may be no more than one deletion allows.
+    #[error("the request was refused and had no effect: the lease has too many keys; use several leases")]
+    LeaseFull,
+    /// Every change of leader restarts every lease, so their number is limited.
+    #[error("the request was refused and had no effect: there are too many leases; let keys share them")]
+    TooManyLeases,
+    /// Each old revision is a copy of part of the store, held until the command ends.
+    #[error("the request was refused and had no effect: it reads too many old revisions; split it")]
+    TooManyRevisions,
+}
+
+/// What a command can use too much of. [`Cost`](crate::Cost) says what each counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its text")]
+pub enum Resource {
+    #[error("it looks at too many keys; narrow its ranges, or read them in requests of their own")]
+    Visits,
+    #[error("its answer would be too large; read in pages, and not in a request that writes")]
+    AnswerBytes,
+    #[error("it changes too many keys; split it")]
+    Changes,
+    #[error("its puts with ignore_value would copy too much into the log; split it")]
+    CopiedBytes,
+    #[error("the keys that it deletes are too long for one log entry; delete the range in parts")]
+    DeletedKeyBytes,
 }
 
 /// One change to one key, as a watch reports it.

@@ -16,7 +16,6 @@ use crate::codec::{Malformed, Sink, Source};
 use crate::leases::{Lease, MAX_TTL_SECONDS};
 use crate::record::Record;
 use crate::store::Store;
-use crate::tree::Tree;
 use crate::trim_units::TrimUnits;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -110,7 +109,7 @@ impl Loader {
                 while !from.is_empty() {
                     let (id, ttl_seconds) = (LeaseId(from.signed()?), from.natural()?.min(MAX_TTL_SECONDS));
                     let (deadline, fresh) = (from.number()?, from.number()? != 0);
-                    store.leases.insert(Lease { id, ttl_seconds, deadline, fresh, keys: Tree::default() });
+                    store.leases.insert(Lease::new(id, ttl_seconds, deadline, fresh));
                 }
             }
             (KEYS, Some(_)) => {

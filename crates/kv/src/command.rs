@@ -1,14 +1,26 @@
 //! What can be told from a command alone: whether it is well formed, and what it may do.
 
 use crate::api::{AuthUpdate, Command, Error, Keys, Op, Operand, Txn};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// etcd's `--max-txn-ops` limits each list of a transaction, and nesting multiplies the lists: at the default
+/// of 128, three levels allow 74,000 operations. So all levels together may have only this many times as many.
+const FULL_LISTS_PER_TXN: usize = 32;
 
 impl Command {
+    /// The most compares and operations that a transaction may have, on all its levels and branches together.
+    pub fn max_txn_steps(max_txn_ops: usize) -> usize {
+        max_txn_ops.saturating_mul(FULL_LISTS_PER_TXN)
+    }
+
     /// The checks that etcd makes before it looks at the store, in its order.
     pub fn validate(&self, max_txn_ops: usize) -> Result<(), Error> {
         let Command::Op(op) = self else { return Ok(()) };
         op.validate(max_txn_ops)?;
         if let Op::Txn(txn) = op {
+            if txn.steps() > Command::max_txn_steps(max_txn_ops) {
+                return Err(Error::TooManyOps);
+            }
             for branch in [&txn.success, &txn.failure] {
                 // The usual branch has one plain step, which cannot clash with another.
                 if matches!(branch[..], [Op::Txn(_)] | [_, _, ..]) {
@@ -62,6 +74,11 @@ impl Txn {
     /// The operations of both branches.
     pub(crate) fn ops(&self) -> impl Iterator<Item = &Op> {
         self.success.iter().chain(&self.failure)
+    }
+
+    fn steps(&self) -> usize {
+        let within = |op: &Op| if let Op::Txn(txn) = op { txn.steps() } else { 0 };
+        self.compares.len() + self.ops().map(|op| 1 + within(op)).sum::<usize>()
     }
 }
 
@@ -122,7 +139,9 @@ impl Op {
 #[derive(Default)]
 struct Writes<'a> {
     puts: BTreeSet<&'a [u8]>,
-    deletes: Vec<&'a Keys>,
+    deleted_keys: BTreeSet<&'a [u8]>,
+    /// The end of each range by its start. None overlap, so a put need be checked against only one.
+    deleted_ranges: BTreeMap<&'a [u8], &'a [u8]>,
 }
 
 impl<'a> Writes<'a> {
@@ -134,14 +153,20 @@ impl<'a> Writes<'a> {
             if let Op::Delete(delete) = op
                 && !delete.keys.is_open_ended()
             {
-                writes.deletes.push(&delete.keys);
+                match &delete.keys {
+                    Keys { key, end } if end.is_empty() => _ = writes.deleted_keys.insert(key),
+                    Keys { key, end } => writes.delete_range(key, end),
+                }
             }
         }
         for op in ops {
             if let Op::Txn(txn) = op {
                 let (success, failure) = (Writes::of(&txn.success)?, Writes::of(&txn.failure)?);
                 success.puts.union(&failure.puts).try_for_each(|key| writes.put(key))?;
-                writes.deletes.extend(success.deletes.into_iter().chain(failure.deletes));
+                for branch in [success, failure] {
+                    writes.deleted_keys.extend(branch.deleted_keys);
+                    branch.deleted_ranges.into_iter().for_each(|(key, end)| writes.delete_range(key, end));
+                }
             }
         }
         for op in ops {
@@ -153,7 +178,21 @@ impl<'a> Writes<'a> {
     }
 
     fn put(&mut self, key: &'a [u8]) -> Result<(), Error> {
-        let alone = self.puts.insert(key) && !self.deletes.iter().any(|keys| keys.contains(key));
+        let in_range = self.deleted_ranges.range(..=key).next_back().is_some_and(|(_, &end)| key < end);
+        let alone = self.puts.insert(key) && !in_range && !self.deleted_keys.contains(key);
         if alone { Ok(()) } else { Err(Error::DuplicateKey) }
+    }
+
+    fn delete_range(&mut self, mut start: &'a [u8], mut end: &'a [u8]) {
+        if start >= end {
+            return;
+        }
+        while let Some((&other_start, &other_end)) =
+            self.deleted_ranges.range(..=end).next_back().filter(|&(_, &other_end)| other_end >= start)
+        {
+            self.deleted_ranges.remove(other_start);
+            (start, end) = (start.min(other_start), end.max(other_end));
+        }
+        self.deleted_ranges.insert(start, end);
     }
 }

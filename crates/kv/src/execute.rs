@@ -1,10 +1,12 @@
 //! Executes a command on the leader, and records its effects for every other copy of the store.
 //!
-//! Whatever could refuse a command is checked before its first change, so there is nothing to roll back.
+//! What etcd would refuse is checked before the first change. What a command costs shows only as it runs, since
+//! each step sees the changes of those before it. So a command that passes a limit or the quota is rolled back.
 
 use crate::api::*;
 use crate::effects::{Action, Effects, PrevVersion};
-use crate::leases::{MAX_TTL_SECONDS, MIN_TTL_SECONDS};
+use crate::leases::{MAX_LEASES, MAX_TTL_SECONDS, MIN_TTL_SECONDS};
+use crate::meter::{BYTES_PER_VISIT, Cost, Meter};
 use crate::read::{NotRun, Plan, nested};
 use crate::record::{Header, LogOffset, Record};
 use crate::store::Store;
@@ -36,17 +38,31 @@ impl Store {
         views: &[HistoricalView],
         context: ExecContext,
     ) -> Result<(Response, Option<Effects>), NotRun> {
+        self.execute_within(command, views, context, &mut Meter::new(Cost::UNLIMITED))
+    }
+
+    /// As [`Store::execute`], but refuses a command that passes the limits or the quota of `meter`.
+    pub fn execute_within(
+        &mut self,
+        command: &Command,
+        views: &[HistoricalView],
+        context: ExecContext,
+        meter: &mut Meter,
+    ) -> Result<(Response, Option<Effects>), NotRun> {
         let mut execution = Execution::new(self, context);
         let outcome = match *command {
-            Command::Op(ref op) => execution.op(op, views)?,
+            Command::Op(ref op) => execution.op(op, views, meter)?,
             Command::Compact(revision) => execution.compact(revision)?,
-            Command::Grant { lease, ttl_seconds } => execution.grant(lease, ttl_seconds, context.salt)?,
-            Command::Revoke(lease) => execution.revoke(lease)?,
+            Command::Grant { lease, ttl_seconds } => {
+                execution.store.check_room_for_a_lease(meter)?;
+                execution.grant(lease, ttl_seconds, context.salt)?
+            }
+            Command::Revoke(lease) => execution.revoke(lease, meter)?,
             Command::Renew(lease) => execution.renew(lease),
-            Command::TimeToLive { lease, keys } => execution.time_to_live(lease, keys),
+            Command::TimeToLive { lease, keys } => execution.time_to_live(lease, keys, meter)?,
             Command::AuthUpdate(ref update) => execution.update_auth(update)?,
             Command::Leases | Command::Hash(_) | Command::AuthQuery(_) => {
-                return Ok((self.read(command, views)?, None));
+                return Ok((self.read_within(command, views, meter)?, None));
             }
         };
         let changed = !execution.effects.changes.is_empty() || execution.effects.action != Action::None;
@@ -85,6 +101,16 @@ impl Store {
         self.note(Action::Era(era), context)
     }
 
+    fn check_room_for_a_lease(&self, meter: &Meter) -> Result<(), Error> {
+        if self.memory_bytes() >= meter.quota_bytes {
+            Err(Error::NoSpace)
+        } else if self.leases.by_id.len() >= MAX_LEASES {
+            Err(Error::TooManyLeases)
+        } else {
+            Ok(())
+        }
+    }
+
     fn note(&mut self, action: Action, context: ExecContext) -> Effects {
         let mut execution = Execution::new(self, context);
         execution.effects.action = action;
@@ -97,6 +123,8 @@ struct Execution<'a> {
     store: &'a mut Store,
     effects: Effects,
     inline_bytes: u64,
+    /// What each of the changes replaced, in case they must be undone.
+    replaced: Vec<Option<Record>>,
 }
 
 impl<'a> Execution<'a> {
@@ -109,7 +137,7 @@ impl<'a> Execution<'a> {
             action: Action::None,
             changes: Vec::new(),
         };
-        Execution { store, effects, inline_bytes: 0 }
+        Execution { store, effects, inline_bytes: 0, replaced: Vec::new() }
     }
 
     fn finish(mut self) -> Effects {
@@ -120,14 +148,33 @@ impl<'a> Execution<'a> {
         self.effects
     }
 
-    fn op(&mut self, op: &Op, views: &[HistoricalView]) -> Result<Outcome, NotRun> {
-        let plan = self.store.plan(op);
+    /// Runs `change`, and undoes what it did if it fails, or has grown a store that was already at its quota.
+    fn all_or_nothing(
+        &mut self,
+        meter: &mut Meter,
+        change: impl FnOnce(&mut Self, &mut Meter) -> Result<Outcome, Error>,
+    ) -> Result<Outcome, Error> {
+        let before = self.store.memory_bytes();
+        let mut result = change(self, meter);
+        if result.is_ok() && before >= meter.quota_bytes && self.store.memory_bytes() > before {
+            result = Err(Error::NoSpace);
+        }
+        if result.is_err() {
+            for ((record, _), old) in self.effects.changes.drain(..).zip(self.replaced.drain(..)).rev() {
+                self.store.set(old.unwrap_or_else(|| Record::new(Header::default(), record.key(), &[])));
+            }
+        }
+        result
+    }
+
+    fn op(&mut self, op: &Op, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, NotRun> {
+        let plan = self.store.plan(op, meter)?;
         let in_txn = matches!(op, Op::Txn(_));
         plan.try_each(&mut |step| {
             if let Plan::Put(put) = step { self.check_put(put, in_txn) } else { Ok(()) }
         })?;
         self.store.check_ranges(&plan, views)?;
-        Ok(self.run(&plan, views))
+        Ok(self.all_or_nothing(meter, |execution, meter| execution.run(&plan, views, meter))?)
     }
 
     fn check_put(&self, put: &Put, in_txn: bool) -> Result<(), Error> {
@@ -141,22 +188,20 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn run(&mut self, plan: &Plan, views: &[HistoricalView]) -> Outcome {
+    fn run(&mut self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, Error> {
         match plan {
-            Plan::Range(range) => self.store.run_range(range, self.effects.revision, views),
-            Plan::Put(put) => self.put(put),
-            Plan::Delete(delete) => {
-                let doomed: Vec<Record> = delete.keys.select(&self.store.keys).cloned().collect();
-                doomed.iter().for_each(|record| self.delete(record.key()));
-                let previous = doomed.iter().filter(|_| delete.prev_kv).map(Record::to_key_value).collect();
-                Outcome::Delete { deleted: doomed.len() as i64, previous }
-            }
+            Plan::Range(range) => self.store.run_range(range, self.effects.revision, views, meter),
+            Plan::Put(put) => self.put(put, meter),
+            Plan::Delete(delete) => self.delete_range(delete, meter),
             Plan::Txn { succeeded, steps } => {
                 let responses = steps.iter().map(|step| {
-                    let outcome = self.run(step, views);
-                    nested(self.effects.revision, outcome)
+                    let outcome = self.run(step, views, meter)?;
+                    Ok(nested(self.effects.revision, outcome))
                 });
-                Outcome::Txn { succeeded: *succeeded, responses: responses.collect() }
+                Ok(Outcome::Txn {
+                    succeeded: *succeeded,
+                    responses: responses.collect::<Result<_, Error>>()?,
+                })
             }
         }
     }
@@ -170,23 +215,45 @@ impl<'a> Execution<'a> {
         }
     }
 
-    fn put(&mut self, put: &Put) -> Outcome {
+    fn put(&mut self, put: &Put, meter: &mut Meter) -> Result<Outcome, Error> {
         let (old, new) = (self.store.keys.get(&put.key), self.header());
         let was = old.map_or(Header { created: new.modified, ..Header::default() }, Record::header);
         let lease = if put.ignore_lease { was.lease } else { put.lease };
-        let value = old.filter(|_| put.ignore_value).map_or(&put.value[..], Record::value);
-        let previous = old.filter(|_| put.prev_kv).map(Record::to_key_value);
+        if lease != was.lease && self.store.leases.get(lease).is_some_and(|it| !it.has_room_for(&put.key)) {
+            return Err(Error::LeaseFull);
+        }
+        let copied = old.filter(|_| put.ignore_value).map(Record::value);
+        meter.charge(Resource::Changes, 1)?;
+        meter.charge(Resource::CopiedBytes, copied.map_or(0, <[u8]>::len))?;
+        let previous = old.filter(|_| put.prev_kv).map(|old| show(old, meter)).transpose()?;
         let header = Header { created: was.created, version: was.version + 1, lease, ..new };
-        self.change(Record::new(header, &put.key, value));
-        Outcome::Put { previous }
+        self.change(Record::new(header, &put.key, copied.unwrap_or(&put.value)), meter)?;
+        Ok(Outcome::Put { previous })
     }
 
-    fn delete(&mut self, key: &[u8]) {
-        self.change(Record::new(self.header(), key, &[]));
+    fn delete_range(&mut self, delete: &Delete, meter: &mut Meter) -> Result<Outcome, Error> {
+        let ranks = delete.keys.ranks(&self.store.keys);
+        meter.charge(Resource::Changes, ranks.len())?;
+        let (mut doomed, mut previous) = (Vec::new(), Vec::new());
+        for record in self.store.keys.slice(ranks) {
+            meter.charge(Resource::DeletedKeyBytes, record.key().len())?;
+            if delete.prev_kv {
+                previous.push(show(record, meter)?);
+            }
+            doomed.push(record.clone());
+        }
+        doomed.iter().try_for_each(|record| self.delete(record.key(), meter))?;
+        Ok(Outcome::Delete { deleted: doomed.len() as i64, previous })
     }
 
-    fn change(&mut self, record: Record) {
-        let prev = match self.store.set(record.clone()) {
+    fn delete(&mut self, key: &[u8], meter: &mut Meter) -> Result<(), Error> {
+        self.change(Record::new(self.header(), key, &[]), meter)
+    }
+
+    fn change(&mut self, record: Record, meter: &mut Meter) -> Result<(), Error> {
+        let (old, inlined) = (self.store.set(record.clone()), self.inline_bytes);
+        self.replaced.push(old.clone());
+        let prev = match old {
             None => PrevVersion::None,
             Some(old) if old.revision() > self.store.trim_units.horizon() => {
                 PrevVersion::At(old.header().offset)
@@ -198,6 +265,9 @@ impl<'a> Execution<'a> {
         };
         self.effects.revision = record.revision();
         self.effects.changes.push((record, prev));
+        // An old version that goes into the entry is still to be copied there.
+        let visits = |inline_bytes: u64| inline_bytes.min(MAX_INLINE_BYTES) as usize / BYTES_PER_VISIT;
+        meter.charge(Resource::Visits, visits(self.inline_bytes) - visits(inlined))
     }
 
     fn update_auth(&mut self, update: &AuthUpdate) -> Result<Outcome, Error> {
@@ -234,11 +304,15 @@ impl<'a> Execution<'a> {
         Ok(Outcome::Granted { lease, ttl_seconds })
     }
 
-    fn revoke(&mut self, lease: LeaseId) -> Result<Outcome, Error> {
-        let keys = self.store.leases.get(lease).ok_or(Error::LeaseNotFound)?.keys.clone();
-        keys.iter().for_each(|key| self.delete(key));
-        self.effects.action = Action::Revoke(lease);
-        Ok(Outcome::Revoked)
+    fn revoke(&mut self, id: LeaseId, meter: &mut Meter) -> Result<Outcome, Error> {
+        let lease = self.store.leases.get(id).ok_or(Error::LeaseNotFound)?.clone();
+        meter.charge(Resource::Changes, lease.keys.len())?;
+        meter.charge(Resource::DeletedKeyBytes, lease.key_bytes)?;
+        self.all_or_nothing(meter, |execution, meter| {
+            lease.keys.iter().try_for_each(|key| execution.delete(key, meter))?;
+            execution.effects.action = Action::Revoke(id);
+            Ok(Outcome::Revoked)
+        })
     }
 
     fn renew(&mut self, lease: LeaseId) -> Outcome {
@@ -247,19 +321,24 @@ impl<'a> Execution<'a> {
         Outcome::Renewed { ttl_seconds: found.ttl_seconds }
     }
 
-    fn time_to_live(&self, lease: LeaseId, with_keys: bool) -> Outcome {
+    fn time_to_live(&self, lease: LeaseId, with_keys: bool, meter: &mut Meter) -> Result<Outcome, Error> {
         let Some(lease) = self.store.leases.get(lease) else {
-            return Outcome::TimeToLive { ttl_seconds: -1, granted_seconds: 0, keys: Vec::new() };
+            return Ok(Outcome::TimeToLive { ttl_seconds: -1, granted_seconds: 0, keys: Vec::new() });
         };
-        Outcome::TimeToLive {
+        let keys = lease.keys.iter().take_while(|_| with_keys).map(|key| {
+            meter.charge_answer(key.len())?;
+            Ok(Bytes::copy_from_slice(key))
+        });
+        Ok(Outcome::TimeToLive {
             ttl_seconds: (lease.deadline.saturating_sub(self.effects.clock) / 1000).cast_signed(),
             granted_seconds: lease.ttl_seconds,
-            keys: lease
-                .keys
-                .iter()
-                .take_while(|_| with_keys)
-                .map(|key| Bytes::copy_from_slice(key))
-                .collect(),
-        }
+            keys: keys.collect::<Result<_, Error>>()?,
+        })
     }
+}
+
+/// A replaced version, for an answer that has `prev_kv`.
+fn show(record: &Record, meter: &mut Meter) -> Result<KeyValue, Error> {
+    meter.charge_answer(record.key().len() + record.value().len())?;
+    Ok(record.to_key_value())
 }

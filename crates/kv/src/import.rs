@@ -57,7 +57,8 @@ impl Store {
     pub fn import_key(&mut self, kv: &KeyValue) -> Result<(), Malformed> {
         let (created, modified, version, lease) = (kv.create_revision, kv.mod_revision, kv.version, kv.lease);
         let in_order = Revision(0) < created && created <= modified && version > 0;
-        if kv.key.is_empty() || !in_order || lease.0 != 0 && !self.has_lease(lease) {
+        let has_room = lease.0 == 0 || self.leases.get(lease).is_some_and(|it| it.has_room_for(&kv.key));
+        if kv.key.is_empty() || !in_order || !has_room {
             return Err(Malformed);
         }
         self.revision = self.revision.max(modified);

@@ -12,6 +12,12 @@ use std::sync::Arc;
 pub(crate) const MIN_TTL_SECONDS: i64 = 2;
 pub(crate) const MAX_TTL_SECONDS: i64 = 9_000_000_000;
 
+/// A change of leader restarts every lease, and the new leader takes no write until that is done.
+pub(crate) const MAX_LEASES: usize = 1_000_000;
+/// The end of a lease cannot be refused, so these keep it within what a client may delete at once.
+pub(crate) const MAX_KEYS_PER_LEASE: usize = 2_000_000;
+pub(crate) const MAX_KEY_BYTES_PER_LEASE: usize = 128 << 20;
+
 #[derive(Clone)]
 pub(crate) struct Lease {
     pub id: LeaseId,
@@ -20,6 +26,19 @@ pub(crate) struct Lease {
     /// Granted or renewed since the last change of leader.
     pub fresh: bool,
     pub keys: Tree<Arc<[u8]>>,
+    /// The length of all of `keys`.
+    pub key_bytes: usize,
+}
+
+impl Lease {
+    /// A lease without keys.
+    pub fn new(id: LeaseId, ttl_seconds: i64, deadline: u64, fresh: bool) -> Lease {
+        Lease { id, ttl_seconds, deadline, fresh, keys: Tree::default(), key_bytes: 0 }
+    }
+
+    pub fn has_room_for(&self, key: &[u8]) -> bool {
+        self.keys.len() < MAX_KEYS_PER_LEASE && self.key_bytes + key.len() <= MAX_KEY_BYTES_PER_LEASE
+    }
 }
 
 #[derive(Clone, Default)]
@@ -46,8 +65,7 @@ impl Leases {
     }
 
     pub fn grant(&mut self, id: LeaseId, ttl_seconds: i64, clock: u64) {
-        let deadline = deadline(clock, ttl_seconds);
-        self.insert(Lease { id, ttl_seconds, deadline, fresh: true, keys: Tree::default() });
+        self.insert(Lease::new(id, ttl_seconds, deadline(clock, ttl_seconds), true));
     }
 
     pub fn renew(&mut self, id: LeaseId, clock: u64) {
@@ -84,10 +102,11 @@ impl Leases {
             return;
         }
         if let Some(lease) = self.by_id.get_mut(&from) {
-            lease.keys.remove(key);
+            lease.key_bytes -= lease.keys.remove(key).map_or(0, |key| key.len());
         }
         if let Some(lease) = self.by_id.get_mut(&to) {
             lease.keys.insert(key.into());
+            lease.key_bytes += key.len();
         }
     }
 }

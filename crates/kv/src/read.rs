@@ -1,12 +1,18 @@
 //! Ranges, compares, and the commands that change nothing.
 
 use crate::api::*;
+use crate::meter::{BYTES_PER_VISIT, Cost, Meter};
 use crate::record::{Header, Record};
 use crate::store::Store;
 use crate::tree::Tree;
 use crate::view::HistoricalView;
 use std::cmp::Ordering;
 use xxhash_rust::xxh3::Xxh3Default;
+
+/// Sorting a key is about as much work as this many visits to it.
+const VISITS_PER_SORTED_KEY: usize = 4;
+/// The most [`HistoricalView`]s that one command may ask for.
+const MAX_VIEWS: usize = 16;
 
 /// Why a command did not run. It has changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,19 +48,33 @@ impl<'a> Plan<'a> {
 }
 
 impl Store {
-    /// Answers a command for which [`Command::is_read`] holds.
+    /// Answers a command for which [`Command::is_read`] holds, whatever it costs.
     pub fn read(&self, command: &Command, views: &[HistoricalView]) -> Result<Response, NotRun> {
+        self.read_within(command, views, &mut Meter::new(Cost::UNLIMITED))
+    }
+
+    /// As [`Store::read`], but refuses a command that passes the limits of `meter`.
+    pub fn read_within(
+        &self,
+        command: &Command,
+        views: &[HistoricalView],
+        meter: &mut Meter,
+    ) -> Result<Response, NotRun> {
         let outcome = match command {
             Command::Op(op) => {
-                let plan = self.plan(op);
+                let plan = self.plan(op, meter)?;
                 self.check_ranges(&plan, views)?;
-                self.run_read(&plan, views)
+                self.run_read(&plan, views, meter)?
             }
-            Command::Leases => Outcome::Leases(self.leases.deadlines().map(|(_, lease)| lease).collect()),
+            Command::Leases => {
+                meter.charge(Resource::Visits, self.leases.by_id.len())?;
+                Outcome::Leases(self.leases.deadlines().map(|(_, lease)| lease).collect())
+            }
             Command::Hash(revision) => {
                 let at = if revision.0 > 0 { *revision } else { self.revision };
                 self.check_readable(at)?;
                 let tree = self.tree_at(&Keys::all(), at, self.revision, views)?;
+                meter.charge(Resource::Visits, tree.len() + self.bytes() as usize / BYTES_PER_VISIT)?;
                 Outcome::Hash { hash: hash(tree), at, compacted: self.compacted }
             }
             Command::AuthQuery(query) => Outcome::Auth(self.auth.query(query).map_err(Error::Auth)?),
@@ -63,42 +83,23 @@ impl Store {
         Ok(Response { revision: self.revision, outcome })
     }
 
-    /// About how many keys or leases a read would visit.
-    pub fn cost(&self, command: &Command) -> usize {
-        match command {
-            Command::Op(op) => self.cost_of(op),
-            Command::Leases => self.leases.by_id.len(),
-            Command::AuthQuery(_) => 1,
-            _ => self.keys.len(),
-        }
-    }
-
-    fn cost_of(&self, op: &Op) -> usize {
-        let size = |keys: &Keys| if keys.is_single() { 1 } else { keys.ranks(&self.keys).len() };
-        match op {
-            Op::Range(range) if range.count_only => 1,
-            // An old revision may hold far more keys than the present does.
-            Op::Range(range) if range.revision.0 > 0 && !range.keys.is_single() => range.visits(usize::MAX),
-            Op::Range(range) => range.visits(size(&range.keys)),
-            Op::Txn(txn) => {
-                let compares = txn.compares.iter().map(|compare| size(&compare.keys));
-                compares.chain(txn.ops().map(|op| self.cost_of(op))).fold(0, usize::saturating_add)
-            }
-            Op::Put(_) | Op::Delete(_) => 1,
-        }
-    }
-
-    pub(crate) fn plan<'a>(&self, op: &'a Op) -> Plan<'a> {
-        match op {
+    pub(crate) fn plan<'a>(&self, op: &'a Op, meter: &mut Meter) -> Result<Plan<'a>, Error> {
+        meter.charge(Resource::Visits, 1)?;
+        meter.charge_answer(0)?;
+        Ok(match op {
             Op::Range(range) => Plan::Range(range),
             Op::Put(put) => Plan::Put(put),
             Op::Delete(delete) => Plan::Delete(delete),
             Op::Txn(txn) => {
-                let succeeded = txn.compares.iter().all(|compare| compare.holds(&self.keys));
+                let mut succeeded = true;
+                for compare in &txn.compares {
+                    succeeded = succeeded && compare.holds(&self.keys, meter)?;
+                }
                 let branch = if succeeded { &txn.success } else { &txn.failure };
-                Plan::Txn { succeeded, steps: branch.iter().map(|op| self.plan(op)).collect() }
+                let steps = branch.iter().map(|op| self.plan(op, meter));
+                Plan::Txn { succeeded, steps: steps.collect::<Result<_, Error>>()? }
             }
-        }
+        })
     }
 
     /// Makes sure that every range of the plan can run.
@@ -144,16 +145,27 @@ impl Store {
     }
 
     /// Only for a range that `check_ranges` has passed.
-    pub(crate) fn run_range(&self, range: &Range, present: Revision, views: &[HistoricalView]) -> Outcome {
-        range.run(self.tree_at(&range.keys, range.revision, present, views).expect("checked beforehand"))
+    pub(crate) fn run_range(
+        &self,
+        range: &Range,
+        present: Revision,
+        views: &[HistoricalView],
+        meter: &mut Meter,
+    ) -> Result<Outcome, Error> {
+        let tree = self.tree_at(&range.keys, range.revision, present, views).expect("checked beforehand");
+        range.run(tree, meter)
     }
 
-    fn run_read(&self, plan: &Plan, views: &[HistoricalView]) -> Outcome {
+    fn run_read(&self, plan: &Plan, views: &[HistoricalView], meter: &mut Meter) -> Result<Outcome, Error> {
         match plan {
-            Plan::Range(range) => self.run_range(range, self.revision, views),
+            Plan::Range(range) => self.run_range(range, self.revision, views, meter),
             Plan::Txn { succeeded, steps } => {
-                let responses = steps.iter().map(|step| nested(self.revision, self.run_read(step, views)));
-                Outcome::Txn { succeeded: *succeeded, responses: responses.collect() }
+                let responses =
+                    steps.iter().map(|step| Ok(nested(self.revision, self.run_read(step, views, meter)?)));
+                Ok(Outcome::Txn {
+                    succeeded: *succeeded,
+                    responses: responses.collect::<Result<_, Error>>()?,
+                })
             }
             Plan::Put(_) | Plan::Delete(_) => unreachable!("not a read"),
         }
@@ -173,8 +185,16 @@ fn find<'a>(
     keys: &Keys,
     revision: Revision,
 ) -> Result<&'a Tree<Record>, NotRun> {
-    let view = views.iter().find(|view| view.covers(keys, revision));
-    view.map(|view| &view.tree).ok_or_else(|| NotRun::Needs(keys.clone(), revision))
+    if let Some(view) = views.iter().find(|view| view.covers(keys, revision)) {
+        Ok(&view.tree)
+    } else if views.len() >= MAX_VIEWS {
+        Err(Error::TooManyRevisions.into())
+    } else if views.iter().any(|view| view.revision == revision) {
+        // A transaction may read many ranges at one revision. One view of everything serves all the rest.
+        Err(NotRun::Needs(Keys::all(), revision))
+    } else {
+        Err(NotRun::Needs(keys.clone(), revision))
+    }
 }
 
 fn hash(tree: &Tree<Record>) -> u32 {
@@ -189,12 +209,20 @@ fn hash(tree: &Tree<Record>) -> u32 {
 }
 
 impl Compare {
-    fn holds(&self, tree: &Tree<Record>) -> bool {
+    fn holds(&self, tree: &Tree<Record>, meter: &mut Meter) -> Result<bool, Error> {
+        let operand_bytes = if let Operand::Value(value) = &self.operand { value.len() } else { 0 };
         let mut records = self.keys.select(tree).peekable();
         if records.peek().is_none() {
-            return !matches!(self.operand, Operand::Value(_)) && self.holds_for(Header::default(), &[]);
+            meter.charge(Resource::Visits, 1)?;
+            return Ok(!matches!(self.operand, Operand::Value(_)) && self.holds_for(Header::default(), &[]));
         }
-        records.all(|record| self.holds_for(record.header(), record.value()))
+        for record in records {
+            meter.charge(Resource::Visits, 1 + operand_bytes / BYTES_PER_VISIT)?;
+            if !self.holds_for(record.header(), record.value()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn holds_for(&self, header: Header, value: &[u8]) -> bool {
@@ -252,29 +280,51 @@ impl Range {
             SortTarget::Mod => a.revision().cmp(&b.revision()),
             SortTarget::Value => a.value().cmp(b.value()),
         };
-        if self.sort_order == SortOrder::Descend { order.reverse() } else { order }
+        let order = if self.sort_order == SortOrder::Descend { order.reverse() } else { order };
+        order.then_with(|| a.key().cmp(b.key()))
     }
 
-    fn run(&self, tree: &Tree<Record>) -> Outcome {
+    /// Puts `records`, which are in the order of their keys, into the order asked for, and keeps the first
+    /// `limit`. Only those are sorted: a lock asks for the oldest of its many waiters.
+    fn sort_and_cut(&self, records: &mut Vec<&Record>, meter: &mut Meter) -> Result<(), Error> {
+        if self.sort_target != SortTarget::Key {
+            let compared = |record: &&Record| match self.sort_target {
+                SortTarget::Value => record.key().len() + record.value().len(),
+                _ => record.key().len(),
+            };
+            let visits = records.len() + records.iter().map(compared).sum::<usize>() / BYTES_PER_VISIT;
+            meter.charge(Resource::Visits, VISITS_PER_SORTED_KEY * visits)?;
+            if records.len() > self.limit() {
+                records.select_nth_unstable_by(self.limit(), |a, b| self.order(a, b));
+                records.truncate(self.limit());
+            }
+            records.sort_unstable_by(|a, b| self.order(a, b));
+        } else if self.sort_order == SortOrder::Descend {
+            records.reverse();
+        }
+        records.truncate(self.limit());
+        Ok(())
+    }
+
+    fn run(&self, tree: &Tree<Record>, meter: &mut Meter) -> Result<Outcome, Error> {
         let (count, mut records): (usize, Vec<&Record>) = if self.keys.is_single() {
             let record = tree.get(&self.keys.key);
             (usize::from(record.is_some()), record.into_iter().filter(|_| !self.count_only).collect())
         } else {
             let ranks = self.keys.ranks(tree);
             let visits = if self.count_only { 0 } else { self.visits(ranks.len()) };
+            meter.charge(Resource::Visits, visits)?;
             let start = if self.sort_order == SortOrder::Descend { ranks.end - visits } else { ranks.start };
             (ranks.len(), tree.slice(start..start + visits).collect())
         };
         records.retain(|record| self.admits(record));
-        if self.sort_target != SortTarget::Key || self.sort_order == SortOrder::Descend {
-            records.sort_by(|a, b| self.order(a, b));
-        }
         let more = records.len() > self.limit();
-        let show = if self.keys_only { Record::to_key_only } else { Record::to_key_value };
-        Outcome::Range {
-            kvs: records.into_iter().take(self.limit()).map(show).collect(),
-            more,
-            count: count as i64,
+        self.sort_and_cut(&mut records, meter)?;
+        for record in &records {
+            meter
+                .charge_answer(record.key().len() + if self.keys_only { 0 } else { record.value().len() })?;
         }
+        let show = if self.keys_only { Record::to_key_only } else { Record::to_key_value };
+        Ok(Outcome::Range { kvs: records.into_iter().map(show).collect(), more, count: count as i64 })
     }
 }

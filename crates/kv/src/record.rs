@@ -58,6 +58,8 @@ const KEY_AT: usize = 6 * 8;
 const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 /// Two more allocations are not worth less than this.
 const LEAST_SAVING: usize = 128;
+/// A slot in a leaf that is half full, twice: a leader has a second store, which shares only the records.
+const TREE_BYTES_PER_KEY: usize = 96;
 
 /// What the allocator gives for `bytes`: it has four sizes of block in each doubling.
 fn block_for(bytes: usize) -> usize {
@@ -66,8 +68,12 @@ fn block_for(bytes: usize) -> usize {
 }
 
 fn is_better_parted(front_bytes: usize, value_bytes: usize) -> bool {
-    let parted = [COUNTS_BYTES + size_of::<Parts>(), front_bytes, value_bytes].map(block_for);
-    parted.iter().sum::<usize>() + LEAST_SAVING <= block_for(COUNTS_BYTES + front_bytes + value_bytes)
+    parted_blocks(front_bytes, value_bytes) + LEAST_SAVING
+        <= block_for(COUNTS_BYTES + front_bytes + value_bytes)
+}
+
+fn parted_blocks(front_bytes: usize, value_bytes: usize) -> usize {
+    [COUNTS_BYTES + size_of::<Parts>(), front_bytes, value_bytes].map(block_for).iter().sum()
 }
 
 impl Record {
@@ -140,9 +146,22 @@ impl Record {
         self.header().version == 0
     }
 
-    /// What it takes up in memory.
+    /// The size of its header, key and value.
     pub fn bytes(&self) -> u64 {
         (self.value_at() + self.value().len()) as u64
+    }
+
+    /// What a store spends on it: the allocator's blocks, its share of the tree, and its lease's copy of the key.
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        let own = match &self.0 {
+            Body::Whole(whole) => block_for(COUNTS_BYTES + whole.len()),
+            Body::Parted(parts) => parted_blocks(parts.front.len(), parts.value.len()),
+        };
+        // A branch has a copy of one key in each leaf, and a leaf has at least eight.
+        let in_tree = TREE_BYTES_PER_KEY + self.key().len() / 8;
+        let is_leased = self.header().lease.0 != 0;
+        let in_lease = if is_leased { block_for(COUNTS_BYTES + self.key().len()) + in_tree } else { 0 };
+        (own + in_tree + in_lease) as u64
     }
 
     /// The record as clients see it. This shares its memory.

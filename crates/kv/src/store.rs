@@ -11,14 +11,17 @@ use crate::trim_units::{TrimUnit, TrimUnits};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// What a lease takes up in memory, in the two trees of leases and with its own empty tree of keys.
+const LEASE_MEMORY_BYTES: u64 = 320;
+
 /// The keys, the leases and the revision. Its trees are copy-on-write, so a clone is a snapshot that costs
 /// O(1).
 #[derive(Clone)]
 pub struct Store {
     pub(crate) keys: Tree<Record>,
-    /// The size of the records in `keys`, and of their keys alone.
+    /// The size of the records in `keys`, and the sum of their [`Record::memory_bytes`].
     record_bytes: u64,
-    key_bytes: u64,
+    record_memory_bytes: u64,
     pub(crate) leases: Leases,
     /// The lease clock, in milliseconds.
     pub(crate) clock: u64,
@@ -37,7 +40,7 @@ impl Default for Store {
         Store {
             keys: Tree::default(),
             record_bytes: 0,
-            key_bytes: 0,
+            record_memory_bytes: 0,
             leases: Leases::default(),
             clock: 0,
             revision: Revision(1),
@@ -78,9 +81,10 @@ impl Store {
         self.record_bytes + 32 * self.lease_count()
     }
 
-    /// The most bytes that an entry which deletes every key would need in order to name them.
-    pub fn deletion_bytes(&self) -> u64 {
-        self.key_bytes + 16 * self.key_count()
+    /// About what the keys and leases take up in memory. The quota limits this, and not the size of a checkpoint,
+    /// because a key of ten bytes takes up some twenty times that.
+    pub fn memory_bytes(&self) -> u64 {
+        self.record_memory_bytes + LEASE_MEMORY_BYTES * self.lease_count()
     }
 
     /// The lease clock as of the last entry. It counts only the time in which the cluster had a working leader.
@@ -186,11 +190,11 @@ impl Store {
             self.keys.remove(record.key())
         } else {
             self.record_bytes += record.bytes();
-            self.key_bytes += record.key().len() as u64;
+            self.record_memory_bytes += record.memory_bytes();
             self.keys.insert(record.clone())
         };
         self.record_bytes -= previous.as_ref().map_or(0, Record::bytes);
-        self.key_bytes -= previous.as_ref().map_or(0, |previous| previous.key().len() as u64);
+        self.record_memory_bytes -= previous.as_ref().map_or(0, Record::memory_bytes);
         let lease = previous.as_ref().map(|previous| previous.header().lease).unwrap_or_default();
         self.leases.reattach(record.key(), lease, record.header().lease);
         previous

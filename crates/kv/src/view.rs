@@ -9,7 +9,7 @@ use std::sync::Arc;
 /// A range of keys as it was at one revision. It never goes out of date, and a clone costs O(1).
 #[derive(Clone)]
 pub struct HistoricalView {
-    revision: Revision,
+    pub(crate) revision: Revision,
     keys: Keys,
     /// Right only within `keys`.
     pub(crate) tree: Tree<Record>,

@@ -183,10 +183,9 @@ pub enum Error {
     /// The history contradicts the receipt that an append came with.
     #[error("the receipt is contradicted by the history")]
     Contradicted,
-    /// The request succeeded, but its response is lost. etcd's clients get the same gRPC code, after the same
-    /// effect, when a response exceeds their own limit.
+    /// Only for a read. The answer to a write is limited before the write takes effect.
     #[error(
-        "the request was carried out, but its response is too large to pass from the leader to this node; send such requests to the leader, or ask for less"
+        "the answer is too large to pass from the leader to this node, which cannot yet read for itself; ask another node, or ask for less"
     )]
     TooLargeToForward,
 }
@@ -195,7 +194,7 @@ impl Error {
     /// If not, the request has had no effect and never will, so it is safe to send again. The one exception is
     /// harmless: a lease may have been renewed by an earlier attempt.
     pub fn may_have_taken_effect(&self) -> bool {
-        matches!(self, Error::TimedOut | Error::OutcomeUnknown | Error::TooLargeToForward)
+        matches!(self, Error::TimedOut | Error::OutcomeUnknown)
     }
 }
 

@@ -36,10 +36,15 @@ pub struct Config {
     pub chunk_bytes: u64,
     pub verify_on_start: VerifyOnStart,
     pub max_txn_ops: usize,
+    /// While this node leads, a state that takes up this much memory may not grow.
+    pub quota_bytes: u64,
     pub watch_progress_interval: Duration,
 }
 
 impl Config {
+    /// Twice etcd's, since this quota counts memory and etcd's counts a file.
+    pub const DEFAULT_QUOTA_BYTES: u64 = 4 << 30;
+
     /// A checkpoint's snapshot keeps alive the versions that later entries replace. Where that may be more than this,
     /// memory counts for more than time. The usual state is smaller.
     pub(crate) fn old_version_bytes(&self) -> u64 {
@@ -67,6 +72,7 @@ impl Config {
             chunk_bytes: 64 << 10,
             verify_on_start: VerifyOnStart::Budget,
             max_txn_ops: 128,
+            quota_bytes: Config::DEFAULT_QUOTA_BYTES,
             watch_progress_interval: Duration::from_secs(600),
         }
     }

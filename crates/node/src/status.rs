@@ -49,7 +49,9 @@ pub struct Status {
     pub keys: u64,
     pub leases: u64,
     pub watches: u64,
+    /// About what the keys and leases take up in memory, and the quota on that.
     pub state_bytes: u64,
+    pub quota_bytes: u64,
     /// Clients need permission, by the state that this node has. False while it has none.
     pub auth_enabled: bool,
     pub pending_requests: u64,
@@ -57,6 +59,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether writes that would grow the state are refused, if the leader has this node's quota.
+    pub fn is_over_quota(&self) -> bool {
+        self.quota_bytes > 0 && self.state_bytes >= self.quota_bytes
+    }
+
     /// The cluster has this member at `seat`, which is not the address that it was started with.
     pub fn report_seat_elsewhere(&mut self, seat: &str) {
         let Status { name, address, .. } = self;

@@ -168,8 +168,8 @@ async fn a_response_too_large_to_forward_is_read_locally_or_refused_with_the_rea
     let deletion = pb::DeleteRangeRequest { key: all.key, range_end: all.range_end, prev_kv: true };
     let refusal = client.delete_range(deletion).await.unwrap_err();
     assert_eq!(refusal.code(), tonic::Code::ResourceExhausted);
-    assert!(refusal.message().contains("was carried out, but its response is too large"), "{refusal}");
-    assert_eq!(range(&follower, "large/", "large0").await.count, 0);
+    assert!(refusal.message().contains("had no effect: its answer would be too large"), "{refusal}");
+    assert_eq!(range(&follower, "large/", "large0").await.count, KEYS as i64);
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ use std::time::Duration;
 const REMEMBER_SENDER: Duration = Duration::from_secs(24 * 3600);
 
 /// A larger answer would hold up the heartbeats behind it. In its place goes `TooLargeToForward`.
-const MAX_ANSWER_BYTES: usize = 32 << 20;
+pub(super) const MAX_ANSWER_BYTES: usize = kv::Cost::WRITE_LIMIT.answer_bytes;
 
 /// Names one asking of one question.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

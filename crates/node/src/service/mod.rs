@@ -208,6 +208,7 @@ impl Service {
         status.loaded = self.applier.is_loaded();
         // A leader executes each write against its state.
         status.takes_writes &= status.loaded;
+        status.quota_bytes = self.config.quota_bytes;
         status.watches = self.watches.count() as u64;
         status.pending_requests = self.calls.count() as u64;
         status.counters.requests_failed = self.out.requests_failed;
@@ -218,7 +219,7 @@ impl Service {
             status.keys = state.store.key_count();
             status.leases = state.store.lease_count();
             status.auth_enabled = state.store.is_auth_enabled();
-            status.state_bytes = state.store.bytes();
+            status.state_bytes = state.store.memory_bytes();
         }
     }
 

@@ -37,8 +37,9 @@ fn etcd(page: &mut Page, status: &Status) {
     page.one("etcd_server_proposals_applied_total", "The applied index.", status.applied_index);
     page.one("etcd_server_proposals_pending", "Requests that wait for an answer.", status.pending_requests);
     page.one("etcd_server_proposals_failed_total", "Requests that the cluster failed to serve.", counters.requests_failed);
-    page.one("etcd_mvcc_db_total_size_in_bytes", "The size of the key-value state.", status.state_bytes);
+    page.one("etcd_mvcc_db_total_size_in_bytes", "What keys and leases take up in memory.", status.state_bytes);
     page.one("etcd_mvcc_db_total_size_in_use_in_bytes", "The same: it has no free space.", status.state_bytes);
+    page.one("etcd_server_quota_backend_bytes", "The size at which the state may grow no more.", status.quota_bytes);
     page.one("etcd_debugging_mvcc_current_revision", "The store's revision.", status.revision);
     page.one("etcd_debugging_mvcc_keys_total", "Keys.", status.keys);
     page.one("etcd_debugging_mvcc_watcher_total", "Watches on this node.", status.watches);

@@ -1,7 +1,7 @@
 //! The command line of `caulk serve`. Flags that etcd has keep its names and meanings.
 
 use super::auth::AuthArgs;
-use super::units::{parse_duration, parse_millis, parse_size};
+use super::units::{parse_duration, parse_millis, parse_quota, parse_size};
 use super::url::Url;
 use caulk_node::VerifyOnStart;
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
@@ -143,6 +143,9 @@ pub struct TuningArgs {
     /// The largest request
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1.5MiB")]
     pub max_request_bytes: u64,
+    /// Once keys and leases take up this much memory, writes that would add to them are refused. Negative: no quota
+    #[arg(long, value_name = "SIZE", value_parser = parse_quota, default_value = "4GiB", allow_negative_numbers = true)]
+    pub quota_backend_bytes: u64,
     /// The most operations in one transaction
     #[arg(long, value_name = "N", default_value = "128")]
     pub max_txn_ops: usize,

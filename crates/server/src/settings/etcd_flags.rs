@@ -24,14 +24,13 @@ const TABLE: &[(&str, Treatment)] = &[
         "name data-dir config-file listen-client-urls listen-client-http-urls advertise-client-urls \
          listen-peer-urls initial-advertise-peer-urls listen-metrics-urls initial-cluster initial-cluster-token \
          initial-cluster-state heartbeat-interval election-timeout max-request-bytes max-txn-ops \
-         max-concurrent-streams watch-progress-notify-interval auto-compaction-mode auto-compaction-retention \
+         quota-backend-bytes max-concurrent-streams watch-progress-notify-interval auto-compaction-mode auto-compaction-retention \
          cert-file key-file trusted-ca-file client-cert-auth client-crl-file client-cert-allowed-hostname \
          peer-cert-file peer-key-file peer-trusted-ca-file peer-client-cert-auth peer-crl-file \
          peer-cert-allowed-cn peer-cert-allowed-hostname cipher-suites tls-min-version tls-max-version \
          auth-token auth-token-ttl bcrypt-cost log-level log-format",
         Honoured,
     ),
-    ("quota-backend-bytes", Ignored("there is no quota")),
     (
         "strict-reconfig-check? max-learners",
         Ignored("the checks on a change of members cannot be configured"),

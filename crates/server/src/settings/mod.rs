@@ -84,6 +84,7 @@ impl ServeArgs {
             io_unit_bytes: storage.io_unit_bytes.next_multiple_of(4096),
             verify_on_start: storage.verify_on_start,
             max_txn_ops: tuning.max_txn_ops,
+            quota_bytes: tuning.quota_backend_bytes,
             // etcd's floor.
             watch_progress_interval: tuning.watch_progress_notify_interval.max(Duration::from_millis(100)),
             ..Config::new(roster.names(), roster.me, roster.address.to_string())

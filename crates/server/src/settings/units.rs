@@ -23,6 +23,16 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     scale(text, &SIZES).ok_or_else(|| "expected a size such as 4096, 64KB, 16MiB or 2GB".into())
 }
 
+/// As [`parse_size`]. As in etcd, zero is the default and a negative number is no quota at all.
+pub(crate) fn parse_quota(text: &str) -> Result<u64, String> {
+    let most = i64::MAX as u64;
+    match text.parse::<i64>() {
+        Ok(..0) => Ok(most),
+        Ok(0) => Ok(caulk_node::Config::DEFAULT_QUOTA_BYTES),
+        _ => parse_size(text).map(|bytes| bytes.clamp(1, most)),
+    }
+}
+
 /// `0`, `500ms`, `1.5s` or, as Go prints them, `1h30m0s`.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     let nanos = if text == "0" { Some(0) } else { sum_of_nanos(text) };

@@ -3,9 +3,10 @@
 //! A read or a renewal can be tried any number of times. Any other write is sent to one reign, once, and is sent
 //! again only after that leader has said that it was not executed.
 
+mod effort;
 mod reads;
 
-pub(super) use reads::ReadResult;
+pub(super) use effort::ReadResult;
 
 use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
@@ -14,6 +15,7 @@ use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
 use caulk_consensus::{Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Revision};
+use effort::Effort;
 use reads::Reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +23,8 @@ use std::sync::Arc;
 /// The most requests that wait on one node, and their size; also the most that wait for a leader's batches.
 pub(super) const MAX_CALLS: usize = 1 << 15;
 pub(super) const MAX_BYTES: usize = 64 << 20;
+/// A request of at most this size is never refused or delayed because of the larger ones that wait.
+pub(super) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 
 /// For how many election timeouts a node expects a leader to turn up.
 const PATIENCE: u32 = 4;
@@ -64,6 +68,8 @@ struct Call {
     stage_since: Time,
     attempt: u32,
     views: Vec<HistoricalView>,
+    /// The least that this read is known to need.
+    effort: Effort,
     /// This node has tried the read and failed, so the leader should.
     failed_here: bool,
     /// The leader has run the read and could not send the answer, so this node should.
@@ -139,11 +145,12 @@ impl Calls {
             Request::Kv { command, .. } => command.validate(cx.config.max_txn_ops).err().map(Error::Kv),
             _ => None,
         };
-        let overloaded = self.calls.len() >= MAX_CALLS || self.bytes >= MAX_BYTES;
+        let bytes = request.weight();
+        let room = if bytes <= SMALL_REQUEST_BYTES { 2 * MAX_BYTES } else { MAX_BYTES };
+        let overloaded = self.calls.len() >= MAX_CALLS || self.bytes >= room;
         if let Some(error) = invalid.or(overloaded.then_some(Error::Overloaded)) {
             return caller.respond(Err(error), cx);
         }
-        let bytes = request.weight();
         let (request, then_append) = match &*request {
             Request::Append { record, after: Some(after) } => {
                 (Request::Check(*after).into(), Some(record.clone()))
@@ -165,6 +172,7 @@ impl Calls {
             stage_since: cx.now,
             attempt: 0,
             views: Vec::new(),
+            effort: Effort::default(),
             failed_here: false,
             too_large: false,
             denied_when_stale: false,

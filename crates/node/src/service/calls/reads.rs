@@ -10,17 +10,18 @@ use super::super::history::History;
 use super::super::state::State;
 use super::super::views::{self, Found};
 use super::super::{Context, Finished};
-use super::{Call, Calls, Stage};
+use super::effort::{Effort, ReadResult};
+use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command, Keys, NotRun, Response, Revision};
+use caulk_kv::{AuthQuery, Command};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
-/// A read that visits more keys than this would hold up the node's thread, so it runs as a job.
-const MAX_INLINE_COST: usize = 256;
 const MAX_JOBS: usize = 8;
+/// How many of them may be for reads of [`Effort::Long`].
+const MAX_LONG_JOBS: usize = 2;
 
 /// The lists may name calls that have since moved on, so a call's own stage is what counts.
 #[derive(Default)]
@@ -43,22 +44,10 @@ pub(super) struct Reads {
     /// A new request for a read index, or a look at `applying`, is wanted without delay.
     due: bool,
     jobs: usize,
-}
-
-pub(in crate::service) enum ReadResult {
-    Done(Result<WireReply, Error>),
-    Needs(Keys, Revision),
-    Unreadable(ReadError),
-}
-
-impl From<Result<Response, NotRun>> for ReadResult {
-    fn from(result: Result<Response, NotRun>) -> ReadResult {
-        match result {
-            Ok(response) => ReadResult::Done(Ok(WireReply::Kv(response))),
-            Err(NotRun::Refused(error)) => ReadResult::Done(Err(error.into())),
-            Err(NotRun::Needs(keys, revision)) => ReadResult::Needs(keys, revision),
-        }
-    }
+    /// The calls whose jobs are long ones.
+    long_jobs: Vec<u64>,
+    /// What reads have cost the node's own thread in this step.
+    step_visits: usize,
 }
 
 impl Reads {
@@ -74,6 +63,10 @@ impl Reads {
     /// Sequence numbers go on, so that an old response cannot be taken for a new one.
     pub fn reset(&mut self) {
         *self = Reads { last_seq: self.last_seq, ..Reads::default() };
+    }
+
+    fn has_job_for(&self, effort: Effort) -> bool {
+        self.jobs < MAX_JOBS && (effort < Effort::Long || self.long_jobs.len() < MAX_LONG_JOBS)
     }
 
     pub fn tidy(&mut self, calls: &BTreeMap<u64, Call>) {
@@ -154,6 +147,7 @@ impl Calls {
     pub fn serve_reads(&mut self, cx: &mut Context) {
         let (state, woken) = (cx.visible_state(), std::mem::take(&mut self.reads.woken));
         let last_record = state.map_or(Index(0), |state| state.last_record);
+        self.reads.step_visits = 0;
         let mut numbers = std::mem::take(&mut self.reads.applying);
         if std::mem::replace(&mut self.reads.last_record, last_record) != last_record || woken {
             numbers.splice(..0, std::mem::take(&mut self.reads.blocked));
@@ -175,17 +169,23 @@ impl Calls {
 
     fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
         let call = &self.calls[&number];
+        let (effort, for_peer) = (call.effort, matches!(call.caller, Caller::Peer(_)));
+        if effort > Effort::Inline && !self.reads.has_job_for(effort) {
+            return self.block(number, cx);
+        }
         if let Err(error) = call.request.authorize(&call.credential, &state.store) {
             return self.deny(number, error, cx);
         }
         match *call.request {
-            Request::Kv { ref command, .. } if state.store.cost(command) <= MAX_INLINE_COST => {
-                let result = state.store.read(command, &call.views).into();
+            Request::Kv { ref command, .. } if effort == Effort::Inline => {
+                let result =
+                    effort.read(&state.store, command, &call.views, for_peer, &mut self.reads.step_visits);
                 self.conclude(number, result, cx);
             }
             Request::Kv { ref command, .. } => {
                 let (command, store, views) = (command.clone(), state.store.clone(), call.views.clone());
-                self.start_job(number, move || store.read(&command, &views).into(), cx);
+                self.reads.long_jobs.extend((effort == Effort::Long).then_some(number));
+                self.start_job(number, move || effort.read(&store, &command, &views, for_peer, &mut 0), cx);
             }
             Request::Snapshot => {
                 let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
@@ -237,7 +237,7 @@ impl Calls {
     }
 
     fn start_job(&mut self, call: u64, read: impl FnOnce() -> ReadResult + Send + 'static, cx: &mut Context) {
-        if self.reads.jobs == MAX_JOBS {
+        if !self.reads.has_job_for(Effort::Short) {
             return self.block(call, cx);
         }
         self.reads.jobs += 1;
@@ -247,6 +247,7 @@ impl Calls {
 
     pub fn finish_read(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
         self.reads.jobs -= 1;
+        self.reads.long_jobs.retain(|&other| other != number);
         self.unblock();
         if let ReadResult::Unreadable(ReadError::Suspect(suspect)) = result {
             cx.replica.handle_suspect(suspect);
@@ -260,6 +261,11 @@ impl Calls {
         match result {
             ReadResult::Done(result) => self.finish(number, result, cx),
             ReadResult::Unreadable(_) => self.fail_here(number, cx),
+            ReadResult::NeedsEffort(effort) => {
+                self.calls.get_mut(&number).expect("it is being served").effort = effort;
+                self.block(number, cx);
+                self.unblock();
+            }
             ReadResult::Needs(keys, revision) => match views::find(&keys, revision, cx) {
                 Found::Ready(view) => {
                     self.calls.get_mut(&number).expect("it is being served").views.push(view);

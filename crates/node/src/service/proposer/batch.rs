@@ -2,11 +2,12 @@
 //!
 //! Executing commands is a third of what a saturated leader does. So a large batch is built in the background,
 //! by a job, while the node's thread writes, sends and applies the one before. A small one is not worth the two
-//! thread wake-ups.
+//! thread wake-ups. A batch with a costly write is built there too, so that heartbeats go on meanwhile.
 
 use super::super::forwarder::{ForwardResponse, WireReply};
 use super::super::views::{self, Found};
 use super::super::{Context, Finished};
+use super::lanes::Kind;
 use super::timer::{SMALL_BYTES, log_bytes};
 use super::{BatchBuilder, PendingReply, Proposer, QueuedWrite};
 use crate::api::Error;
@@ -27,11 +28,12 @@ impl Proposer {
             .expect("a batch is due only with a tip and a clock");
         let mut rest = self.queue.log_bytes();
         let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
-        if builder.ready.len() >= cx.config.background_batch_commands {
+        let is_costly = self.has_costly_expiry || builder.ready.iter().any(|work| work.kind == Kind::Costly);
+        if is_costly || builder.ready.len() >= cx.config.background_batch_commands {
             self.queue.in_background =
                 Some((builder.ready.len(), builder.ready.iter().map(|work| work.write.weight()).sum()));
             cx.out.spawn("batch", Priority::Batch, move |_| {
-                builder.fill(|_, _| false, |_, _| None);
+                builder.fill_in_background();
                 Finished::Batch(Box::new(builder))
             });
             return true;
@@ -64,8 +66,27 @@ impl Proposer {
         self.step(cx);
     }
 
+    /// Costly writes that the batch passed over would otherwise be ahead of all the ordinary ones to come.
+    fn return_to_lanes(&mut self, builder: &mut BatchBuilder, cx: &mut Context) {
+        for work in take(&mut builder.skipped).into_iter().rev() {
+            self.queue.bytes -= work.write.weight();
+            self.lanes.put_back(work);
+        }
+        for work in take(&mut builder.found_costly) {
+            self.queue.bytes -= work.write.weight();
+            if self.lanes.is_full(Kind::Costly) {
+                cx.forwarder.respond(work.id, ForwardResponse::Done(Err(Error::Overloaded)));
+            } else {
+                self.lanes.push(work);
+            }
+        }
+        self.lanes.rest_after_answers(cx.now, builder.costly_answer_bytes);
+        self.lanes.begin_turn(builder.ready.iter().chain(&self.queue.ready));
+    }
+
     fn propose(&mut self, mut builder: BatchBuilder, cx: &mut Context) {
-        builder.expire_leases();
+        self.has_costly_expiry = builder.expire_leases(Kind::Ordinary.limit()).is_err();
+        self.return_to_lanes(&mut builder, cx);
         let BatchBuilder {
             began, draft, speculative, mut ready, mut parked, effects, results, weight, ..
         } = builder;

@@ -7,10 +7,13 @@
 use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::super::lease_clock::LeaseClock;
+use super::lanes::Kind;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time};
-use caulk_kv::{Command, Effects, ExecContext, HistoricalView, Keys, NotRun, Revision, Store};
+use caulk_kv::{
+    self as kv, Command, Cost, Effects, ExecContext, HistoricalView, Keys, Meter, NotRun, Revision, Store,
+};
 use caulk_storage::Draft;
 use std::collections::VecDeque;
 
@@ -18,6 +21,9 @@ use std::collections::VecDeque;
 const TRIM_UNITS_RETAINED: u64 = 16;
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
+/// A batch ends once its ordinary writes have done this much [`work`], and takes no further costly write once
+/// those have.
+const MAX_WORK: usize = 1 << 17;
 /// Bounds what a mass expiry adds to any one batch. A single lease's keys always go together.
 const MAX_EXPIRED_KEYS: usize = 64;
 
@@ -31,6 +37,10 @@ pub(in crate::service) struct BatchBuilder {
     /// The writes that were not reached, and those that wait for an old revision to be read.
     pub(super) ready: VecDeque<QueuedWrite>,
     pub(super) parked: Vec<QueuedWrite>,
+    /// Costly writes that were passed over, and writes that have just turned out to be costly.
+    pub(super) skipped: Vec<QueuedWrite>,
+    pub(super) found_costly: Vec<QueuedWrite>,
+    pub(super) costly_answer_bytes: usize,
     pub(super) effects: Vec<(Index, Effects)>,
     /// Each with the entry that it wrote, if any.
     pub(super) results: Vec<(CallId, Result<WireReply, Error>, Option<Index>)>,
@@ -40,6 +50,10 @@ pub(in crate::service) struct BatchBuilder {
     /// has arrived since.
     clock: LeaseClock,
     full_bytes: usize,
+    quota_bytes: u64,
+    ordinary_work: usize,
+    /// How much more may be done for costly writes. None on the node's own thread.
+    costly_work_left: usize,
     payload: Vec<u8>,
 }
 
@@ -57,12 +71,18 @@ impl BatchBuilder {
             draft,
             speculative,
             parked: Vec::new(),
+            skipped: Vec::new(),
+            found_costly: Vec::new(),
+            costly_answer_bytes: 0,
             effects: Vec::with_capacity(ready.len().min(MAX_COMMANDS)),
             results: Vec::with_capacity(ready.len().min(MAX_COMMANDS)),
             ready,
             weight: 0,
             clock,
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
+            quota_bytes: cx.config.quota_bytes,
+            ordinary_work: 0,
+            costly_work_left: 0,
             payload: Vec::with_capacity(1024),
         };
         builder.add_housekeeping(cx);
@@ -85,18 +105,29 @@ impl BatchBuilder {
                 self.speculative.prefetch(coming.filter_map(|work| work.write.request()?.first_key()));
             }
             self.execute(work, &mut find_view);
-            if self.draft.bytes() >= self.full_bytes || self.results.len() >= MAX_COMMANDS {
+            let has_worked_enough = self.results.len() >= MAX_COMMANDS || self.ordinary_work >= MAX_WORK;
+            if self.draft.bytes() >= self.full_bytes || has_worked_enough {
                 break;
             }
         }
     }
 
+    /// For a job, which may take its time over costly writes and large leases.
+    pub(super) fn fill_in_background(&mut self) {
+        self.costly_work_left = MAX_WORK;
+        self.fill(|_, _| false, |_, _| None);
+        self.costly_work_left = 0;
+        self.expire_leases(Cost::UNLIMITED).expect("there is no limit to pass");
+    }
+
     /// Call it after the commands, so that renewals which were held up in the queue still count.
-    pub(super) fn expire_leases(&mut self) {
+    /// It stops at a lease whose end costs more than `limit`.
+    pub(super) fn expire_leases(&mut self, limit: Cost) -> Result<(), NotRun> {
         let mut expired = 0;
         while let Some(lease) = self.clock.expired(&self.speculative).filter(|_| expired < MAX_EXPIRED_KEYS) {
-            let revoked = self.speculative.execute(&Command::Revoke(lease), &[], self.exec_context());
-            let effects = revoked.ok().and_then(|(_, effects)| effects).expect("the lease exists");
+            let (revoke, meter) = (Command::Revoke(lease), &mut Meter::new(limit));
+            let (_, effects) = self.speculative.execute_within(&revoke, &[], self.exec_context(), meter)?;
+            let effects = effects.expect("a lease has ended");
             expired += effects.changes().len().max(1);
             self.push(effects);
         }
@@ -104,12 +135,19 @@ impl BatchBuilder {
             let effects = self.speculative.tick(self.exec_context());
             self.push(effects);
         }
+        Ok(())
     }
 
     /// Nothing of this batch has reached the log or been told to anyone, so every write in it may be sent
     /// again.
     pub fn abandon(self, cx: &mut Context) {
-        let waiting = self.ready.iter().chain(&self.parked).map(|work| work.id);
+        let waiting = self
+            .ready
+            .iter()
+            .chain(&self.parked)
+            .chain(&self.skipped)
+            .chain(&self.found_costly)
+            .map(|work| work.id);
         for id in self.results.iter().map(|(id, ..)| *id).chain(waiting) {
             cx.forwarder.respond(id, ForwardResponse::NotExecuted);
         }
@@ -166,6 +204,14 @@ impl BatchBuilder {
         mut find_view: impl FnMut(&Keys, Revision) -> Option<HistoricalView>,
     ) {
         let (result, wrote) = loop {
+            if let Some((keys, revision)) = &work.needs {
+                let Some(view) = find_view(keys, *revision) else { return self.parked.push(work) };
+                work.views.push(view);
+                work.needs = None;
+            }
+            if work.kind == Kind::Costly && self.costly_work_left == 0 {
+                return self.skipped.push(work);
+            }
             // The speculative store has every earlier entry in it, so permissions are decided in the order of the log.
             let request = match work.write.authorized(&self.speculative) {
                 Ok(request) => request,
@@ -180,20 +226,39 @@ impl BatchBuilder {
                 }
                 _ => break (Err(Error::NotLeader), None),
             };
-            match self.speculative.execute(command, &work.views, self.exec_context()) {
+            let mut meter = Meter::new(work.kind.limit()).with_quota(self.quota_bytes);
+            let executed =
+                self.speculative.execute_within(command, &work.views, self.exec_context(), &mut meter);
+            self.count(work.kind, meter.used(), executed.is_ok());
+            match executed {
                 Ok((response, effects)) => {
                     break (Ok(WireReply::Kv(response)), effects.map(|effects| self.push(effects)));
                 }
+                Err(NotRun::Refused(kv::Error::TooCostly(_))) if work.kind != Kind::Costly => {
+                    return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });
+                }
                 Err(NotRun::Refused(error)) => break (Err(error.into()), None),
-                Err(NotRun::Needs(keys, revision)) => match find_view(&keys, revision) {
-                    Some(view) => work.views.push(view),
-                    None => return self.parked.push(work),
-                },
+                Err(NotRun::Needs(keys, revision)) => work.needs = Some((keys, revision)),
             }
         };
         self.weight += work.write.weight();
         self.results.push((work.id, result, wrote));
     }
+
+    fn count(&mut self, kind: Kind, cost: Cost, is_answered: bool) {
+        if kind == Kind::Costly {
+            self.costly_work_left = self.costly_work_left.saturating_sub(work(cost));
+            self.costly_answer_bytes += if is_answered { cost.answer_bytes } else { 0 };
+        } else {
+            // What a write was refused, it did not do.
+            self.ordinary_work += work(cost).min(work(kind.limit()));
+        }
+    }
+}
+
+/// A cost as one number, in visits to keys. Log entries are left out, since a batch counts their bytes.
+fn work(cost: Cost) -> usize {
+    cost.visits + 16 * cost.changes + cost.answer_bytes / 64
 }
 
 /// The newest start of a trim unit that leaves `retain_bytes` of log, and that a quorum's checkpoints allow.

@@ -9,6 +9,7 @@
 mod batch;
 mod builder;
 mod distance;
+mod lanes;
 mod timer;
 
 pub(super) use builder::BatchBuilder;
@@ -20,9 +21,9 @@ use super::lease_clock::LeaseClock;
 use super::write_request::WriteRequest;
 use crate::api::Error;
 use caulk_consensus::{EntryId, Index, LeaderId, Time};
-use caulk_kv::{Effects, HistoricalView, Store};
-use caulk_storage::MAX_PAYLOAD_BYTES;
+use caulk_kv::{Effects, HistoricalView, Keys, Revision, Store};
 use distance::FollowerDistance;
+use lanes::{Kind, Lanes};
 use std::collections::VecDeque;
 use timer::{BatchTimer, SMALL_BYTES, log_bytes};
 
@@ -37,6 +38,9 @@ pub(super) struct Proposer {
     /// The last entry that the speculative store includes.
     proposed: Index,
     queue: Queue,
+    lanes: Lanes,
+    /// The next lease to expire has too many keys to be revoked on the node's own thread.
+    has_costly_expiry: bool,
     /// In the order of execution.
     pending: VecDeque<PendingReply>,
     /// The effects of entries that are proposed and not yet applied, so that the applier need not decode them.
@@ -76,7 +80,10 @@ impl Queue {
 struct QueuedWrite {
     id: CallId,
     write: WriteRequest,
+    kind: Kind,
     views: Vec<HistoricalView>,
+    /// The old revision that it was last found to lack.
+    needs: Option<(Keys, Revision)>,
     arrived: Time,
 }
 
@@ -103,6 +110,8 @@ impl Proposer {
             clock: None,
             proposed: cx.replica.end().index,
             queue: Queue::default(),
+            lanes: Lanes::default(),
+            has_costly_expiry: false,
             pending: VecDeque::new(),
             effects: VecDeque::new(),
             read_index_requests: VecDeque::new(),
@@ -114,20 +123,38 @@ impl Proposer {
     }
 
     pub fn admit(&mut self, id: CallId, write: WriteRequest, cx: &mut Context) {
-        // Deleting every key, as one request or one lease's end may, must fit into an entry.
-        let store = self.speculative.as_ref().or(cx.applier.state().map(|state| &state.store));
-        let too_many_keys = store.is_some_and(|store| store.deletion_bytes() > MAX_PAYLOAD_BYTES as u64 / 2);
-        if write.may_grow && (cx.replica.is_full() || too_many_keys) {
+        if write.may_grow && cx.replica.is_full() {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::NoSpace)));
         }
-        if self.queue.len() + self.pending.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES {
+        let kind = Kind::of_weight(write.weight());
+        let is_full = self.queue.len() + self.pending.len() >= MAX_CALLS || self.queue.bytes >= MAX_BYTES;
+        if is_full || kind == Kind::Large && self.lanes.is_full(kind) {
             return cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::Overloaded)));
         }
+        let work = QueuedWrite { id, write, kind, views: Vec::new(), needs: None, arrived: cx.now };
+        if kind == Kind::Large { self.lanes.push(work) } else { self.enqueue(work, cx) }
+    }
+
+    fn enqueue(&mut self, work: QueuedWrite, cx: &Context) {
         self.lone_client &= self.pending.is_empty() && self.queue.ready.is_empty();
         let queued = self.queue.log_bytes();
-        self.queue.bytes += write.weight();
-        self.queue.ready.push_back(QueuedWrite { id, write, views: Vec::new(), arrived: cx.now });
+        self.queue.bytes += work.write.weight();
+        self.queue.ready.push_back(work);
         self.timer.queue_grew(cx.now, queued, self.queue.log_bytes());
+    }
+
+    fn feed_from_lanes(&mut self, cx: &Context) {
+        if let Some(too_old) = cx.now.checked_sub(cx.config.request_timeout) {
+            self.lanes.drop_older(too_old);
+        }
+        // Writes also leave the queue without a batch, by a timeout or with one that is abandoned.
+        if self.queue.ready.is_empty() && self.queue.in_background.is_none() {
+            self.lanes.begin_turn(std::iter::empty());
+        }
+        let batch_bytes = (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize;
+        while let Some(work) = self.lanes.poll(cx.now, batch_bytes) {
+            self.enqueue(work, cx);
+        }
     }
 
     pub fn admit_read_index_request(&mut self, id: CallId) {
@@ -148,7 +175,7 @@ impl Proposer {
     }
 
     pub fn deadline(&self) -> Time {
-        self.wake
+        self.wake.min(self.lanes.deadline())
     }
 
     /// Whether this step will send replies, or make a batch.
@@ -171,6 +198,7 @@ impl Proposer {
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.arrived + timeout <= cx.now) {
             self.queue.bytes -= work.write.weight();
         }
+        self.feed_from_lanes(cx);
         let starts = !gives_way && cx.now >= self.batch_due(cx);
         let held_back = !starts && !self.queue.ready.is_empty();
         if starts && !self.make_batch(cx) {
@@ -194,7 +222,13 @@ impl Proposer {
     pub fn close(self, cx: &mut Context) -> VecDeque<PendingReply> {
         let (pending, harmless): (VecDeque<PendingReply>, _) =
             self.pending.into_iter().partition(|pending| pending.wrote);
-        let queued = self.queue.ready.into_iter().chain(self.queue.parked).map(|work| work.id);
+        let queued = self
+            .queue
+            .ready
+            .into_iter()
+            .chain(self.queue.parked)
+            .chain(self.lanes.into_writes())
+            .map(|work| work.id);
         for id in harmless.into_iter().map(|pending| pending.id).chain(queued) {
             cx.forwarder.respond(id, ForwardResponse::NotExecuted);
         }

@@ -35,6 +35,7 @@ pub async fn status(backend: Arc<Backend>, _: pb::StatusRequest) -> Answer<pb::S
         storage_version: ETCD_MINOR_VERSION.to_owned(),
         db_size: size,
         db_size_in_use: size,
+        db_size_quota: status.quota_bytes as i64,
         leader: leader.map_or(0, |leader| leader.id),
         raft_index: status.commit_index,
         raft_term: header_info.term.into(),
@@ -49,7 +50,7 @@ pub async fn status(backend: Arc<Backend>, _: pb::StatusRequest) -> Answer<pb::S
 /// repaired raises none.
 pub fn alarms(status: &Status) -> impl Iterator<Item = AlarmType> + use<> {
     let corrupt = status.loss.is_some().then_some(AlarmType::Corrupt);
-    corrupt.into_iter().chain(status.disk_full.then_some(AlarmType::Nospace))
+    corrupt.into_iter().chain((status.disk_full || status.is_over_quota()).then_some(AlarmType::Nospace))
 }
 
 pub async fn alarm(backend: Arc<Backend>, request: pb::AlarmRequest) -> Answer<pb::AlarmResponse> {

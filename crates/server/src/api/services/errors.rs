@@ -5,10 +5,15 @@ use caulk_node::{Error, kv};
 use tonic::{Code, Status};
 
 pub fn status(error: Error) -> Status {
+    use kv::Error::{LeaseFull, TooCostly, TooManyLeases, TooManyRevisions};
     let code = match error {
         // The one error of authentication that etcd has no code or prefix for.
         Error::Kv(kv::Error::Auth(AuthError::NoPasswordUser)) => {
             return Status::unknown(format!("auth: {error}"));
+        }
+        // etcd has no such limits. Unlike "too many requests", they do not pass with time.
+        Error::Kv(TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions) => {
+            return Status::resource_exhausted(format!("caulk: {error}"));
         }
         Error::Kv(error) => kv_code(error),
         Error::NoLeader | Error::LeaderChanged | Error::TimedOut | Error::OutcomeUnknown => Code::Unavailable,
@@ -37,6 +42,7 @@ fn kv_code(error: kv::Error) -> Code {
     match error {
         Compacted | FutureRevision | LeaseTtlTooLarge => Code::OutOfRange,
         Auth(error) => auth_code(error),
+        NoSpace | TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions => Code::ResourceExhausted,
         LeaseNotFound => Code::NotFound,
         LeaseExists => Code::FailedPrecondition,
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | TooManyOps | DuplicateKey => {
