@@ -62,6 +62,10 @@ impl<'a> Source<'a> {
         self.natural().map(i64::cast_unsigned)
     }
 
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        self.0.split_off(..N).and_then(|bytes| bytes.try_into().ok()).ok_or(Malformed)
+    }
+
     pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
         let len = usize::try_from(self.number()?).map_err(|_| Malformed)?;
         self.0.split_off(..len).ok_or(Malformed)

@@ -1,7 +1,8 @@
 //! What one entry of the log does to the store, and its bytes.
 //!
 //! ```text
-//! payload  revision clock offset action change*
+//! payload  revision clock offset id action change*
+//! id       0 (none) | 1 process number | 1+step (the last id in the batch, with number + step)
 //! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
 //!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
 //!          | 9 change (to users, roles or tokens: see `auth/change.rs`)
@@ -15,6 +16,7 @@ use crate::auth;
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::MAX_TTL_SECONDS;
 use crate::record::{LogOffset, Record};
+use crate::write_id::WriteTag;
 use bytes::Bytes;
 
 /// What one entry does to the store. These, and not requests, are what the log holds.
@@ -26,6 +28,7 @@ pub struct Effects {
     pub(crate) clock: u64,
     /// Where the entry lies. A later change to one of its keys refers to it by this.
     pub(crate) offset: LogOffset,
+    pub(crate) write_tag: WriteTag,
     pub(crate) action: Action,
     pub(crate) changes: Vec<(Record, PrevVersion)>,
 }
@@ -88,6 +91,16 @@ impl Effects {
         &self.action
     }
 
+    /// Which call the entry came from.
+    pub fn write_tag(&self) -> WriteTag {
+        self.write_tag
+    }
+
+    /// Says which call the entry came from. It makes no difference to the store.
+    pub fn set_write_tag(&mut self, tag: WriteTag) {
+        self.write_tag = tag;
+    }
+
     /// Each put or deletion, in the order in which it was made.
     pub fn changes(&self) -> &[(Record, PrevVersion)] {
         &self.changes
@@ -109,6 +122,7 @@ impl Effects {
         out.signed(self.revision.0);
         out.number(self.clock);
         out.number(self.offset);
+        self.write_tag.encode(out);
         self.action.encode(out);
         for (record, prev) in &self.changes {
             record.encode_body(out);
@@ -120,12 +134,12 @@ impl Effects {
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
         let (revision, clock, offset) = (Revision(from.natural()?), from.number()?, from.number()?);
-        let action = Action::decode(from)?;
+        let (write_tag, action) = (WriteTag::decode(from)?, Action::decode(from)?);
         let mut changes = Vec::new();
         while !from.is_empty() {
             changes.push((Record::decode_body(from, revision, offset)?, PrevVersion::decode(from)?));
         }
-        Ok(Effects { revision, clock, offset, action, changes })
+        Ok(Effects { revision, clock, offset, write_tag, action, changes })
     }
 
     /// A payload's revision, without the cost of decoding it.

@@ -11,6 +11,7 @@ use crate::read::{NotRun, Plan, nested};
 use crate::record::{Header, LogOffset, Record};
 use crate::store::Store;
 use crate::view::HistoricalView;
+use crate::write_id::WriteTag;
 use bytes::Bytes;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -134,6 +135,7 @@ impl<'a> Execution<'a> {
             revision: store.revision,
             clock,
             offset: context.offset,
+            write_tag: WriteTag::None,
             action: Action::None,
             changes: Vec::new(),
         };

@@ -56,6 +56,11 @@ impl Store {
     /// How many commands or entries to [`Store::prefetch`] at a time.
     pub const LOOK_AHEAD: usize = 32;
 
+    /// Old keys, to execute a command on and then throw away. Their size is not known, and must only not run out.
+    pub(crate) fn scratch(keys: Tree<Record>, revision: Revision) -> Store {
+        Store { keys, revision, record_bytes: 1 << 60, record_memory_bytes: 1 << 60, ..Store::default() }
+    }
+
     /// The revision of the last change.
     pub fn revision(&self) -> Revision {
         self.revision

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Seeds the checksum, so that a node which speaks another version is not misunderstood.
-const VERSION: u64 = 4;
+const VERSION: u64 = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Packet {

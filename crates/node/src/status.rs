@@ -166,4 +166,8 @@ pub struct Counters {
     pub bytes_set_aside: u64,
     pub checkpoints_written: u64,
     pub requests_failed: u64,
+    /// Writes whose leader failed before it answered, that were not in the log, and were sent to the next.
+    pub writes_resent: u64,
+    /// Such writes that were in the log, and were answered from it.
+    pub responses_rebuilt: u64,
 }

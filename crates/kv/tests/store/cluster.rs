@@ -46,11 +46,28 @@ impl Cluster {
             };
             match result {
                 Ok((response, effects)) => {
-                    effects.into_iter().for_each(|effects| self.commit(effects));
+                    if let Some(effects) = effects {
+                        self.commit(effects.clone());
+                        // A renewal is simply sent again.
+                        if !matches!(command, Command::Renew(_)) {
+                            self.check_rebuild(command, &effects, &response);
+                        }
+                    }
                     return Ok(response);
                 }
                 Err(NotRun::Refused(error)) => return Err(error),
                 Err(NotRun::Needs(keys, revision)) => views.push(self.view(&keys, revision)),
+            }
+        }
+    }
+
+    /// The follower must be able to tell what the leader answered.
+    fn check_rebuild(&self, command: &Command, effects: &Effects, response: &Response) {
+        let mut views = Vec::new();
+        loop {
+            match effects.rebuild_response(command, &views) {
+                Err(NotRebuilt::Needs(keys, revision)) => views.push(self.view(&keys, revision)),
+                rebuilt => return assert_eq!(rebuilt.as_ref(), Ok(response), "{command:#?}"),
             }
         }
     }

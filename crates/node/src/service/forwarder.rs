@@ -1,9 +1,11 @@
-//! Questions to the leader and its answers, gathered into one parcel for each peer and step.
+//! Requests to the leader and its responses, gathered into one batch for each peer and step.
 //!
-//! Parcels may be lost, late or repeated. Each is numbered by the process that sends it, and one that has been
-//! seen, or is too old to tell, is dropped: so a question is heard at most once by any one process. That a write
-//! is not executed by *another* process follows from its being addressed to a reign. A node writes to itself by
-//! the same route, less the encoding.
+//! The network may lose, delay or repeat a batch, and a repeated write must not be executed twice. So the
+//! sending process numbers its batches, and the receiver drops one that it has seen, or that is too old to
+//! tell. A restarted receiver has forgotten what it saw, but each write is addressed to one leadership, and a
+//! leadership ends with its process.
+//!
+//! A leader's own clients take the same route, less the encoding.
 
 use super::write_request::WriteRequest;
 use crate::api::{Error, Receipt, Reply, Request, Verdict};
@@ -17,13 +19,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// No parcel is in transit for this long, so a process that has been silent for longer can be forgotten.
+/// No batch is in transit for this long, so a process that has been silent for longer can be forgotten.
 const REMEMBER_SENDER: Duration = Duration::from_secs(24 * 3600);
 
-/// A larger answer would hold up the heartbeats behind it. In its place goes `TooLargeToForward`.
+/// A larger response would hold up the heartbeats behind it. In its place goes `TooLargeToForward`.
 pub(super) const MAX_ANSWER_BYTES: usize = kv::Cost::WRITE_LIMIT.answer_bytes;
 
-/// Names one asking of one question.
+/// Names one attempt at one call: the member and process that took the call, and its number there.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct CallId {
     pub member: Member,
@@ -32,9 +34,16 @@ pub(super) struct CallId {
     pub attempt: u32,
 }
 
+impl CallId {
+    /// What the call's entry carries. At most one attempt has an entry, so that need not say which.
+    pub fn write_id(self) -> kv::WriteId {
+        kv::WriteId { process: self.process, number: self.number }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum ForwardRequest {
-    /// How far is the log committed? Raft's read index.
+    /// Asks for Raft's read index.
     ReadIndex,
     Read(kv::Credential, Arc<Request>),
     Write(WriteRequest),
@@ -48,7 +57,7 @@ pub(super) enum ForwardResponse {
     NotExecuted,
 }
 
-/// The replies that can travel.
+/// The replies that can be sent to a peer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum WireReply {
     Kv(kv::Response),
@@ -74,7 +83,7 @@ pub(super) enum ForwardMessage {
     Response { id: CallId, response: ForwardResponse },
 }
 
-/// A parcel is this, then letters.
+/// A batch is this, then messages.
 #[derive(Serialize, Deserialize)]
 struct BatchHeader {
     process: u64,
@@ -91,17 +100,17 @@ pub(super) struct Forwarder {
     seen: BTreeMap<(Member, u64), ReplayWindow>,
 }
 
-/// The newest parcels of one process.
+/// Which of one process's newest batches have been seen, as in IPsec.
 #[derive(Default)]
 struct ReplayWindow {
     newest: u64,
-    /// Bit i stands for parcel `newest - i`.
+    /// Bit i stands for batch `newest - i`.
     window: u128,
     at: Time,
 }
 
 impl ReplayWindow {
-    /// Whether this parcel is surely new.
+    /// Whether this batch is surely new.
     fn admit(&mut self, number: u64) -> bool {
         let shifted = |bits: u128, by: u64| bits.unbounded_shl(by.min(128) as u32);
         if number > self.newest {
@@ -118,6 +127,10 @@ impl Forwarder {
     pub fn new(me: Member, process: u64) -> Forwarder {
         let (outgoing, batches_sent) = Default::default();
         Forwarder { me, process, own: VecDeque::new(), outgoing, batches_sent, seen: BTreeMap::new() }
+    }
+
+    pub fn process(&self) -> u64 {
+        self.process
     }
 
     pub fn ask(
@@ -143,7 +156,7 @@ impl Forwarder {
         self.own.pop_front()
     }
 
-    /// The letters of a parcel that are new, and meant for this process.
+    /// The messages of a batch that are new, and meant for this process.
     pub fn open(&mut self, from: Member, batch: &Bytes, now: Time) -> Vec<ForwardMessage> {
         let Ok((BatchHeader { process, number }, mut rest)) = postcard::take_from_bytes(batch) else {
             return Vec::new();

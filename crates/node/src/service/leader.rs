@@ -1,8 +1,8 @@
-//! This node's side of being asked as leader: during a reign of its own, and after.
+//! What this node does with requests that are addressed to it as leader, while it leads and afterwards.
 //!
-//! A deposed leader still owes answers for what it proposed. It learns from the committed log which of those
-//! entries survived, and answers each with its response or with "not executed", so that stepping down, finding
-//! damage or handing over costs no client an error.
+//! A deposed leader still has replies for the entries that it proposed. It learns from the committed log which
+//! of those survived, and answers each with its response or with "not executed". Most origins could work that
+//! out themselves, but one that is being repaired cannot read the log.
 
 use super::Context;
 use super::forwarder::{CallId, ForwardResponse};
@@ -14,13 +14,13 @@ use caulk_consensus::{EntryId, LeaderId, Time};
 use caulk_kv::Effects;
 use std::collections::VecDeque;
 
-/// How many of its own past reigns a node still answers for.
+/// How many of its own past leaderships a node still answers for.
 const LEADERSHIPS_KEPT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Leader {
     proposer: Option<Proposer>,
-    /// The last reigns of this process, newest first.
+    /// The last leaderships of this process, newest first.
     former: VecDeque<PastLeadership>,
 }
 
@@ -39,7 +39,7 @@ impl Leader {
             _ if self.former.iter().any(|former| former.leader_id == leader_id) => {
                 cx.forwarder.respond(id, ForwardResponse::NotExecuted)
             }
-            // An earlier process may have had another copy of this question.
+            // That leadership was of an earlier process, which may have executed another copy of this message.
             _ => cx.forwarder.respond(id, ForwardResponse::Done(Err(Error::OutcomeUnknown))),
         }
     }

@@ -30,7 +30,7 @@ use crate::log::{Era, Replica};
 use crate::status::Status;
 use applier::{Applier, Progress};
 use bytes::Bytes;
-use calls::{Caller, Calls, ReadResult};
+use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
 use caulk_kv::{Credential, HistoricalView, WatchRequest};
 use caulk_storage::ReadError;
@@ -72,6 +72,7 @@ enum Finished {
     Batch(Box<BatchBuilder>),
     Read { call: u64, result: ReadResult },
     HistoricalView(Result<HistoricalView, ReadError>),
+    Search(Searched),
     CatchUp(CaughtUp),
 }
 
@@ -151,8 +152,12 @@ impl Service {
             }
             Some(Finished::HistoricalView(result)) => {
                 self.views.finish(result, &self.config, replica);
-                self.calls.unblock();
+                self.calls.handle_view();
                 self.leader.unblock();
+            }
+            Some(Finished::Search(searched)) => {
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.calls.finish_search(searched, &mut cx);
             }
             Some(Finished::CatchUp(caught_up)) => {
                 let (handlers, mut cx) = self.enter(replica);
@@ -212,6 +217,8 @@ impl Service {
         status.watches = self.watches.count() as u64;
         status.pending_requests = self.calls.count() as u64;
         status.counters.requests_failed = self.out.requests_failed;
+        status.counters.writes_resent = self.out.writes_resent;
+        status.counters.responses_rebuilt = self.out.responses_rebuilt;
         if let Some(state) = self.applier.state() {
             status.applied_index = state.at.index.0;
             // A write can be answered a moment before it is applied.
@@ -249,6 +256,12 @@ impl Service {
 }
 
 impl<'a> Context<'a> {
+    /// The newest entry that this node knows to be committed. The log forgets that when it reads its disk afresh.
+    fn known_commit(&self) -> EntryId {
+        let commit = self.replica.last_commit();
+        self.applier.state().map(|state| state.at).filter(|at| at.index > commit.index).unwrap_or(commit)
+    }
+
     /// The state, if clients may see it. After a forced recovery its revision is lower than some clients have
     /// seen, so it is hidden until the new era's first entry has raised that.
     fn visible_state(&self) -> Option<&'a State> {

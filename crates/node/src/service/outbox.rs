@@ -16,6 +16,9 @@ pub(super) struct Outbox {
     /// so the node never shows an older one, even to a serializable read.
     pub shown: Revision,
     pub requests_failed: u64,
+    /// Of the writes whose leader failed, those that were not in the log, and those that were.
+    pub writes_resent: u64,
+    pub responses_rebuilt: u64,
     /// A reply has been made since the last step.
     pub has_replied: bool,
 }

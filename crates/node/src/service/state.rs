@@ -5,7 +5,7 @@ use caulk_kv::{Change, Effects, Malformed, Store};
 use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
 
-/// How many past reigns a deposed leader may look back over.
+/// How many past leaderships a deposed leader may look back over.
 const LEADERSHIPS_KEPT: usize = 16;
 
 #[derive(Clone)]
@@ -15,11 +15,11 @@ pub(super) struct State {
     pub at: EntryId,
     /// No record of the log service lies after this entry.
     pub last_record: Index,
-    /// The last committed entry of each recent reign.
+    /// The last committed entry of each recent leadership.
     leadership_ends: VecDeque<EntryId>,
 }
 
-/// What applying some entries leaves for the replica to do. Only the newest of each matters.
+/// What applying some entries leaves for the log to do. Only the newest of each matters.
 #[derive(Default)]
 pub(super) struct LogTasks {
     pub checkpoint: Option<(EntryId, Store)>,
@@ -104,7 +104,8 @@ impl State {
         Ok(())
     }
 
-    /// Stays `Undecided` for ever if the state has jumped over the end of that reign.
+    /// Stays `Undecided` for ever if the state has jumped over the end of that leadership, by loading a
+    /// checkpoint.
     pub fn fate(&self, leader_id: LeaderId, index: Index) -> Fate {
         match self.leadership_ends.iter().find(|end| end.leader_id == leader_id) {
             Some(end) if index <= end.index => Fate::Committed,

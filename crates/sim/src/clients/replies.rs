@@ -18,6 +18,17 @@ impl Clients {
         };
         judged.map_err(|why| Stop::Violation(format!("{why}: {id:?} {:?} got {result:?}", call.request)))?;
         self.tally.add(if result.is_ok() { "answers checked" } else { "errors checked" }, 1);
+        let is_write = match &call.request {
+            Request::Kv { command, .. } => !command.is_read() && !matches!(command, Command::Renew(_)),
+            request => matches!(request, Request::Append { .. }),
+        };
+        match result {
+            Err(Error::OutcomeUnknown) if is_write => {
+                self.tally.add("writes left in doubt by a leader's failure", 1)
+            }
+            Err(Error::TimedOut) if is_write => self.tally.add("writes that timed out", 1),
+            _ => {}
+        }
         self.learn(id, &result, now - self.leaderless)?;
         self.calls[id.0 as usize].answer = Some(result);
         Ok(())

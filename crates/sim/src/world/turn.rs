@@ -129,6 +129,16 @@ impl World {
             self.note_changes(member, &observed, &outputs);
         }
         let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
+        let (old, new) = (&observed.before.counters, &after.counters);
+        let tally = &mut self.clients.tally;
+        tally.add(
+            "writes resent after their leader failed",
+            new.writes_resent.saturating_sub(old.writes_resent),
+        );
+        tally.add(
+            "responses rebuilt from the log",
+            new.responses_rebuilt.saturating_sub(old.responses_rebuilt),
+        );
         let mut milestones =
             milestones(&observed.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
         if after.role == Role::Leader

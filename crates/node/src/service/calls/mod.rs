@@ -1,21 +1,26 @@
-//! Every request that this node has taken and not yet answered, and where each has got to.
+//! Every request that this node has taken and not yet answered (a *call*), and where each has got to.
 //!
-//! A read or a renewal can be tried any number of times. Any other write is sent to one reign, once, and is sent
-//! again only after that leader has said that it was not executed.
+//! A read or a lease renewal does no harm if it runs twice, so it is retried whenever it may have been lost.
+//! Any other write must take effect at most once. It is sent to one leadership, and sent again only when it is
+//! known to have had no effect: because that leader says so, or because the log shows it (see [`in_doubt`]).
 
 mod effort;
+mod in_doubt;
 mod reads;
 
 pub(super) use effort::ReadResult;
+pub(super) use in_doubt::Searched;
 
 use super::Context;
 use super::forwarder::{CallId, ForwardRequest, ForwardResponse, WireReply};
+use super::history::Committed;
 use super::write_request::WriteRequest;
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
-use caulk_consensus::{Index, LeaderId, Member, PerMember, Time};
+use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Revision};
 use effort::Effort;
+use in_doubt::Searches;
 use reads::Reads;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +31,8 @@ pub(super) const MAX_BYTES: usize = 64 << 20;
 /// A request of at most this size is never refused or delayed because of the larger ones that wait.
 pub(super) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 
-/// For how many election timeouts a node expects a leader to turn up.
+/// For how many election timeouts a node holds calls while it knows no leader. After that it refuses them at
+/// once.
 const PATIENCE: u32 = 4;
 
 #[derive(Default)]
@@ -34,16 +40,17 @@ pub(super) struct Calls {
     calls: BTreeMap<u64, Call>,
     numbered: u64,
     bytes: usize,
-    /// To be routed at the next step.
+    /// Calls to be routed at the next step.
     fresh: Vec<u64>,
     reads: Reads,
+    searches: Searches,
     /// The leader as last seen, and since when.
     leader: Option<(Member, LeaderId)>,
     leader_since: Option<Time>,
-    /// A peer whose link broke is sent nothing until this, or until it is heard from: a write that is lost on the
-    /// way could never be tried again.
+    /// A peer whose link broke is sent nothing until this, or until it is heard from. A write that was lost on
+    /// the way would be in doubt for as long as that peer leads.
     unreachable_until: PerMember<Time>,
-    /// When every call is next looked at.
+    /// When every call is next checked for timeouts and changes of leader.
     sweep_at: Time,
 }
 
@@ -67,6 +74,12 @@ struct Call {
     stage: Stage,
     stage_since: Time,
     attempt: u32,
+    /// An entry that was committed before the last attempt was sent. The attempt's own can only come later.
+    sent_after: EntryId,
+    /// Since the last attempt was sent, the link to its leader has broken, which may have lost it or its response.
+    link_broke_at: Option<Time>,
+    /// Its entry, while it is `Rebuilding`.
+    committed: Option<Box<Committed>>,
     views: Vec<HistoricalView>,
     /// The least that this read is known to need.
     effort: Effort,
@@ -82,8 +95,11 @@ struct Call {
 enum Stage {
     /// To be routed: at once if it is in `fresh`, otherwise at the next sweep.
     Held,
+    /// It waits for the response of this leadership, which may be this node's own.
     Sent(Member, LeaderId),
-    /// A read that waits to hear how far the log is committed,
+    /// A write whose leader failed, and whose entry was found in the log. It waits for the keys as they were before.
+    Rebuilding,
+    /// A read that waits for a read index,
     AwaitingReadIndex,
     /// then for the state to get there,
     Applying(Index),
@@ -119,9 +135,9 @@ impl Call {
             )
     }
 
-    /// Whether it may have taken effect, and so cannot be tried again.
+    /// Whether it may have taken effect, and so cannot simply be tried again.
     fn is_in_doubt(&self) -> bool {
-        matches!(self.stage, Stage::Sent(..)) && !self.is_repeatable()
+        matches!(self.stage, Stage::Sent(..) | Stage::Rebuilding) && !self.is_repeatable()
     }
 }
 
@@ -171,6 +187,9 @@ impl Calls {
             stage: Stage::Held,
             stage_since: cx.now,
             attempt: 0,
+            sent_after: EntryId::GENESIS,
+            link_broke_at: None,
+            committed: None,
             views: Vec::new(),
             effort: Effort::default(),
             failed_here: false,
@@ -192,22 +211,28 @@ impl Calls {
     pub fn handle_link_down(&mut self, peer: Member, cx: &mut Context) {
         self.unreachable_until[peer] = cx.now + cx.config.election_timeout;
         self.reads.ask_afresh();
-        self.give_up_on(|call| matches!(call.stage, Stage::Sent(to, _) if to == peer), cx);
+        for (&number, call) in &mut self.calls {
+            match call.stage {
+                Stage::Sent(to, _) if to == peer && call.is_in_doubt() => {
+                    _ = call.link_broke_at.get_or_insert(cx.now)
+                }
+                Stage::Sent(to, _) if to == peer => {
+                    (call.stage, call.stage_since) = (Stage::Held, cx.now);
+                    self.fresh.push(number);
+                }
+                _ => {}
+            }
+        }
     }
 
+    /// A forced recovery has replaced the history, so the log can no longer tell what became of a write.
     pub fn reset(&mut self, cx: &mut Context) {
         self.reads.reset();
         for call in self.calls.values_mut() {
             (call.views, call.shown) = Default::default();
         }
-        self.give_up_on(|_| true, cx);
-    }
-
-    /// Stops waiting for whatever these calls wait for.
-    fn give_up_on(&mut self, test: impl Fn(&Call) -> bool, cx: &mut Context) {
-        let numbers: Vec<u64> =
-            self.calls.iter().filter(|(_, call)| test(call)).map(|(&number, _)| number).collect();
-        for number in numbers {
+        self.searches = Searches::default();
+        for number in self.calls.keys().copied().collect::<Vec<_>>() {
             if self.calls[&number].is_in_doubt() {
                 self.finish(number, Err(Error::OutcomeUnknown), cx);
             } else {
@@ -221,7 +246,7 @@ impl Calls {
             return self.handle_read_index(id.number, index, cx);
         }
         let Some(call) = self.calls.get_mut(&id.number) else { return };
-        let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..));
+        let awaited = id.attempt == call.attempt && matches!(call.stage, Stage::Sent(..) | Stage::Rebuilding);
         match response {
             // A new leader answers a serializable read from a state that may be older than one that this node has shown.
             ForwardResponse::Done(Ok(WireReply::Kv(response)))
@@ -243,7 +268,9 @@ impl Calls {
                     self.try_again(id.number, cx);
                 }
             }
-            _ if !awaited => {}
+            _ if !awaited || call.stage == Stage::Rebuilding => {}
+            // The leader's process has restarted, and cannot tell. The log will.
+            ForwardResponse::Done(Err(Error::OutcomeUnknown)) if call.is_in_doubt() => {}
             ForwardResponse::Done(Err(error))
                 if !call.is_repeatable() || !matches!(error, Error::TimedOut | Error::OutcomeUnknown) =>
             {
@@ -262,12 +289,13 @@ impl Calls {
             (self.leader, self.leader_since, self.sweep_at) = (leader, Some(cx.now), Time::ZERO);
             self.reads.ask_afresh();
         }
-        if cx.now >= self.sweep_at {
+        if self.notice_applied_leader(cx) || cx.now >= self.sweep_at {
             self.sweep_at = cx.now + cx.config.heartbeat_interval / 2;
             for number in self.calls.keys().copied().collect::<Vec<_>>() {
                 self.sweep(number, cx);
             }
             self.reads.tidy(&self.calls);
+            self.start_search(cx);
         }
         for number in std::mem::take(&mut self.fresh) {
             if self.calls.get(&number).is_some_and(|call| call.stage == Stage::Held) {
@@ -290,17 +318,23 @@ impl Calls {
         }
         // A job always ends, and its caller is better served late than not at all.
         if cx.now >= call.arrived + config.request_timeout && call.stage != Stage::Running {
-            return self.finish(number, Err(Error::TimedOut), cx);
+            let is_still_led =
+                self.leader.is_some_and(|(to, leader_id)| call.stage == Stage::Sent(to, leader_id));
+            let error =
+                if call.is_in_doubt() && !is_still_led { Error::OutcomeUnknown } else { Error::TimedOut };
+            return self.finish(number, Err(error), cx);
         }
         match call.stage {
             Stage::Held => self.fresh.push(number),
             Stage::Sent(to, leader_id) if call.is_in_doubt() => {
-                // A deposed leader that is alive settles its answers as soon as its successor has committed.
-                let grace = config.election_timeout * if self.leader.is_some() { 1 } else { PATIENCE };
-                if self.leader != Some((to, leader_id)) && self.leader_age(cx) >= grace {
-                    self.finish(number, Err(Error::OutcomeUnknown), cx);
+                // The link broke, but the leader lives on. While it does, the log cannot show that the write is lost.
+                let is_stranded =
+                    call.link_broke_at.is_some_and(|at| cx.now >= at + 2 * config.election_timeout);
+                if is_stranded && self.leader == Some((to, leader_id)) {
+                    self.finish(number, Err(Error::TimedOut), cx);
                 }
             }
+            Stage::Rebuilding => self.rebuild(number, cx),
             Stage::Sent(to, leader_id) if self.leader != Some((to, leader_id)) => self.try_again(number, cx),
             Stage::Sent(..) if waited >= config.election_timeout * call.attempt => self.try_again(number, cx),
             Stage::AwaitingReadIndex if self.leader.is_none() => self.try_again(number, cx),
@@ -350,6 +384,7 @@ impl Calls {
         let Some((to, leader_id)) = self.reachable_leader(cx) else { return self.hold(number, cx) };
         let call = self.calls.get_mut(&number).expect("it is being routed");
         call.attempt += 1;
+        (call.sent_after, call.link_broke_at) = (cx.known_commit(), None);
         (call.stage, call.stage_since) = (Stage::Sent(to, leader_id), cx.now);
         cx.forwarder.ask(
             (to, leader_id),
@@ -391,7 +426,7 @@ impl Calls {
         call
     }
 
-    /// For the replies that cannot travel, which a peer therefore never asks for.
+    /// For the replies that cannot be forwarded, which a peer therefore never asks for.
     fn reply(&mut self, number: u64, reply: Reply, cx: &mut Context) {
         if let Caller::Client(id) = self.remove(number).caller {
             cx.out.reply(id, Ok(reply));

@@ -3,8 +3,10 @@
 //! There is no index: every entry says its own index and revision, so a search bisects the log's bytes.
 
 mod changes;
+mod writes;
 
 pub(super) use changes::Versions;
+pub(super) use writes::Committed;
 
 use super::Context;
 use super::forwarder::WireReply;

@@ -12,7 +12,8 @@ use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time};
 use caulk_kv::{
-    self as kv, Command, Cost, Effects, ExecContext, HistoricalView, Keys, Meter, NotRun, Revision, Store,
+    self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, Meter, NotRun, Revision,
+    Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -55,6 +56,8 @@ pub(in crate::service) struct BatchBuilder {
     /// How much more may be done for costly writes. None on the node's own thread.
     costly_work_left: usize,
     payload: Vec<u8>,
+    /// Of the last entry in this batch that has one.
+    last_write_id: Option<WriteId>,
 }
 
 impl BatchBuilder {
@@ -84,6 +87,7 @@ impl BatchBuilder {
             ordinary_work: 0,
             costly_work_left: 0,
             payload: Vec::with_capacity(1024),
+            last_write_id: None,
         };
         builder.add_housekeeping(cx);
         builder
@@ -170,6 +174,16 @@ impl BatchBuilder {
         index
     }
 
+    /// The entry says which call it came from, so that its origin can find it if this leader fails before it answers.
+    fn push_write(&mut self, call: CallId, mut effects: Effects) -> Index {
+        // A renewal is simply sent again.
+        if !matches!(effects.action(), Action::Renew(_)) {
+            let id = call.write_id();
+            effects.set_write_tag(WriteTag::new(id, self.last_write_id.replace(id)));
+        }
+        self.push(effects)
+    }
+
     /// A trim unit's anchor is the id of the entry before it, which is known only between batches. So one can
     /// begin only here.
     fn add_housekeeping(&mut self, cx: &Context) {
@@ -221,7 +235,7 @@ impl BatchBuilder {
                 Some(Request::Kv { command, .. }) => command,
                 Some(Request::Append { record, .. }) => {
                     let effects = self.speculative.append(record.clone(), self.exec_context());
-                    let index = self.push(effects);
+                    let index = self.push_write(work.id, effects);
                     break (Ok(WireReply::Appended(Receipt { index, hash: Hash::default() })), Some(index));
                 }
                 _ => break (Err(Error::NotLeader), None),
@@ -232,7 +246,10 @@ impl BatchBuilder {
             self.count(work.kind, meter.used(), executed.is_ok());
             match executed {
                 Ok((response, effects)) => {
-                    break (Ok(WireReply::Kv(response)), effects.map(|effects| self.push(effects)));
+                    break (
+                        Ok(WireReply::Kv(response)),
+                        effects.map(|effects| self.push_write(work.id, effects)),
+                    );
                 }
                 Err(NotRun::Refused(kv::Error::TooCostly(_))) if work.kind != Kind::Costly => {
                     return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });

@@ -14,7 +14,7 @@ use caulk_storage::HEADER_BYTES;
 use std::time::Duration;
 
 /// About what an entry takes beyond its keys and values. A wrong guess costs only padding.
-const ENTRY_OVERHEAD: usize = HEADER_BYTES + 32;
+const ENTRY_OVERHEAD: usize = HEADER_BYTES + 40;
 /// A queue of less than this waits for the last batch to commit,
 pub(super) const SMALL_BYTES: usize = 64 << 10;
 /// but for at most this many batch intervals.

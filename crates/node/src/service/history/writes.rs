@@ -1,0 +1,47 @@
+//! Looks in the committed log for the entries of this process's own writes.
+
+use super::{History, effects};
+use crate::api::Receipt;
+use caulk_consensus::EntryId;
+use caulk_kv::Effects;
+use caulk_storage::ReadError;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The most log that is searched. It is about half a minute of the usual load, and a call waits for seconds at most.
+const IO_UNITS_SEARCHED: u64 = 256;
+
+/// The entry that a write became.
+pub(in crate::service) struct Committed {
+    pub receipt: Receipt,
+    pub effects: Effects,
+}
+
+impl History {
+    /// Whether all that follows `after` is retained, and is little enough to search.
+    pub fn can_search_after(&self, after: EntryId) -> bool {
+        after.index >= self.trim.index
+            && self.end.end.saturating_sub(after.end) <= IO_UNITS_SEARCHED * self.io_unit
+    }
+
+    /// Those of a process's calls with these `numbers` that have an entry later than `after`. This fails rather than
+    /// skip an entry, since a write that is not found is sent again.
+    pub fn find_writes(
+        &self,
+        after: EntryId,
+        process: u64,
+        numbers: &BTreeSet<u64>,
+    ) -> Result<BTreeMap<u64, Committed>, ReadError> {
+        let (mut found, mut previous) = (BTreeMap::new(), None);
+        for entry in self.entries_after(after) {
+            let entry = entry?;
+            let Some(effects) = effects(&entry.content)? else { continue };
+            let Some(id) = effects.write_tag().resolve(previous) else { continue };
+            previous = Some(id);
+            if id.process == process && numbers.contains(&id.number) {
+                let receipt = Receipt { index: entry.id.index, hash: entry.id.hash };
+                found.insert(id.number, Committed { receipt, effects });
+            }
+        }
+        Ok(found)
+    }
+}
