@@ -35,6 +35,7 @@ The entries assume that you know Raft and etcd, and these four things.
 
 - [Loans: trusting a wiped node's memory of its log](stale-memos.md)
 - [Permit serials: peers remembered that a permit had been dropped](permit-serials.md)
+- [Deleting loans and permit serials](deleting-loans-and-serials.md), and what that cost
 - [Seats: how a member moved to a new machine](seats.md)
 - [Eras: putting two forced recoveries in order](eras.md)
 
@@ -90,6 +91,8 @@ The entries assume that you know Raft and etcd, and these four things.
 These are diaries, not decisions.
 
 - [What the simulator found](findings/simulator-bugs.md), and [every long run](findings/long-runs.md)
+- [Two refusals that the oracle wrongly called needless](findings/two-harsh-seeds.md)
+- [Four planted bugs that survived every test](findings/bugs-that-survived.md)
 - [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)
 - [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
 - [What the checks on real processes found](findings/what-real-processes-found.md)

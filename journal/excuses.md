@@ -46,6 +46,30 @@ knew of its log's end. It now leaves that in the machine's memory, and the simul
 the node has lost its metadata too. [Several other excuses](findings/changes-to-the-tests.md) were narrowed when someone
 else read them.
 
+Three more were too wide at 0785927, and each could have hidden a bug.
+
+- **One failed read made every copy on that disk count as gone** (seed 2103). Now only the blocks that the node gave up
+  reading do. Narrowing it showed that storage gave up on a block after one error, and so could go on without the last
+  copy of a write. It now tries twice (`one_read_error_loses_no_last_copy`).
+- **A run was excused as soon as a majority lacked a commit that had left no trace,** though nobody had gone on without
+  it. A leader must now lack it too.
+- **Clients were no longer judged once `caulk recover` had begun,** which is how every refusal ends. They now go on
+  calling, and are judged in full by the history that it keeps.
+
+An excused refusal may also no longer call its loss certain, unless an entry is really gone. These changes make the
+oracle stricter, but hardly move the counts, which follow from how hard the simulator attacks. It cuts the power of a
+commit's whole quorum on purpose.
+
+| The same seeds | At 11fffd2 | At 7c926c1 |
+|---|---:|---:|
+| Usual, 4,000: excused | 418 (10.5%) | 384 (9.6%) |
+| of those, for going on without a write | 72 (1.8%) | 83 (2.1%) |
+| Harsh, 12,000: excused | 1,110 (9.3%) | 988 (8.2%) |
+| of those, for going on without a write | 110 (0.9%) | 100 (0.8%) |
+
+Much of the fall comes from [counting wiped majorities apart](deleting-loans-and-serials.md#options). The figure that matters to an
+operator is that of `--climate rack`, which has only the outage that caulk is built for. It excuses no lost write.
+
 ## Decision
 
 The simulator excuses these cases, and counts each apart. They are among [the limits](../docs/operating/limits.md).

@@ -1,6 +1,6 @@
 # Permit serials: peers remembered that a permit had been dropped
 
-*Serials have since been deleted, to make the protocol simpler. Commit 0785927 has them. This is why they were added.*
+*Serials have since been [deleted](deleting-loans-and-serials.md). Commit 4ff403e has them. This is why they were added.*
 
 ## Problem
 

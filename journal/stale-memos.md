@@ -1,6 +1,6 @@
 # Loans: trusting a wiped node's memory of its log
 
-*Loans, stays and greetings have since been deleted, to make the protocol simpler. Commit 0785927 has them. This is why
+*Loans, stays and greetings have since been [deleted](deleting-loans-and-serials.md). Commit 4ff403e has them. This is why
 they were added, and how they broke.*
 
 ## Problem
