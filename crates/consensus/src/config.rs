@@ -46,6 +46,10 @@ impl Config {
         self.fsync_window.is_zero() || self.size == 1
     }
 
+    pub(crate) fn chunk_bytes(&self) -> u64 {
+        self.io_unit_bytes / u64::from(self.io_unit_chunks)
+    }
+
     pub fn majority(&self) -> usize {
         self.size / 2 + 1
     }

@@ -1,52 +1,11 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
-use crate::permits::Trios;
 use crate::{
-    AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Holdings, Index, Loss,
-    LossCause, Member, Offset, Seats, Term, Unchained,
+    AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, HardState, Holdings, Index, Offset, Seats, Term,
+    Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Vote {
-    #[default]
-    Free,
-    For(Member),
-    /// It may have been cast and forgotten.
-    Spent,
-}
-
-/// What a node has promised, apart from its entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HardState {
-    pub term: Term,
-    pub vote: Vote,
-    pub permits: Trios,
-    pub seats: Seats,
-    pub halted: Option<Halt>,
-    pub forced_recovery: Option<ForcedRecovery>,
-}
-
-/// Why nothing may move until a person has ruled.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Halt {
-    /// Some node was asked to cut this committed entry (R7).
-    Diverged(Index),
-    /// `caulk recover` has begun (R10).
-    Fenced,
-}
-
-impl Halt {
-    pub fn loss(self) -> Loss {
-        match self {
-            Halt::Diverged(first) => {
-                Loss { first, last: Some(first), certain: true, cause: LossCause::Diverged }
-            }
-            Halt::Fenced => Loss { first: Index(0), last: None, certain: false, cause: LossCause::Fenced },
-        }
-    }
-}
 
 /// The metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,47 +1,81 @@
 //! Consensus with protocol-aware recovery: Raft, for disks that tear, rot and lie.
 //!
-//! This crate has no I/O, clock or randomness of its own. [`Consensus`] is handed messages and the time,
-//! and gives back writes for the disk, messages for peers and tasks that take a while. It holds every
-//! message until the writes before it are synced, so a caller cannot promise too early.
+//! Raft assumes that what a node has synced stays on its disk. Here it may not. An entry can be torn by a power
+//! loss, rot later, or vanish because the disk reported an fsync that it had not done. That changes Raft in three
+//! places:
 //!
-//! `docs/internals/protocol.md` states the rules; comments here cite them as R1 to R10.
+//! - **A node that lost power is not believed.** Its disk may have forgotten votes and entries and still look
+//!   perfect. Until its peers have told it what it must hold, it is *unproven*, and promises nothing (`health`).
+//! - **Commits normally wait for four of five nodes,** so that the two survivors of a rack's outage hold every commit
+//!   between them, and can vouch for the other three (`quorum`).
+//! - **Damage is repaired, never truncated.** Any peer's intact copy will do, and no leader is needed (`repair`).
+//!
+//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R10.
+//!
+//! # How it is driven
+//!
+//! This crate has no I/O, clock or randomness of its own. [`Consensus`] is handed messages and the time through its
+//! `handle_*` methods, and gives back disk writes, messages and slow tasks through `poll_*`. It holds every message
+//! until the writes before it are synced, so that a caller cannot promise too early.
+//!
+//! # The parts
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `core` | [`Consensus`] itself. It routes each input to the parts, and orders the steps that need several |
+//! | `health` | Whether this node may be believed: the boot table, the survey table, and a recovery under way |
+//! | `raft` | The follower's timer, a campaign, a leadership |
+//! | `repair`, `source` | Fetching what the log lacks, and handing out what it holds |
+//! | `retention` | Deleting old log and checkpoints |
+//! | `forced` | `caulk recover`: the fence, and the plan of what to keep |
+//! | `context` | What the parts borrow: the log, the hard state, the outbox, the clock |
+//!
+//! No part calls `core`. One that needs more than it can borrow returns a value that says so.
 
+mod answer;
 mod config;
+mod context;
+mod core;
 mod durable;
+mod entry_id;
 mod event;
-mod fetch;
-mod identity;
+mod evidence;
+mod fetch_window;
+mod forced;
+mod hard_state;
+mod health;
 mod log;
-mod machine;
 mod member;
 mod message;
-mod permits;
+mod nonces;
+mod quorum;
+mod raft;
+mod repair;
+mod retention;
 mod revision;
 mod rng;
-mod rounds;
-mod ruling;
 mod seats;
-mod strain;
-mod stride;
-mod survey;
+mod source;
 #[cfg(test)]
 mod tests;
-mod unreadable;
 
+pub use self::core::Consensus;
+pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
-pub use durable::{Found, HardState, Memo, MemoFile, MemoMatch, Metadata, Write};
+pub use durable::{Found, Memo, MemoFile, MemoMatch, Metadata, Write};
+pub use entry_id::{AckBound, Batch, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Term, TermIndex};
 pub use event::{Event, Task};
-pub use identity::{AckBound, Batch, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Term, TermIndex};
+pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
+pub use hard_state::HardState;
+pub use health::Condition;
 pub use log::{Chain, Checkpoint, ChunkSet, ForcedRecovery, Holdings, Log, Manifest, Stage, Unchained};
-pub use machine::{Condition, Consensus, RoleName};
 pub use member::{MAX_MEMBERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
-pub use permits::Trios;
+pub use quorum::Trios;
+pub use raft::RoleName;
 pub use revision::{PLAUSIBLE_CLOCK, revision_after};
 pub use rng::Rng;
-pub use ruling::{MemberReport, RecoveryPlan, next_era, plan_recovery};
 pub use seats::Seats;
-pub use survey::{Grounds, Loss, LossCause};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

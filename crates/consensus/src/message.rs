@@ -1,9 +1,9 @@
 //! What nodes say to each other.
 
-use crate::durable::Halt;
-use crate::rounds::{RecoveryId, Round, Stamp};
+use crate::answer::{Answer, Loss};
+use crate::hard_state::Halt;
+use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
 use crate::seats::{Claim, Moves};
-use crate::survey::{Answer, Loss};
 use crate::{
     Batch, Chain, EntryId, ForcedRecovery, Index, LeaderId, Member, Members, Offset, Term, TermIndex,
 };
@@ -23,22 +23,22 @@ pub struct Message {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
-    /// Acted on only if `stamp` is the receiver's (R4).
-    Request { round: Round, stamp: Stamp, request: Request },
+    /// Acted on only if `receiver` is the receiver's (R4).
+    Request { round: RequestNonce, receiver: ReceiverNonce, request: Request },
     /// Counted only if `round` is still the asker's.
-    Reply { round: Round, reply: Reply },
+    Reply { round: RequestNonce, reply: Reply },
     /// The request's stamp was wrong, and this is the right one.
-    Stale(Stamp),
+    Stale(ReceiverNonce),
     /// True whenever it arrives, or only a hint: needs no stamp.
     Note(Note),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    Vote(Canvass),
+    Vote(VoteRequest),
     Append(Box<Append>),
     /// The leader asks this node to stand at once.
-    Succeed {
+    TimeoutNow {
         trio: Option<Members>,
     },
     /// `loss` is the sender's verdict so far, so that serving nodes can report it too.
@@ -49,9 +49,9 @@ pub enum Request {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Canvass {
+pub struct VoteRequest {
     /// A poll is a pre-vote, which promises nothing.
-    pub poll: bool,
+    pub pre_vote: bool,
     pub last: TermIndex,
     pub fitness: Fitness,
     pub trio: Option<Members>,
@@ -61,7 +61,7 @@ pub struct Canvass {
 pub struct Append {
     pub leader_id: LeaderId,
     pub after: EntryId,
-    pub cargo: Cargo,
+    pub payload: AppendPayload,
     pub commit: EntryId,
     pub trim: EntryId,
     /// The trio that the leader wants permits for.
@@ -69,15 +69,15 @@ pub struct Append {
     /// How often it has changed its mind about that.
     pub trio_changes: u32,
     /// The newest entry of this term that four nodes hold.
-    pub wide: Option<Index>,
+    pub on_four: Option<Index>,
     /// Echoed, to confirm reads.
-    pub ticket: u64,
+    pub read_seq: u64,
     /// Echoed, so that the leader rewinds once for one gap.
     pub attempt: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Cargo {
+pub enum AppendPayload {
     Nothing,
     /// They follow `after`.
     Entries(Batch),
@@ -88,11 +88,11 @@ pub enum Cargo {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Granted {
-        poll: bool,
+        pre_vote: bool,
         permit: Option<Members>,
     },
     Denied {
-        poll: bool,
+        pre_vote: bool,
     },
     Ack(Ack),
     /// The append did not join the follower's chain, which is this.
@@ -108,7 +108,7 @@ pub enum Reply {
 pub struct Ack {
     pub upto: EntryId,
     pub permit: Option<Members>,
-    pub ticket: u64,
+    pub read_seq: u64,
     /// Where the follower's log ends, if that is further than `upto`.
     pub further: Option<EntryId>,
     /// The follower's newest aged checkpoint.
@@ -122,6 +122,12 @@ pub struct Fitness {
     pub serving: bool,
     pub has_room: bool,
     pub loaded: bool,
+}
+
+impl Fitness {
+    pub fn serving(self, serving: bool) -> Fitness {
+        Fitness { serving, ..self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -202,8 +208,8 @@ impl Message {
     /// The entries that it carries. The caller must verify them before consensus sees the message.
     pub fn batch(&self) -> Option<&Batch> {
         match &self.body {
-            Body::Request { request: Request::Append(append), .. } => match &append.cargo {
-                Cargo::Entries(batch) => Some(batch),
+            Body::Request { request: Request::Append(append), .. } => match &append.payload {
+                AppendPayload::Entries(batch) => Some(batch),
                 _ => None,
             },
             Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
@@ -232,7 +238,7 @@ impl Message {
     /// Turns an append into a heartbeat, for a disk that has no room for it.
     pub fn drop_entries(&mut self) {
         if let Body::Request { request: Request::Append(append), .. } = &mut self.body {
-            append.cargo = Cargo::Nothing;
+            append.payload = AppendPayload::Nothing;
         }
     }
 }

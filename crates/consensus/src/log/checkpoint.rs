@@ -66,6 +66,11 @@ impl ChunkSet {
         if self.contains(0) { 1 } else { self.0.iter().map(|range| range.len() as u64).sum() }
     }
 
+    /// Whether it has chunk 0, and so all of them.
+    pub fn lacks_manifest(&self) -> bool {
+        self.contains(0)
+    }
+
     pub fn contains(&self, chunk: u32) -> bool {
         self.0.iter().any(|range| range.contains(&chunk))
     }

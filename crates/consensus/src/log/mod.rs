@@ -5,18 +5,20 @@
 
 mod chain;
 mod checkpoint;
+mod forced_recovery;
 mod holdings;
-mod kept;
-mod leftovers;
+mod unchained;
+mod unreadable;
 
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, ChunkSet, Manifest, Stage};
+pub use forced_recovery::ForcedRecovery;
 pub use holdings::Holdings;
-pub use kept::ForcedRecovery;
-pub use leftovers::Unchained;
+pub use unchained::Unchained;
 
 use crate::{Batch, EntryId, EntryRange, LeaderId};
 use std::collections::VecDeque;
+use unreadable::Unreadable;
 
 /// What is known of the log. The entries themselves are on disk, apart from the newest.
 #[derive(Debug)]
@@ -28,6 +30,7 @@ pub struct Log {
     anchored: bool,
     holdings: Holdings,
     unchained: Unchained,
+    unreadable: Unreadable,
     /// Entries up to here are owed to no one. It is committed.
     trim: EntryId,
     commit: EntryId,
@@ -55,6 +58,7 @@ impl Log {
         let mut log = Log {
             chain: synced_to,
             anchored: false,
+            unreadable: Unreadable::default(),
             holdings,
             unchained,
             trim,
@@ -129,6 +133,28 @@ impl Log {
             && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
     }
 
+    /// The newest checkpoint that is beyond a power loss and leads on to the log, or else the empty state.
+    pub(crate) fn aged_checkpoint(&self) -> EntryId {
+        let aged = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.stage == Stage::Aged);
+        aged.map(|checkpoint| checkpoint.at).find(|&at| self.leads_on_from(at)).unwrap_or(EntryId::GENESIS)
+    }
+
+    pub(crate) fn unreadable(&self) -> &Unreadable {
+        &self.unreadable
+    }
+
+    pub(crate) fn unreadable_mut(&mut self) -> &mut Unreadable {
+        &mut self.unreadable
+    }
+
+    /// The entries of `range` that are in the chain, and are neither held nor waiting for a block to be given up.
+    pub(crate) fn holes_in(&self, range: &EntryRange) -> Vec<EntryRange> {
+        let known = self.chain.overlap(range).filter(|_| self.anchored && !self.is_whole());
+        let Some(known) = known else { return Vec::new() };
+        let holes = self.unreadable.yet_to_come(self.lacking_after(self.chain.start()));
+        holes.iter().filter_map(|hole| hole.overlap(&known)).collect()
+    }
+
     /// The entries after `entry` that are not held.
     pub(crate) fn lacking_after(&self, entry: EntryId) -> Vec<EntryRange> {
         self.holdings.lacking(&self.chain.starting_at(entry))
@@ -194,13 +220,14 @@ impl Log {
         }
         self.chain = chain;
         self.anchored = true;
+        self.unreadable = Unreadable::default();
         self.recent.clear();
         self.refresh();
         claimed
     }
 
     /// Forgets the leftovers, except those to `spare`, and returns them.
-    pub(crate) fn give_up_leftovers(&mut self, spare: impl Fn(&EntryRange) -> bool) -> Vec<EntryRange> {
+    pub(crate) fn discard_unchained(&mut self, spare: impl Fn(&EntryRange) -> bool) -> Vec<EntryRange> {
         let (spared, strays): (Vec<EntryRange>, Vec<EntryRange>) =
             self.unchained.take().into_iter().partition(spare);
         spared.into_iter().for_each(|range| self.unchained.insert(range));
@@ -209,7 +236,7 @@ impl Log {
 
     /// R10: forgets all that `forced_recovery` leaves out, and with it which history this node answers for. Returns
     /// the entries and the checkpoints that are given up.
-    pub(crate) fn overrule(&mut self, forced_recovery: &ForcedRecovery) -> (Vec<EntryRange>, Vec<EntryId>) {
+    pub(crate) fn keep_only(&mut self, forced_recovery: &ForcedRecovery) -> (Vec<EntryRange>, Vec<EntryId>) {
         let strays = self.holdings.keep(|range| forced_recovery.admitted_part(range));
         let admitted =
             self.unchained.take().into_iter().filter_map(|range| forced_recovery.admitted_part(&range));

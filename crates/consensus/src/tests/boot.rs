@@ -1,8 +1,8 @@
 //! R1, R6 and R7: what n1 believes when it starts, and what it leaves for its next start.
 
 use super::{chain, config, e, holdings, members};
+use crate::Trios;
 use crate::message::{Body, Note};
-use crate::permits::Trios;
 use crate::{
     AckBound, Checkpoint, Condition, Config, Consensus, Found, Member, Memo, MemoFile, MemoMatch, Message,
     Metadata, Seats, Stage, Term, Time, Write,
@@ -48,7 +48,7 @@ fn boot(found: Found, remembered: MemoMatch) -> Consensus {
 }
 
 fn head(node: &Consensus) -> AckBound {
-    node.report(None).answer.head
+    node.report(None).answer.acked_at_most
 }
 
 /// Carries out the node's writes, and returns the metadata that they leave.

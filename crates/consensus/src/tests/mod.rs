@@ -1,11 +1,11 @@
 //! The pure parts against naive oracles, and the tables row by row. Whole clusters are the simulator's job.
 
 mod boot;
+mod forced;
 mod history;
 mod names;
 mod quorums;
 mod revision;
-mod ruling;
 mod survey;
 
 use crate::{Chain, Config, EntryId, EntryRange, Holdings, Index, LeaderId, Member, Members, Term};

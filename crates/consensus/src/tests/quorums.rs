@@ -1,8 +1,9 @@
 //! R3: which replies make a quorum, and how long a permit binds.
 
 use super::{config, e, members};
-use crate::permits::{Permits, Trios, is_quorum};
-use crate::strain::Strain;
+use crate::context::LocalLag;
+use crate::hard_state::Permits;
+use crate::quorum::{Trios, is_quorum};
 use crate::{Config, Member, Time};
 
 #[test]
@@ -63,9 +64,9 @@ fn a_dropped_permit_may_come_back_until_the_drop_has_aged() {
 fn strain_stretches_a_timeout_fivefold_but_never_past_five_seconds() {
     let patience = |millis| {
         let config = Config { election_timeout: Time::from_millis(millis), ..config(5) };
-        let mut strain = Strain::default();
+        let mut strain = LocalLag::default();
         strain.note(Time::from_secs(60), Time::ZERO, &config);
-        strain.patience(Time::ZERO).as_millis()
+        strain.allowance(Time::ZERO).as_millis()
     };
     assert_eq!([300, 1000, 2500].map(patience), [1500, 5000, 5000]);
 }

@@ -1,9 +1,9 @@
 //! R10: the revision never falls, whatever the disks have forgotten or the clock says.
 
-use super::ruling::report;
+use super::forced::report;
 use super::survey::whole;
 use super::{chain, e};
-use crate::survey::Answer;
+use crate::answer::Answer;
 use crate::{EntryId, ForcedRecovery, Index, PLAUSIBLE_CLOCK, PerMember, next_era, plan_recovery};
 
 const NOW: u64 = 1_800_000_000_000_000;

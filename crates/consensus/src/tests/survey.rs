@@ -1,8 +1,10 @@
 //! R5's table, row by row. The asker is n1.
 
 use super::{chain, config, e, holdings, members};
-use crate::permits::{Permits, Trios};
-use crate::survey::{Answer, Verdict, decide, manifests_to_fetch};
+use crate::Trios;
+use crate::answer::Answer;
+use crate::hard_state::Permits;
+use crate::health::survey::{Verdict, decide, manifests_to_fetch};
 use crate::{
     AckBound, Chain, Checkpoint, ChunkSet, Config, Grounds, Index, Loss, LossCause, PerMember, Stage,
 };
@@ -12,9 +14,9 @@ fn holding(intact: &[u64]) -> Answer {
     let unbroken = (1..).take_while(|index| intact.contains(index)).last().unwrap_or(0);
     Answer {
         serving: None,
-        mending: false,
-        floor: e(0).term_index(),
-        head: AckBound::of(e(unbroken)),
+        is_repairing: false,
+        written_at_least: e(0).term_index(),
+        acked_at_most: AckBound::of(e(unbroken)),
         permits: Trios::default(),
         holdings: holdings(intact),
         unchained: Default::default(),
@@ -33,16 +35,16 @@ pub fn whole(last: u64) -> Answer {
 }
 
 fn serving(last: u64) -> Answer {
-    Answer { serving: Some(chain(last)), floor: e(last).term_index(), ..whole(last) }
+    Answer { serving: Some(chain(last)), written_at_least: e(last).term_index(), ..whole(last) }
 }
 
 /// Its entry after `last` is corrupt, and lies beyond its mark.
 fn corrupt_after(last: u64) -> Answer {
-    Answer { head: AckBound::of(e(last + 1)), ..whole(last) }
+    Answer { acked_at_most: AckBound::of(e(last + 1)), ..whole(last) }
 }
 
 fn wiped() -> Answer {
-    Answer { head: AckBound::OPEN_ENDED, ..whole(0) }
+    Answer { acked_at_most: AckBound::OPEN_ENDED, ..whole(0) }
 }
 
 /// Holds entries 3 and 4, and a checkpoint for the trimmed ones that lacks these pieces.
@@ -105,7 +107,7 @@ fn row_2_is_barred_by_a_permit_for_the_other_three_or_by_strict_recovery() {
 
 #[test]
 fn row_3_one_floor_above_the_best_chain_may_be_a_loss() {
-    let finished = Answer { floor: e(3).term_index(), ..corrupt_after(2) };
+    let finished = Answer { written_at_least: e(3).term_index(), ..corrupt_after(2) };
     assert_eq!(
         verdict([whole(2), whole(2), whole(2), whole(2), finished]),
         lost(3, Some(3), false, LossCause::Floors(members(&[5])))
@@ -119,7 +121,7 @@ fn row_3_a_known_commit_or_four_floors_make_the_loss_certain() {
         verdict([knows, whole(2), whole(2), whole(2), whole(2)]),
         lost(3, None, true, LossCause::Floors(members(&[1])))
     );
-    let holed = || Answer { floor: e(5).term_index(), ..holding(&[1, 4, 5]) };
+    let holed = || Answer { written_at_least: e(5).term_index(), ..holding(&[1, 4, 5]) };
     assert_eq!(
         verdict([whole(1), holed(), holed(), holed(), holed()]),
         lost(2, Some(3), true, LossCause::Floors(members(&[2, 3, 4, 5])))
@@ -145,8 +147,11 @@ fn row_3_trimmed_entries_are_lost_with_a_piece_that_nobody_has() {
 
 #[test]
 fn row_3_waits_for_a_node_that_is_mending() {
-    let mending = Answer { mending: true, ..whole(2) };
-    assert_eq!(verdict([wiped(), wiped(), wiped(), mending, serving(2)]), Verdict::Doubtful(members(&[4])));
+    let is_repairing = Answer { is_repairing: true, ..whole(2) };
+    assert_eq!(
+        verdict([wiped(), wiped(), wiped(), is_repairing, serving(2)]),
+        Verdict::Doubtful(members(&[4]))
+    );
 }
 
 #[test]
@@ -227,7 +232,7 @@ fn one_member_trusts_its_disk_but_not_a_corrupt_tail() {
 fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
     let permits = permit_for(&[1, 4, 5]);
     let bound = || Answer { permits, ..whole(2) };
-    let finished = |permits| Answer { floor: e(3).term_index(), permits, ..corrupt_after(2) };
+    let finished = |permits| Answer { written_at_least: e(3).term_index(), permits, ..corrupt_after(2) };
     let with = |last| verdict_with(config(5), permits, [bound(), serving(2), serving(2), bound(), last]);
     assert_eq!(with(finished(Trios::default())), Verdict::Doubtful(members(&[5])));
     assert!(matches!(with(finished(permits)), Verdict::Lost(_)));
@@ -235,7 +240,8 @@ fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
 
 #[test]
 fn a_proposed_trim_counts_only_past_a_gap_and_if_a_wiped_member_may_have_acted_on_it() {
-    let gapped = || Answer { trim: e(0), proposed_trim: e(2), floor: e(4).term_index(), ..trimmed(&[]) };
+    let gapped =
+        || Answer { trim: e(0), proposed_trim: e(2), written_at_least: e(4).term_index(), ..trimmed(&[]) };
     let with = |first, last| verdict_with(config(3), Trios::default(), [first, whole(0), last]);
     let rebuilt = || Answer { permits: Trios::ALL, ..wiped() };
     assert_eq!(with(gapped(), rebuilt()), by_everyone(chain(4).starting_at(e(2))));

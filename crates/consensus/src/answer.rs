@@ -1,0 +1,82 @@
+//! What a node tells a survey (R5), and what a survey can conclude.
+
+use crate::seats::Moves;
+use crate::{
+    AckBound, Chain, Checkpoint, ChunkSet, EntryId, EntryRange, Holdings, Index, Members, Offset, TermIndex,
+    Trios, Unchained,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// The node's log, if it is serving.
+    pub serving: Option<Chain>,
+    /// It is not serving, but repair is getting it there, or it has yet to search its own disk again.
+    pub is_repairing: bool,
+    /// The highest entry that it surely finished writing.
+    pub written_at_least: TermIndex,
+    /// The highest that it may have acknowledged.
+    pub acked_at_most: AckBound,
+    pub permits: Trios,
+    pub holdings: Holdings,
+    pub unchained: Unchained,
+    /// From here on it may hold more than it knows.
+    pub searched_to: Offset,
+    pub checkpoints: Vec<Checkpoint>,
+    /// Its state is in memory, so it can write a checkpoint afresh.
+    pub loaded: bool,
+    pub trim: EntryId,
+    /// The highest trim point that an entry on its disk named at boot. That entry may not be committed.
+    pub proposed_trim: EntryId,
+    pub commit: EntryId,
+    pub seats: Moves,
+}
+
+impl Answer {
+    /// Every entry that the node can hand out.
+    pub fn intact(&self) -> impl Iterator<Item = &EntryRange> + Clone {
+        self.holdings.ranges().iter().chain(self.unchained.ranges())
+    }
+}
+
+/// Which row of the table gave a target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grounds {
+    /// These serving nodes hold every commit between them.
+    Witnesses(Members),
+    /// Everyone answered, and nothing points beyond the best chain.
+    Everyone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The first entry without an intact copy.
+    pub first: Index,
+    /// The last of that stretch, if anyone knows.
+    pub last: Option<Index>,
+    /// Otherwise it may never have been acknowledged.
+    pub certain: bool,
+    pub cause: LossCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossCause {
+    /// These nodes finished writing an entry beyond the best chain.
+    Floors(Members),
+    /// These nodes, enough for a quorum, may have acknowledged one.
+    Heads(Members),
+    /// The log is trimmed, and no checkpoint can be pieced together to stand for the trimmed part.
+    Checkpoints,
+    /// A node was asked to cut an entry that it knew to be committed (R7).
+    Diverged,
+    /// Nothing need be lost yet, but a person has begun to rule on it (R10).
+    Fenced,
+}
+
+/// The chunks of the checkpoint at `at` that none of the copies that are `held` has.
+pub fn lacking_everywhere<'a>(held: impl Iterator<Item = &'a Checkpoint>, at: EntryId) -> ChunkSet {
+    held.filter(|copy| copy.at == at).fold(ChunkSet::all(), |everywhere, copy| match copy.lacking() {
+        Some(here) => here.intersection(&everywhere),
+        None => ChunkSet::default(),
+    })
+}

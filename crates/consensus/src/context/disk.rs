@@ -1,0 +1,183 @@
+//! The steps that change what is on disk, and Raft's one rule about them: no message leaves before the writes that came
+//! before it are synced.
+//!
+//! The metadata and the memo say whether the node is proven, so each step that may write them takes the node's
+//! `evidence`, which is `None` if it is.
+
+use super::Context;
+use super::schedule::SaveSchedule;
+use crate::evidence::Evidence;
+use crate::hard_state::Halt;
+use crate::{
+    AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, Member, Memo, MemoFile, Message, Metadata,
+    Offset, Stage, Task, Time, Write,
+};
+
+/// Committed batches that stay in memory, in I/O units, for a follower that is a little behind.
+const RECENT_UNITS: u64 = 4;
+
+/// The log.
+impl Context {
+    pub fn append(&mut self, batch: Batch) {
+        if !self.log.unchained().ranges().is_empty() {
+            self.cut(|_| false);
+        }
+        self.log.append(batch.clone(), RECENT_UNITS * self.config.io_unit_bytes);
+        self.out.write(Write::Put(batch));
+        self.out.update_memo();
+        self.schedule.save_soon(self.now);
+    }
+
+    /// R7: no chain may replace one with an entry that is known to be committed. If it would, the node must halt.
+    pub fn check_keeps_commit(&self, chain: &Chain) -> Result<(), Halt> {
+        let commit = self.log.commit();
+        if chain.allows(commit) { Ok(()) } else { Err(Halt::Diverged(commit.index)) }
+    }
+
+    /// Answers for `chain` from now on. What the disk lacks of it is a hole, and what it has besides must then be `cut`.
+    /// The metadata is saved first, or a crash during the cut would look like a loss.
+    pub fn answer_for(&mut self, chain: Chain, trim: EntryId, evidence: Option<Evidence>) {
+        let claimed = self.log.adopt(chain, trim);
+        self.save_now(evidence);
+        self.out.write(Write::Claim(claimed));
+    }
+
+    /// Ends the disk's log where the chain does, or after the unchained entries to `spare`. The rest is set aside.
+    pub fn cut(&mut self, spare: impl Fn(&EntryRange) -> bool) {
+        let discarded = self.log.discard_unchained(spare);
+        let spared = self.log.unchained().ranges().iter().map(|range| range.last.end);
+        self.out.write(Write::SetAside(discarded));
+        self.out.write(Write::Cut(spared.fold(self.log.end().end, Offset::max)));
+    }
+
+    pub fn learn_commit(&mut self, commit: EntryId) {
+        if self.log.learn_commit(commit) {
+            self.schedule.save_soon(self.now);
+        }
+    }
+
+    pub fn learn_trim(&mut self, trim: EntryId) {
+        if self.log.learn_trim(trim) {
+            self.schedule.save_soon(self.now);
+        }
+    }
+
+    /// The metadata forgets the checkpoint first, or a crash would leave it looking damaged.
+    pub fn delete_checkpoint(&mut self, at: EntryId, evidence: Option<Evidence>) {
+        self.log.set_stage(at, None);
+        self.save_one_copy(false, evidence);
+        self.schedule.save_soon(self.now);
+        self.out.write(Write::DeleteCheckpoint(at.index));
+    }
+}
+
+/// The metadata and the memo.
+impl Context {
+    /// Queues both as they are now, for when a later write must not overtake them.
+    pub fn save_now(&mut self, evidence: Option<Evidence>) {
+        self.out.on_save_queued();
+        self.hard.on_save_queued();
+        self.write_memo(evidence);
+        self.out.write(Write::Save(self.metadata(evidence)));
+        self.schedule.on_saved(self.now, &self.config);
+    }
+
+    /// A save on which no promise depends. The memo goes first: after a crash, its chain must have all that the metadata
+    /// calls committed.
+    pub fn save_one_copy(&mut self, refresh: bool, evidence: Option<Evidence>) {
+        if self.out.take_stale_memo() || self.needs_save() {
+            self.write_memo(evidence);
+        }
+        self.out.write(Write::Mark { record: self.metadata(evidence), refresh });
+    }
+
+    pub fn restart_schedule(&mut self) {
+        self.schedule = SaveSchedule::new(self.now);
+    }
+
+    /// The most that an unproven node may have acknowledged, for its next boot.
+    pub fn bound_for_next_boot(&self, evidence: Evidence) -> AckBound {
+        // The bound stops at a gap, because what is intact beyond the gap is in the node's answer anyway. But a disk that
+        // drops writes may have dropped the gap, and those entries may be damaged by the next boot. Once the node has
+        // refilled anything, they can no longer be told from entries that it fetched.
+        let may_be_acknowledged = evidence.refilling == AckBound::default() && !self.config.trusts_gaps();
+        let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|range| AckBound::of(range.last));
+        intact.fold(evidence.acked_at_most, AckBound::max)
+    }
+
+    fn needs_save(&self) -> bool {
+        self.out.is_metadata_stale() || self.hard.is_unsaved()
+    }
+
+    fn metadata(&self, evidence: Option<Evidence>) -> Box<Metadata> {
+        let chain = self.log.chain();
+        let synced_to = match evidence.map(|evidence| evidence.written_at_least) {
+            None => chain.clone(),
+            Some(written) if chain.contains(written) => chain.up_to(written),
+            Some(written) => Chain::at(written),
+        };
+        // Until a checkpoint has aged, a power loss could still take it, so the next boot must read it again.
+        let durable = |checkpoint: &Checkpoint| match checkpoint.stage {
+            Stage::Verified { .. } => Checkpoint { stage: Stage::Written, ..*checkpoint },
+            _ => checkpoint.clone(),
+        };
+        Box::new(Metadata {
+            hard_state: self.hard.to_saved(),
+            synced_to,
+            head: evidence.map(|evidence| evidence.bound_to_save),
+            refilling: evidence.map_or(AckBound::default(), |evidence| evidence.refilling),
+            term_may_be_old: evidence.is_some_and(|evidence| evidence.term_may_be_old),
+            holdings: self.log.holdings().clone(),
+            trim: self.log.trim(),
+            commit: self.log.commit(),
+            checkpoints: self.log.checkpoints().iter().map(durable).collect(),
+        })
+    }
+
+    fn write_memo(&mut self, evidence: Option<Evidence>) {
+        let memo = || Memo {
+            hard_state: self.hard.to_saved(),
+            chain: self.log.chain().clone(),
+            trim: self.log.trim(),
+        };
+        let memo = evidence.is_none().then(memo);
+        let head = evidence.map(|evidence| self.bound_for_next_boot(evidence));
+        self.out.write(Write::Remember(Box::new(MemoFile { memo, head, term: self.term() })));
+    }
+}
+
+/// The way out.
+impl Context {
+    pub fn poll_write(&mut self, evidence: Option<Evidence>) -> Option<Write> {
+        if !self.out.has_queued_writes() {
+            if self.needs_save() {
+                self.save_now(evidence);
+            } else if self.out.take_stale_memo() {
+                self.write_memo(evidence);
+            }
+        }
+        self.out.pop_write()
+    }
+
+    pub fn on_synced(&mut self, now: Time) {
+        let took = now.saturating_sub(self.now);
+        self.lag.note(took, now, &self.config);
+        self.schedule.on_synced(took);
+        self.now = now;
+        self.out.on_synced();
+        self.hard.on_synced(now + self.config.fsync_window);
+    }
+
+    pub fn has_writes(&self) -> bool {
+        !self.out.is_settled() || self.hard.is_unsaved()
+    }
+
+    pub fn poll_message(&mut self) -> Option<(Member, Message)> {
+        if self.has_writes() { None } else { self.out.pop_message() }
+    }
+
+    /// Tasks are held like messages, so that one never reads what is not yet written.
+    pub fn poll_task(&mut self) -> Option<Task> {
+        if self.has_writes() { None } else { self.out.pop_task() }
+    }
+}

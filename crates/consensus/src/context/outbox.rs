@@ -1,0 +1,92 @@
+//! The queues of all that leaves consensus: writes, messages, tasks and events.
+
+use crate::{Event, Member, Message, Task, Write};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Outbox {
+    writes: VecDeque<Write>,
+    /// The memo or the metadata is behind. However many changes there were, each is written once, after `writes`.
+    memo_is_stale: bool,
+    metadata_is_stale: bool,
+    /// Writes were handed out, and are not yet known to be synced.
+    is_unsynced: bool,
+    messages: VecDeque<(Member, Message)>,
+    tasks: VecDeque<Task>,
+    events: VecDeque<Event>,
+}
+
+impl Outbox {
+    pub fn write(&mut self, write: Write) {
+        self.writes.push_back(write);
+    }
+
+    /// Has the memo written before the next message leaves.
+    pub fn update_memo(&mut self) {
+        self.memo_is_stale = true;
+    }
+
+    /// Has the memo and the metadata written before the next message leaves.
+    pub fn save(&mut self) {
+        self.metadata_is_stale = true;
+    }
+
+    pub fn send(&mut self, to: Member, message: Message) {
+        self.messages.push_back((to, message));
+    }
+
+    pub fn start(&mut self, task: Task) {
+        self.tasks.push_back(task);
+    }
+
+    pub fn tell(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    pub fn pop_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn has_messages_or_tasks(&self) -> bool {
+        !self.messages.is_empty() || !self.tasks.is_empty()
+    }
+
+    pub(super) fn has_queued_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    pub(super) fn is_metadata_stale(&self) -> bool {
+        self.metadata_is_stale
+    }
+
+    pub(super) fn take_stale_memo(&mut self) -> bool {
+        std::mem::take(&mut self.memo_is_stale)
+    }
+
+    pub(super) fn on_save_queued(&mut self) {
+        (self.memo_is_stale, self.metadata_is_stale) = (false, false);
+    }
+
+    pub(super) fn pop_write(&mut self) -> Option<Write> {
+        let write = self.writes.pop_front()?;
+        self.is_unsynced = true;
+        Some(write)
+    }
+
+    pub(super) fn on_synced(&mut self) {
+        self.is_unsynced = false;
+        assert!(self.is_settled(), "every write must be polled before the sync");
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        self.writes.is_empty() && !self.memo_is_stale && !self.metadata_is_stale && !self.is_unsynced
+    }
+
+    pub(super) fn pop_message(&mut self) -> Option<(Member, Message)> {
+        self.messages.pop_front()
+    }
+
+    pub(super) fn pop_task(&mut self) -> Option<Task> {
+        self.tasks.pop_front()
+    }
+}

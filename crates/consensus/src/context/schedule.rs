@@ -1,0 +1,103 @@
+//! When to bring the metadata up to date, if no promise demands it.
+//!
+//! The metadata names the end of the log, so that a boot can tell a lost entry from one that was never written. Saving
+//! it with every batch would double the syncs, so it may lag a little. The same timer runs the other chores: ageing
+//! checkpoints, and deleting what is no longer needed.
+
+use crate::{Config, Time};
+use std::time::Duration;
+
+/// How far the metadata may lag behind the log.
+const SAVE_LAG: Duration = Duration::from_millis(100);
+/// A sync that takes longer than this has waited in a queue.
+const PROMPT_SYNC: Duration = Duration::from_millis(20);
+/// Under a light load each batch is followed by a save of its own all the same. On a congested disk the save waits
+/// longer, by this many times the queue's delay, up to a limit.
+const LAG_PER_WAIT: u32 = 8;
+const LONGEST_SAVE_LAG: Duration = Duration::from_secs(1);
+/// The copies of the metadata that a lazy save does not write to.
+const RESTING_COPIES: u8 = 3;
+
+pub struct SaveSchedule {
+    /// When to look for chores.
+    due_at: Time,
+    is_stale: bool,
+    /// How long the last two syncs took. One slow sync does not make a slow disk.
+    syncs: [Duration; 2],
+    /// How many of the metadata's resting copies are behind, and when the next may be refreshed.
+    copies_behind: u8,
+    refresh_at: Time,
+}
+
+impl SaveSchedule {
+    pub fn new(now: Time) -> SaveSchedule {
+        SaveSchedule {
+            due_at: now,
+            is_stale: false,
+            syncs: Default::default(),
+            copies_behind: 0,
+            refresh_at: now,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.due_at
+    }
+
+    pub fn look_at(&mut self, at: Time) {
+        self.due_at = self.due_at.min(at);
+    }
+
+    /// Returns whether it is time for the chores, which must then end with `take_save`.
+    pub fn take_due(&mut self, now: Time) -> bool {
+        let is_due = self.due_at <= now;
+        if is_due {
+            self.due_at = Time::MAX;
+        }
+        is_due
+    }
+
+    /// If a lazy save is due, returns whether it should refresh a resting copy too.
+    pub fn take_save(&mut self, now: Time, config: &Config) -> Option<bool> {
+        let refresh = self.copies_behind > 0 && self.refresh_at <= now;
+        if refresh {
+            self.copies_behind -= 1;
+            self.rest(now, config);
+        } else if self.copies_behind > 0 {
+            self.look_at(self.refresh_at);
+        }
+        (std::mem::take(&mut self.is_stale) || refresh).then_some(refresh)
+    }
+
+    /// Something that the metadata records has changed.
+    pub fn save_soon(&mut self, now: Time) {
+        (self.is_stale, self.copies_behind) = (true, RESTING_COPIES);
+        self.look_at(now + (SAVE_LAG + self.congestion() * LAG_PER_WAIT).min(LONGEST_SAVE_LAG));
+    }
+
+    /// The shorter of the last two syncs.
+    pub fn sync_time(&self) -> Duration {
+        self.syncs[0].min(self.syncs[1])
+    }
+
+    /// About how long a sync waits for its turn at the disk.
+    pub fn congestion(&self) -> Duration {
+        self.sync_time().saturating_sub(PROMPT_SYNC)
+    }
+
+    pub(super) fn on_synced(&mut self, took: Duration) {
+        self.syncs = [self.syncs[1], took];
+    }
+
+    pub(super) fn on_saved(&mut self, now: Time, config: &Config) {
+        (self.is_stale, self.copies_behind) = (false, RESTING_COPIES);
+        self.rest(now, config);
+    }
+
+    /// A power loss can tear all that was written in the last W. So one copy is refreshed at a time, and the others are
+    /// left alone until it has aged.
+    fn rest(&mut self, now: Time, config: &Config) {
+        self.refresh_at = now + config.fsync_window * 5 / 4 + SAVE_LAG * 2;
+        self.look_at(self.refresh_at);
+    }
+}

@@ -1,0 +1,124 @@
+//! Inputs from this node's own disk: damage that a read has found, and the results of tasks.
+
+use super::Consensus;
+use crate::{Batch, ChunkSet, EntryId, EntryRange, Event, FetchResponse, Member, Offset, Stage, Time};
+use std::ops::Range;
+
+impl Consensus {
+    /// These entries are not intact on disk after all.
+    pub fn handle_damage(&mut self, now: Time, range: EntryRange) {
+        self.cx.now = now;
+        self.cx.log.lose(&range);
+        self.cx.out.tell(Event::Damaged(range));
+        self.on_damage();
+    }
+
+    /// The entries of `range` that would go into holes. A write that shares a block with other entries fails if it cannot
+    /// read that block, so look at both ends of each first.
+    pub fn holes_in(&self, range: &EntryRange) -> Vec<EntryRange> {
+        self.cx.log.holes_in(range)
+    }
+
+    /// A block that is about to be rewritten cannot be read, and its entries have been reported as damage.
+    pub fn handle_unreadable(&mut self, block: Range<Offset>) {
+        // If one of them is still held, the error has passed.
+        if !self.cx.log.intact().any(|range| range.touches(&block)) {
+            self.cx.log.unreadable_mut().insert(block);
+            self.repair.give_up_blocks(&mut self.cx);
+            self.health.review(&self.cx.log);
+        }
+    }
+
+    /// A chunk of a checkpoint is not intact on disk after all.
+    pub fn handle_bad_chunk(&mut self, now: Time, at: EntryId, chunk: u32) {
+        let mut lacking = match self.cx.log.stage(at) {
+            None => return,
+            Some(Stage::Lacking(lacking)) if lacking.contains(chunk) => return,
+            Some(Stage::Lacking(lacking)) => lacking.clone(),
+            Some(_) => ChunkSet::default(),
+        };
+        lacking.insert(chunk);
+        self.handle_checkpoint(now, at, lacking);
+    }
+
+    /// A checkpoint was written and read back, and `lacking` are its bad chunks.
+    pub fn handle_checkpoint(&mut self, now: Time, at: EntryId, lacking: ChunkSet) {
+        self.cx.now = now;
+        if !self.cx.hard.admits(at) {
+            self.cx.delete_checkpoint(at, self.health.evidence());
+        } else if lacking.is_empty() {
+            self.repair.on_checkpoint_whole(at, &mut self.cx);
+        } else {
+            self.cx.out.tell(Event::CheckpointDamaged { at, chunks: lacking.count() });
+            self.cx.log.set_stage(at, Some(Stage::Lacking(lacking)));
+            self.on_damage();
+        }
+        self.health.review(&self.cx.log);
+    }
+
+    /// Whether the node should write a checkpoint of the state in memory, whatever entry that is at.
+    pub fn wants_checkpoint(&self) -> bool {
+        // The state in memory may have entries that no disk has any more, and `caulk recover` can keep it.
+        self.repair.wants_checkpoint(&self.cx.log) || self.fence.era().is_some()
+    }
+
+    /// An entry that trims the log up to `trim` was committed.
+    pub fn handle_trim(&mut self, now: Time, trim: EntryId) {
+        self.cx.now = now;
+        self.cx.learn_trim(trim);
+        // That may have ended a repair, and nothing else need wake the node to record it.
+        self.advance_repair();
+    }
+
+    /// Answers `Task::Verify`.
+    pub fn handle_verified(&mut self, now: Time, at: EntryId, lacking: ChunkSet) {
+        if self.cx.log.stage(at) == Some(&Stage::Written) {
+            self.handle_checkpoint(now, at, lacking);
+        }
+    }
+
+    /// Answers `Task::Store` with the chunks that are now in place, or `None` if it failed. A manifest may bring many with
+    /// it, from this node's other checkpoints.
+    pub fn handle_stored(&mut self, now: Time, peer: Member, at: EntryId, stored: Option<Vec<Range<u32>>>) {
+        self.cx.now = now;
+        self.repair.on_stored(peer, at, stored, &mut self.cx);
+        self.health.review(&self.cx.log);
+    }
+
+    /// Answers `Task::Allowance`.
+    pub fn handle_allowance(&mut self, now: Time, peer: Member) {
+        self.cx.now = now;
+        self.repair.on_allowance(peer, self.leader().is_none(), &mut self.cx);
+    }
+
+    /// Answers `Task::Serve`, with `None` if the read failed.
+    pub fn handle_served(
+        &mut self,
+        now: Time,
+        peer: Member,
+        response: Option<FetchResponse>,
+        sequels: Vec<Batch>,
+    ) {
+        self.cx.now = now;
+        self.source.on_read(peer, response, sequels, &mut self.cx);
+    }
+
+    /// Answers `Task::CatchUp`, with `None` if the read failed.
+    pub fn handle_catch_up(&mut self, now: Time, peer: Member, batch: Option<Batch>) {
+        self.cx.now = now;
+        if let Some(leader) = self.health.leader_mut() {
+            leader.on_read(peer, batch, &mut self.cx);
+        }
+    }
+
+    fn on_damage(&mut self) {
+        self.search.on_damage();
+        // Peers may be counting on the lost copy, even if this node does not need it (R4).
+        self.change_nonce();
+        self.cx.out.save();
+        if !self.cx.log.is_whole() {
+            self.resign("it found damage");
+        }
+        self.health.review(&self.cx.log);
+    }
+}

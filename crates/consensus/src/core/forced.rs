@@ -1,0 +1,175 @@
+//! R10: inputs from `caulk recover`, and from peers that have been through one that this node missed.
+
+use super::Consensus;
+use crate::evidence::Evidence;
+use crate::forced::TERM_JUMP;
+use crate::hard_state::Halt;
+use crate::health::Recovery;
+use crate::message::{Body, Note};
+use crate::seats::Admission;
+use crate::{
+    AckBound, ChunkSet, EntryId, Event, ForcedRecovery, LeaderId, Manifest, Member, MemberReport, Message,
+    Stage, Term, Time, Trios, Write,
+};
+use bytes::Bytes;
+
+impl Consensus {
+    /// Names the history that this node is in. It is the default until there has been a forced recovery.
+    pub fn era(&self) -> LeaderId {
+        self.cx.hard.era()
+    }
+
+    /// The forced recovery that began this era.
+    pub fn forced_recovery(&self) -> Option<&ForcedRecovery> {
+        self.cx.hard.forced_recovery()
+    }
+
+    /// The era that this node has been fenced for since it started, if any.
+    pub fn fenced_for(&self) -> Option<LeaderId> {
+        self.fence.era()
+    }
+
+    /// What this node tells `caulk recover`. `applied` is the entry that its state in memory is at.
+    pub fn report(&self, applied: Option<EntryId>) -> MemberReport {
+        let permits = self.cx.hard.permits();
+        let has_aged = permits.held().iter().all(|trio| permits.is_aged(trio, self.cx.now));
+        MemberReport {
+            term: self.cx.term(),
+            forced_recovery: self.forced_recovery().cloned(),
+            answer: self.answer(),
+            chain: self.cx.log.chain().clone(),
+            ruined_next: self.search.ruined_next(),
+            applied,
+            fenced_for: self.fence.era(),
+            may_forget_fence: self.cx.config.has_trios() && !has_aged,
+            inventory: self.fence.inventory().clone(),
+        }
+    }
+
+    /// The first phase: this era commits nothing more, so that it cannot overtake the `next`. Returns false, and does
+    /// nothing, if another forced recovery has come since `next` was chosen.
+    pub fn fence(&mut self, now: Time, next: LeaderId) -> bool {
+        self.cx.now = now;
+        let chosen_from = next.term.0.saturating_sub(TERM_JUMP);
+        if self.cx.term().0 >= chosen_from + TERM_JUMP / 2 {
+            return false;
+        }
+        self.halt(Halt::Fenced);
+        if self.fence.era() != Some(next) {
+            self.fence.raise(next, &mut self.cx);
+            // A disk can forget a halt, and two absent members could then vouch for it (R5). It cannot forget an aged permit.
+            if self.cx.config.has_trios() {
+                self.cx.hard.reset_permits(Trios::ALL);
+            }
+        }
+        // If this forced recovery reaches only members who then vanish, the next one must still outrank it.
+        self.raise_term(Term(chosen_from + 1));
+        true
+    }
+
+    /// Looks for the chunks that `manifest` names, in that checkpoint's file and in the others. Returns false, and does
+    /// nothing, unless this node is fenced.
+    pub fn search_by(&mut self, now: Time, manifest: Manifest) -> bool {
+        self.cx.now = now;
+        let is_fenced = self.fence.era().is_some();
+        if is_fenced && !self.fence.was_brought(manifest.at) {
+            self.repair.list_checkpoint(manifest.at, &mut self.cx);
+            self.fence.search_by(manifest, &mut self.cx);
+        }
+        is_fenced
+    }
+
+    /// Answers `Task::Search` with the bad chunks, and the manifest if that is not among them.
+    pub fn handle_searched(&mut self, now: Time, at: EntryId, lacking: ChunkSet, manifest: Option<Bytes>) {
+        self.cx.now = now;
+        if self.fence.on_searched(at, &lacking, manifest, &self.cx)
+            && self.cx.log.stage(at) != Some(&Stage::Lacking(lacking.clone()))
+        {
+            self.handle_checkpoint(now, at, lacking);
+        }
+    }
+
+    /// The second phase. Returns whether this node is now in the new era.
+    pub fn rule(&mut self, now: Time, forced: ForcedRecovery) -> bool {
+        self.cx.now = now;
+        let era = forced.era;
+        if self.fence.era() == Some(era) {
+            self.enter_era(forced);
+        }
+        self.era() == era
+    }
+
+    /// Nodes of different eras tell each other of their forced recoveries, and nothing else.
+    pub(super) fn is_of_this_era(&mut self, from: Member, message: &Message) -> bool {
+        match &message.body {
+            Body::Note(Note::ForcedRecovery(Some(forced))) if forced.era > self.era() => {
+                self.on_higher_era(forced, message.term)
+            }
+            Body::Note(Note::ForcedRecovery(_)) if message.era >= self.era() => {}
+            _ if message.era == self.era() => return true,
+            body => {
+                // The news goes to the seat's address, so a newcomer must be seated before it can hear of it.
+                if self.seats().admission(from, &message.claim) == Admission::Knock {
+                    self.handle_knock(self.cx.now, from, &message.claim.address);
+                }
+                self.cx.note(from, Note::ForcedRecovery(self.forced_recovery().cloned().map(Box::new)));
+                if matches!(body, Body::Note(Note::ForcedRecovery(_))) {
+                    self.repair.on_request_dropped(from);
+                }
+            }
+        }
+        false
+    }
+
+    /// A boot may find on the disk some of what the last forced recovery gave up.
+    pub(super) fn discard_again(&mut self) {
+        if let Some(forced) = self.cx.hard.forced_recovery() {
+            let (_, checkpoints) = self.cx.log.keep_only(forced);
+            checkpoints.into_iter().for_each(|at| self.cx.out.write(Write::DeleteCheckpoint(at.index)));
+        }
+    }
+
+    fn on_higher_era(&mut self, forced: &ForcedRecovery, term: Term) {
+        // Nobody has accepted the loss of what was written after a forced recovery that came later than this one.
+        if self.report(None).forced_recovery_in_use().is_some_and(|own| forced.outranks_later(own)) {
+            self.halt(Halt::Diverged(self.cx.log.commit().index));
+            // The next one must outrank both.
+            self.raise_term(term);
+        } else {
+            self.enter_era(forced.clone());
+        }
+    }
+
+    /// Gives up what `forced` leaves out. A node that has run, fenced, since before that was decided has promised nothing
+    /// in the new era, and takes its chain as a target. Any other may have, and forgotten it, so it recovers by R5.
+    fn enter_era(&mut self, forced: ForcedRecovery) {
+        if forced.era <= self.era() {
+            return;
+        }
+        let old = self.evidence();
+        let written_at_least =
+            if forced.admits(old.written_at_least) { old.written_at_least } else { EntryId::GENESIS };
+        let bound =
+            if old.acked_at_most.term < forced.era.term { AckBound::default() } else { old.acked_at_most };
+        self.step_down("an operator has forced a recovery");
+        self.health.enter_era(Evidence { written_at_least, ..old.with_bound(bound) });
+        self.cx.hard.enter_era(forced.clone());
+        self.recovery = Some(Recovery::begin(&mut self.cx));
+        (self.source, self.retention) = Default::default();
+        self.cx.restart_schedule();
+        self.cx.peers.forget_reported_losses();
+        self.raise_seats(forced.seats.clone());
+        self.change_nonce();
+        self.cx.out.tell(Event::Ruled { kept: forced.chain.end() });
+
+        let (discarded, checkpoints) = self.cx.log.keep_only(&forced);
+        self.cx.save_now(self.health.evidence());
+        self.cx.out.write(Write::SetAside(discarded));
+        checkpoints.into_iter().for_each(|at| self.cx.out.write(Write::DeleteCheckpoint(at.index)));
+        if self.fence.lift() == Some(forced.era) {
+            self.cx.hard.reset_permits(Trios::default());
+            self.recovery = Some(Recovery::with_target(&mut self.cx));
+            self.adopt(forced.chain, forced.trim);
+        }
+    }
+}

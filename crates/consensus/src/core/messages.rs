@@ -1,0 +1,219 @@
+//! Inputs from peers: who may speak, R4's nonces, and which part hears what.
+
+use super::Consensus;
+use crate::answer::Answer;
+use crate::message::{Append, AppendPayload, Body, Note, Offer, Reply, Request};
+use crate::nonces::{ReceiverNonce, RequestNonce};
+use crate::raft::{self, Role};
+use crate::{Event, Member, Members, Message, Term, Time};
+
+impl Consensus {
+    /// A hint that the connection to `peer` was made or broke. Only speed depends on it.
+    pub fn handle_link(&mut self, now: Time, peer: Member, up: bool) {
+        self.cx.now = now;
+        self.cx.peers.on_link(peer, up);
+        self.repair.on_link(peer, up, now);
+        if up {
+            self.ask_again(Members::default().with(peer));
+        } else if let Some(leader) = self.health.leader_mut() {
+            leader.wake_by(now + self.cx.config.heartbeat_interval / 4);
+        } else {
+            self.follower.on_peer_gone(peer, &self.cx);
+        }
+    }
+
+    /// Any entries in the message must have been verified.
+    pub fn handle_message(&mut self, now: Time, from: Member, message: Message) {
+        self.cx.now = now;
+        let is_peer = self.cx.config.peers().contains(from);
+        if !is_peer || !self.is_of_this_era(from, &message) || !self.admit(from, &message) {
+            return;
+        }
+        self.cx.peers.on_message(from, now);
+        self.knocks.on_seat_used(from, now);
+        self.raise_seats(message.moves);
+        match message.body {
+            Body::Request { round, receiver, request } => {
+                self.on_request(from, message.term, round, receiver, request)
+            }
+            Body::Stale(nonce) if self.cx.nonces.learn(from, nonce) => self.begin_round(),
+            Body::Reply { round, reply } if round == self.cx.nonces.round() => {
+                self.on_reply(from, message.term, reply)
+            }
+            Body::Stale(_) | Body::Reply { .. } => {}
+            Body::Note(note) => self.on_note(from, message.term, note),
+        }
+        self.health.review(&self.cx.log);
+    }
+
+    fn on_request(
+        &mut self,
+        from: Member,
+        term: Term,
+        round: RequestNonce,
+        receiver: ReceiverNonce,
+        request: Request,
+    ) {
+        if let Request::Survey { recovery, .. } = request
+            && self.cx.nonces.learn_recovery(from, recovery)
+        {
+            self.change_nonce();
+        }
+        if receiver != self.cx.nonces.own() {
+            self.cx.send(from, Body::Stale(self.cx.nonces.own()));
+        } else if let Some(reply) = self.reply_to(from, term, request) {
+            self.cx.send(from, Body::Reply { round, reply });
+        }
+    }
+
+    fn reply_to(&mut self, from: Member, term: Term, request: Request) -> Option<Reply> {
+        let (follower, cx) = (&mut self.follower, &mut self.cx);
+        match request {
+            // A disk that has just moved could forget having been here, so it does not answer yet (R6).
+            Request::Survey { .. } if !self.health.is_proven() && cx.now < self.quiet_until => None,
+            Request::Survey { loss, .. } => {
+                cx.peers.report_loss(from, loss, cx.now + cx.config.election_timeout * 3);
+                Some(Reply::Answer(Box::new(self.answer())))
+            }
+            _ if cx.is_halted() => None,
+            Request::Append(append) => self.on_append(from, term, *append),
+            // A node without a role is silent rather than negative, so that the candidate asks for a trio at once.
+            Request::Vote(request) => {
+                Some(self.health.role_mut()?.on_vote_request(from, term, request, follower, cx))
+            }
+            Request::TimeoutNow { trio } => {
+                if term == cx.term() && follower.leader().is_some_and(|(leader, _)| leader == from) {
+                    self.health.role_mut()?.begin_election(trio, follower, cx);
+                }
+                None
+            }
+        }
+    }
+
+    fn on_append(&mut self, from: Member, term: Term, append: Append) -> Option<Reply> {
+        let acknowledges = self.is_acknowledging();
+        if term < self.cx.term() {
+            return acknowledges.then_some(Reply::Denied { pre_vote: false });
+        }
+        if !self.cx.peers.learn_trio_choice(from, append.leader_id, append.trio_changes) {
+            return None;
+        }
+        if acknowledges {
+            self.raise_term(term);
+        }
+        // Even a node that acknowledges nothing wants to know where to forward its clients.
+        if self.leader() != Some((from, append.leader_id)) {
+            self.cx.out.tell(Event::Follows { term, leader: from });
+        }
+        if let Some(role) = self.health.role_mut() {
+            *role = Role::Follower;
+        }
+        self.cx.peers.forget_reported_losses();
+        self.follower.follow(from, append.leader_id, &mut self.cx);
+        if !acknowledges {
+            return None;
+        }
+        if let AppendPayload::Jump(chain) = &append.payload
+            && chain.end() == append.after
+        {
+            self.jump(chain, append.trim);
+        }
+        raft::accept_append(append, &mut self.repair, &mut self.cx).unwrap_or_else(|halt| {
+            self.halt(halt);
+            None
+        })
+    }
+
+    fn on_reply(&mut self, from: Member, term: Term, reply: Reply) {
+        match (reply, self.health.role_mut()) {
+            (Reply::Answer(answer), _) => self.on_answer(from, term, *answer),
+            (reply, Some(role)) => role.on_reply(from, term, reply, &mut self.follower, &mut self.cx),
+            (_, None) => {}
+        }
+    }
+
+    fn on_answer(&mut self, from: Member, term: Term, answer: Answer) {
+        let round = self.cx.nonces.round();
+        self.raise_seats(answer.seats.clone());
+        self.repair.recognise(&answer.checkpoints, &mut self.cx);
+        self.repair.reconsider_refusals(from, &answer, &self.cx);
+        // A peer with no target makes no offers, but its answer names its checkpoints.
+        let log = &self.cx.log;
+        if answer.serving.is_none() && self.is_proven() && log.is_anchored() && log.rebuild_from().is_none() {
+            let checkpoints =
+                answer.checkpoints.iter().filter(|held| held.is_whole()).map(|held| held.at).collect();
+            self.consider_offer(term, &Offer { chain: log.chain().clone(), trim: log.trim(), checkpoints });
+        }
+        self.health.review(&self.cx.log);
+        let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();
+        if is_current && self.recovery.as_mut().is_some_and(|recovery| recovery.on_answer(from, term, answer))
+        {
+            self.decide();
+        }
+    }
+
+    fn on_note(&mut self, from: Member, term: Term, note: Note) {
+        match note {
+            // In a lower term than the sender's, this node could still be led by one who lacks the entry.
+            Note::Commit(commit) if term <= self.cx.term() && self.is_acknowledging() => {
+                self.cx.learn_commit(commit)
+            }
+            Note::Resigned if term >= self.cx.term() => self.follower.on_peer_gone(from, &self.cx),
+            Note::Serving => {
+                if let Some(Role::Candidate(campaign)) = self.health.role_mut() {
+                    campaign.on_peer_serving(&self.cx);
+                }
+            }
+            Note::Trio(trio) if self.is_serving() && self.leader().is_none() => {
+                _ = self.cx.aged_permit(Some(trio))
+            }
+            Note::Knock { member, address }
+                if self.health.leader().is_some() && self.cx.config.peers().contains(member) =>
+            {
+                self.handle_knock(self.cx.now, member, &address)
+            }
+            Note::Halt(halt) => self.halt(halt),
+            Note::Fetch { request, pin, urgent } => {
+                self.source.on_fetch(from, request, pin, urgent, &mut self.cx)
+            }
+            Note::Fetched(response) => self.repair.on_fetched(from, response, &mut self.cx),
+            Note::Refused { request, offer } => {
+                self.repair.on_refused(from, &request, self.cx.now);
+                if let Some(offer) = offer.filter(|_| self.cx.log.is_anchored() && !self.cx.log.is_whole()) {
+                    self.consider_offer(term, &offer);
+                }
+            }
+            Note::Commit(_) | Note::Resigned | Note::Trio(_) | Note::Knock { .. } => {}
+            Note::Seats(_) | Note::ForcedRecovery(_) => {}
+        }
+    }
+
+    /// What a peer lacks may have been trimmed. If so, this node need not have it either, but may need a newer checkpoint
+    /// in its place.
+    fn consider_offer(&mut self, term: Term, offer: &Offer) {
+        let log = &self.cx.log;
+        let checkpoint = self.repair.choose_checkpoint(offer, log);
+        let trim = Some(offer.trim).filter(|trim| trim.end > log.trim().end && offer.chain.contains(*trim));
+        if checkpoint.is_none() && trim.is_none() || self.cx.is_halted() {
+            return;
+        }
+        // A node never knows of a commit from a later term than its own, so that no leader of its term lacks one.
+        self.raise_term_quietly(term);
+        if [checkpoint, trim].into_iter().flatten().any(|entry| !self.cx.log.chain().contains(entry)) {
+            self.jump(&offer.chain, offer.trim);
+        }
+        if trim.is_some() {
+            self.repair.hurry();
+        }
+        self.cx.learn_trim(offer.trim);
+        if let Some(at) = checkpoint.filter(|&at| self.cx.log.chain().contains(at)) {
+            self.cx.learn_commit(at);
+            self.repair.list_checkpoint(at, &mut self.cx);
+            self.cx.out.tell(Event::Transferring(at));
+        }
+        // Answers from before this commit might give a target without it.
+        if self.is_surveying() {
+            self.begin_round();
+        }
+    }
+}

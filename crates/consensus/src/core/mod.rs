@@ -1,0 +1,361 @@
+//! [`Consensus`]: it routes each input to the parts, and orders the steps that need more than one of them.
+//!
+//! This file has the clock, the outputs and the queries. The inputs are in `messages` (from peers), `disk` (from this
+//! node's disk) and `forced` (from an operator). `recovery` has the steps by which a node's health changes.
+
+mod disk;
+mod forced;
+mod messages;
+mod recovery;
+mod seating;
+
+use crate::context::Context;
+use crate::forced::Fence;
+use crate::health::{Health, Recovery};
+use crate::message::{Fitness, Pin};
+use crate::raft::{Follower, Leader, Role};
+use crate::repair::{self, Repair};
+use crate::retention::Retention;
+use crate::source::Source;
+use crate::{
+    Batch, Condition, EntryId, Event, LeaderId, Log, Member, Members, Message, RoleName, Seats, Task, Term,
+    Time, Write,
+};
+use recovery::Search;
+use seating::Knocks;
+use std::time::Duration;
+
+/// One member's share of the protocol.
+///
+/// Hand it inputs, call [`advance`](Self::advance), carry out [`poll_write`](Self::poll_write)'s writes and sync them,
+/// call [`handle_synced`](Self::handle_synced), and then poll for messages, tasks and events.
+pub struct Consensus {
+    cx: Context,
+    health: Health,
+    follower: Follower,
+    /// An unproven node always has one. A damaged node begins one if no peer can repair it.
+    recovery: Option<Recovery>,
+    repair: Repair,
+    source: Source,
+    retention: Retention,
+    fence: Fence,
+    search: Search,
+    knocks: Knocks,
+    /// No recovery ends before this, whatever begins it anew: the disk or the seat has moved (R6, R7).
+    quiet_until: Time,
+    /// When a halted node next tells its peers.
+    spread_halt_at: Time,
+}
+
+/// The clock and the outputs.
+impl Consensus {
+    /// Acts on the time and on all that was handed in. Call it before polling.
+    pub fn advance(&mut self, now: Time) {
+        self.cx.now = now;
+        self.cx.lag.woke(now, &self.cx.config);
+        self.advance_repair();
+        self.advance_recovery();
+        match self.health.role_mut() {
+            Some(role) => role.advance(&mut self.follower, &mut self.cx),
+            None => _ = self.follower.times_out(now),
+        }
+        self.advance_retention();
+        self.cx.lag.sleeps_until(self.deadline().max(now));
+        self.check_invariants();
+    }
+
+    /// When `advance` is next due, if nothing is handed in.
+    pub fn deadline(&self) -> Time {
+        let own = match self.health.role() {
+            Some(role) => role.deadline(&self.follower),
+            None => self.follower.deadline().min(self.cx.now + self.cx.retry_interval() / 2),
+        };
+        own.min(self.cx.schedule.deadline())
+    }
+
+    /// Carry these out in order, sync, and call `handle_synced`. If any fails, boot afresh.
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.cx.poll_write(self.health.evidence())
+    }
+
+    /// Every write that was polled is durable, as far as the disk says, and `poll_write` has no more.
+    pub fn handle_synced(&mut self, now: Time) {
+        self.cx.on_synced(now);
+        self.quiet_until = self.quiet_until.min(now + self.cx.config.fsync_window);
+        if let Some(leader) = self.health.leader_mut() {
+            leader.on_own_log_synced(&mut self.cx);
+        }
+    }
+
+    /// Whether something has yet to be written or synced. Messages and tasks are held until nothing has.
+    pub fn has_writes(&self) -> bool {
+        self.cx.has_writes()
+    }
+
+    /// Whether there is anything at all to poll.
+    pub fn has_output(&self) -> bool {
+        self.cx.has_writes() || self.cx.out.has_messages_or_tasks()
+    }
+
+    /// The next message, and whom it is for. It may be lost, late or repeated.
+    pub fn poll_message(&mut self) -> Option<(Member, Message)> {
+        self.cx.poll_message()
+    }
+
+    /// The next piece of slow work.
+    pub fn poll_task(&mut self) -> Option<Task> {
+        self.cx.poll_task()
+    }
+
+    /// The next decision, for the operator's log.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.out.pop_event()
+    }
+
+    /// Whether the state is loaded and the disk has room. A leader should have both.
+    pub fn set_fitness(&mut self, loaded: bool, has_room: bool) {
+        self.cx.fitness = Fitness { loaded, has_room, serving: false };
+    }
+
+    fn advance_retention(&mut self) {
+        if !self.cx.schedule.take_due(self.cx.now) {
+            return;
+        }
+        // A peer that needs more than is left here can use all of that, and may get the rest from another.
+        let first = self.cx.log.chain().start();
+        let clamp =
+            |pin: Pin| if pin.log_after.end < first.end { Pin { log_after: first, ..pin } } else { pin };
+        let followers = self.health.leader().into_iter().flat_map(|leader| leader.needed_entries(&self.cx));
+        let followers = followers.map(|log_after| Pin { log_after, checkpoint: None });
+        let pins: Vec<Pin> = self.source.pins(self.cx.now).map(clamp).chain(followers).collect();
+        self.retention.do_chores(&pins, self.health.evidence(), &mut self.cx);
+        self.health.review(&self.cx.log);
+    }
+
+    /// What holds between the parts. Each part checks its own.
+    fn check_invariants(&self) {
+        let (log, is_halted) = (&self.cx.log, matches!(self.health, Health::Halted { .. }));
+        assert_eq!(is_halted, self.cx.is_halted());
+        assert!(is_halted || self.fence.era().is_none(), "a fenced node is halted");
+        match &self.health {
+            Health::Serving(role) => {
+                assert!(log.is_anchored() && log.is_whole(), "promise 4: a damaged node has no role");
+                assert!(matches!(role, Role::Follower) || self.follower.leader().is_none());
+            }
+            Health::Damaged => assert!(log.is_anchored() && !log.is_whole()),
+            Health::Unproven(_) => assert!(self.recovery.is_some(), "only a recovery proves a node"),
+            Health::Halted { .. } => {}
+        }
+        if let Some(leader) = self.health.leader() {
+            assert_eq!(leader.id().term, self.cx.term());
+        }
+    }
+}
+
+/// For a leader. On any other node these do nothing.
+impl Consensus {
+    /// The id under which this node may add to its log now, if any.
+    pub fn may_propose(&self) -> Option<LeaderId> {
+        self.health.leader().filter(|leader| leader.may_propose(&self.cx)).map(Leader::id)
+    }
+
+    /// Whether the protocol needs an entry, however empty: Raft's first entry of a term, or one to complete a move.
+    pub fn needs_entry(&self) -> bool {
+        self.health.leader().is_some_and(|leader| leader.needs_entry(&self.cx))
+    }
+
+    /// Appends `batch`, which must follow the log's end and be of the id that `may_propose` gave.
+    pub fn propose(&mut self, now: Time, batch: Batch) {
+        self.cx.now = now;
+        self.health.leader_mut().expect("only a leader proposes").propose(batch, &mut self.cx);
+    }
+
+    /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign.
+    pub fn transfer_leadership(&mut self, now: Time, to: Option<Member>) {
+        self.cx.now = now;
+        if let Some(leader) = self.health.leader_mut() {
+            leader.transfer_to(to, &self.cx);
+        }
+    }
+
+    /// Raft's read index: starts to confirm that this node still leads. It has once `confirmed` reaches the result.
+    pub fn request_confirmation(&mut self) -> Option<u64> {
+        Some(self.health.leader_mut()?.request_confirmation(&self.cx))
+    }
+
+    /// The highest result of `request_confirmation` that a majority has confirmed, or zero.
+    pub fn confirmed(&self) -> u64 {
+        self.health.leader().map_or(0, |leader| leader.confirmed(&self.cx))
+    }
+
+    /// News of the commit for `peer`, if it has not had it. It promises nothing, so need wait for no sync.
+    pub fn commit_news(&mut self, peer: Member) -> Option<Message> {
+        self.health.leader_mut()?.commit_news(peer, &self.cx)
+    }
+
+    /// A checkpoint that a majority has aged, so that the log may be trimmed up to it.
+    pub fn trimmable(&self) -> Option<EntryId> {
+        self.health.leader()?.trimmable(&self.cx)
+    }
+
+    /// Whether this node leads, and a write would find its quorum.
+    pub fn takes_writes(&self) -> bool {
+        self.health.leader().is_some_and(|leader| leader.takes_writes(&self.cx))
+    }
+
+    /// Whether this node leads, and too few disks have room.
+    pub fn is_full(&self) -> bool {
+        self.health.leader().is_some_and(|leader| leader.is_full(&self.cx))
+    }
+}
+
+/// What it tells of itself.
+impl Consensus {
+    /// Raft's current term.
+    pub fn term(&self) -> Term {
+        self.cx.term()
+    }
+
+    /// What it knows of its log.
+    pub fn log(&self) -> &Log {
+        &self.cx.log
+    }
+
+    /// Which address speaks for each member.
+    pub fn seats(&self) -> &Seats {
+        self.cx.hard.seats()
+    }
+
+    /// Whether it is known to have forgotten no promise.
+    pub fn is_proven(&self) -> bool {
+        self.health.is_proven()
+    }
+
+    /// Whether it is proven, has no known damage, and has not halted.
+    pub fn is_serving(&self) -> bool {
+        self.health.role().is_some()
+    }
+
+    /// Its role in Raft.
+    pub fn role(&self) -> RoleName {
+        self.health.role().map_or(RoleName::Follower, Role::name)
+    }
+
+    /// Who leads, as far as this node knows. It may be this node.
+    pub fn leader(&self) -> Option<(Member, LeaderId)> {
+        self.health.leader().map(|leader| (self.cx.config.me, leader.id())).or(self.follower.leader())
+    }
+
+    /// Its health, or what stands in its way.
+    pub fn condition(&self) -> Condition {
+        if let Some(halt) = self.cx.hard.halted() {
+            return Condition::Lost(halt.loss());
+        }
+        // A quorum that has agreed to an election is newer evidence than any peer's report.
+        let is_leaderless = self.leader().is_none() && self.role() == RoleName::Follower;
+        let reported = self.cx.peers.reported_loss(self.cx.now).filter(|_| is_leaderless);
+        let obstacle = self.recovery.as_ref().and_then(Recovery::obstacle).or(reported.map(Condition::Lost));
+        obstacle.unwrap_or(match self.health {
+            Health::Serving(_) => Condition::Serving,
+            Health::Damaged => Condition::Repairing,
+            Health::Unproven(_) | Health::Halted { .. } => Condition::Recovering,
+        })
+    }
+
+    /// The peers that this node is connected to, or has heard from lately.
+    pub fn reachable(&self) -> Members {
+        self.cx.reachable()
+    }
+
+    /// The permits that could hold up this node's recovery if it lost power now. One that was dropped counts until the
+    /// disk can no longer forget the drop.
+    pub fn permits(&self) -> impl Iterator<Item = Members> {
+        let (me, has_trios) = (self.cx.config.me, self.cx.config.has_trios());
+        let permits = self.cx.hard.permits().held_or_just_dropped(self.cx.now);
+        permits.iter().filter(move |&trio| has_trios && trio.contains(me))
+    }
+
+    /// About how much repair has yet to fetch.
+    pub fn lacking_bytes(&self) -> u64 {
+        repair::lacking_bytes(&self.cx)
+    }
+
+    /// The shorter of this node's last two syncs.
+    pub fn sync_time(&self) -> Duration {
+        self.cx.schedule.sync_time()
+    }
+
+    /// About how long this node's syncs wait for their turn at the disk. It is zero on a disk that keeps up.
+    pub fn congestion(&self) -> Duration {
+        self.cx.schedule.congestion()
+    }
+
+    /// The same, but it is soon forgotten by a node that has had nothing more to sync.
+    pub fn recent_congestion(&self) -> Duration {
+        self.congestion().min(self.cx.lag.delay(self.cx.now))
+    }
+}
+
+/// Steps that depend on whether the node has a role.
+impl Consensus {
+    fn is_acknowledging(&self) -> bool {
+        self.health.is_proven() && self.recovery.is_none()
+    }
+
+    /// Becomes a follower that waits a full election timeout for a leader.
+    fn step_down(&mut self, why: &'static str) {
+        match self.health.role_mut() {
+            Some(role) => role.step_down(why, &mut self.follower, &mut self.cx),
+            None => self.follower.follow_nobody(&mut self.cx),
+        }
+    }
+
+    fn resign(&mut self, why: &'static str) {
+        if let Some(role) = self.health.role_mut() {
+            role.resign(why, &mut self.follower, &mut self.cx);
+        }
+    }
+
+    fn raise_term(&mut self, term: Term) {
+        if term > self.cx.term() {
+            self.step_down("a higher term has begun");
+            self.cx.hard.raise_term(term);
+        }
+    }
+
+    /// As `raise_term`, but a node that is following a leader of that term, without acknowledging, does not forget it.
+    fn raise_term_quietly(&mut self, term: Term) {
+        match self.follower.leader() {
+            Some((_, leader_id)) if leader_id.term >= term => self.cx.hard.raise_term(term),
+            _ => self.raise_term(term),
+        }
+    }
+
+    /// R4: this node, or one that it is about to vouch for, may have forgotten something.
+    fn change_nonce(&mut self) {
+        self.cx.nonces.draw_own(&mut self.cx.rng);
+        self.begin_round();
+    }
+
+    /// R4: forgets all votes, acknowledgements and answers, and asks again.
+    fn begin_round(&mut self) {
+        self.cx.begin_round();
+        if let Some(role) = self.health.role_mut() {
+            role.forget_replies();
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.forget_answers();
+        }
+        self.ask_again(self.cx.config.peers());
+    }
+
+    /// Has the next `advance` repeat to `peers` whatever this node wants of them.
+    fn ask_again(&mut self, peers: Members) {
+        if let Some(role) = self.health.role_mut() {
+            role.ask_again(peers, &self.cx);
+        }
+        if let Some(recovery) = &mut self.recovery {
+            recovery.ask_again(self.cx.now);
+        }
+    }
+}

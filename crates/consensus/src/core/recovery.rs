@@ -1,0 +1,400 @@
+//! The steps by which a node's health changes: a boot, a repair that ends or stalls, and R5's recovery.
+
+use super::Consensus;
+use crate::answer::Answer;
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::hard_state::Halt;
+use crate::health::{Decision, Health, Recovery, Target, boot};
+use crate::message::Note;
+use crate::raft::Follower;
+use crate::repair::{Outcome, Repair};
+use crate::{
+    AckBound, Chain, Config, EntryId, EntryRange, Event, Found, Grounds, Log, Loss, Members, Memo, MemoFile,
+    MemoMatch, Metadata, Offset, Rng, Seats, Stage, Task, Time, Write,
+};
+
+/// A shorter repair is over too soon to be worth the syncs of a permit that may not be needed.
+const LONG_REPAIR_UNITS: u64 = 4;
+
+/// How well this node has searched its own disk. A boot reads only the newest part of the log, and a read that failed may
+/// work later. So before a loss is reported, the node opens its disk again and takes a *second look* at all of it.
+pub(super) struct Search {
+    /// See [`Found::searched_to`].
+    searched_to: Offset,
+    /// See [`Found::trim`].
+    proposed_trim: EntryId,
+    /// See [`Found::ruined_next`].
+    ruined_next: Option<EntryRange>,
+    /// There has been a second look since the last damage was found.
+    is_thorough: bool,
+    wants_second_look: bool,
+}
+
+impl Search {
+    pub fn on_damage(&mut self) {
+        self.is_thorough = false;
+    }
+
+    pub fn ruined_next(&self) -> Option<EntryRange> {
+        self.ruined_next
+    }
+}
+
+/// Starting.
+impl Consensus {
+    /// Starts from what storage `found` on the disk and what the machine `remembered`. `seed` must be new each time.
+    pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: MemoMatch) -> Consensus {
+        let start = boot::weigh(&config, &found, remembered);
+        let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
+            found;
+        let log = Log::new(start.synced_to, holdings, unchained, start.trim, start.commit, checkpoints);
+        let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
+        let mut health = Health::Unproven(start.evidence);
+        if cx.is_halted() {
+            health.halt();
+        }
+        let mut node = Consensus {
+            health,
+            follower: Follower::stopped(),
+            recovery: start.proven.is_none().then(|| Recovery::begin(&mut cx)),
+            repair: Repair::new(&cx.config, now, found.unnamed),
+            source: Default::default(),
+            retention: Default::default(),
+            fence: Default::default(),
+            search: Search {
+                searched_to,
+                proposed_trim,
+                ruined_next,
+                is_thorough: false,
+                wants_second_look: false,
+            },
+            knocks: Default::default(),
+            // Until the new run id has aged on the disk, the old machine's memo could pass for current.
+            quiet_until: if found.moved { Time::MAX } else { now },
+            spread_halt_at: now,
+            cx,
+        };
+        node.cx.out.tell(Event::Booted { proven: start.proven.is_some(), why: start.row.reason() });
+        node.raise_term(start.remembered_term);
+        node.change_nonce();
+        node.raise_term_to_log();
+        node.discard_again();
+        if let Some((chain, trim)) = start.proven {
+            node.resume(chain, trim);
+        }
+        node.begin_run();
+        node
+    }
+
+    /// The member of a cluster that is being founded is proven, since it has never promised anything.
+    pub fn founding_memo(metadata: &Metadata) -> MemoMatch {
+        let Metadata { hard_state, synced_to: chain, trim, .. } = metadata.clone();
+        MemoMatch::ThisDisk(MemoFile { memo: Some(Memo { hard_state, chain, trim }), ..Default::default() })
+    }
+
+    /// Whether nothing shows that this cluster ever began an election.
+    pub fn is_pristine(&self) -> bool {
+        let has_no_log = self.cx.log.intact().next().is_none() && self.cx.log.commit() == EntryId::GENESIS;
+        self.cx.term().0 == 0 && has_no_log
+    }
+
+    /// A disk can keep a term's entries and forget the term.
+    fn raise_term_to_log(&mut self) {
+        let log = &self.cx.log;
+        let entries = log.intact().map(|range| range.last).chain([log.end(), log.commit()]);
+        self.raise_term(entries.map(|entry| entry.leader_id.term).max().unwrap_or_default());
+    }
+
+    /// R6: only the process died, so the node still answers for `chain`.
+    fn resume(&mut self, mut chain: Chain, trim: EntryId) {
+        self.health.prove(&self.cx.log);
+        // A crash can come between an entry's write and its memo. This node never acknowledged that entry, but others may
+        // have, and this may be the last copy. So may one that damage has cut off from the rest.
+        let beyond = Chain::piece_together(chain.end(), self.cx.log.intact());
+        beyond.ranges().for_each(|range| chain.push(range));
+        let end = chain.end();
+        if self.answer_for(chain, trim) {
+            self.cx.cut(|range| range.after.end >= end.end && range.last.term_index() > end.term_index());
+        }
+        self.cx.hard.owe_everything(self.cx.log.end());
+        self.cx.log.holes().to_vec().into_iter().for_each(|hole| self.cx.out.tell(Event::Damaged(hole)));
+    }
+
+    fn begin_run(&mut self) {
+        let cx = &mut self.cx;
+        for checkpoint in cx.log.checkpoints().iter().filter(|checkpoint| checkpoint.stage == Stage::Written)
+        {
+            cx.out.start(Task::Verify(checkpoint.at));
+        }
+        for member in cx.config.peers().iter() {
+            if let Some(address) = cx.hard.seats().moved_to(member) {
+                cx.out.tell(Event::Moved { member, address: address.into() });
+            }
+        }
+        cx.out.save();
+        self.follower.campaign_soon(cx);
+    }
+}
+
+/// For the node that opens the disk again.
+impl Consensus {
+    /// Whether the node should open its disk afresh, search all of it, and call `handle_second_look`.
+    pub fn wants_second_look(&self) -> bool {
+        self.search.wants_second_look
+    }
+
+    /// The loss that this node's own survey has found.
+    pub fn own_loss(&self) -> Option<Loss> {
+        self.recovery.as_ref()?.loss().filter(|_| !self.cx.is_halted())
+    }
+
+    /// The most that this node may have acknowledged, if it is unproven. A proven one's memo says that.
+    pub fn unproven_head(&self) -> Option<AckBound> {
+        self.health.evidence().map(|evidence| self.cx.bound_for_next_boot(evidence))
+    }
+
+    /// The process has outlived its last opening of the disk, and knows that it acknowledged nothing past `known`.
+    pub fn handle_known_head(&mut self, known: AckBound) {
+        if let Some(evidence) = self.health.evidence() {
+            let acked_at_most =
+                evidence.acked_at_most.min(known.max(AckBound::of(evidence.written_at_least)));
+            self.health.doubt(Evidence { acked_at_most, ..evidence });
+        }
+    }
+
+    /// This boot searched the disk thoroughly. A `loss` from before it stands until there is a target.
+    pub fn handle_second_look(&mut self, loss: Option<Loss>) {
+        self.search.is_thorough = true;
+        if let Some(loss) = loss.filter(|_| !self.is_serving()) {
+            self.recovery.get_or_insert_with(|| Recovery::begin(&mut self.cx)).carry_over(loss);
+        }
+    }
+}
+
+/// Repair and recovery.
+impl Consensus {
+    pub(super) fn evidence(&self) -> Evidence {
+        self.health.evidence().unwrap_or(Evidence::exactly(self.cx.log.end()))
+    }
+
+    pub(super) fn is_surveying(&self) -> bool {
+        self.recovery.as_ref().is_some_and(Recovery::is_surveying)
+    }
+
+    /// What this node tells a survey.
+    pub(super) fn answer(&self) -> Answer {
+        let (Context { config, hard, log, .. }, evidence) = (&self.cx, self.evidence());
+        Answer {
+            serving: self.is_serving().then(|| log.chain().clone()),
+            is_repairing: self.is_repairing(),
+            written_at_least: evidence.written_at_least.term_index(),
+            // This is not saved until the seat moves, so that a start at a wrong address can be undone.
+            acked_at_most: if config.is_displaced(hard.seats()) {
+                AckBound::OPEN_ENDED
+            } else {
+                evidence.acked_at_most
+            },
+            permits: hard.permits().held(),
+            holdings: log.holdings().clone(),
+            unchained: log.unchained().clone(),
+            searched_to: if log.is_anchored() { Offset::MAX } else { self.search.searched_to },
+            checkpoints: log.checkpoints().to_vec(),
+            loaded: self.cx.fitness.loaded,
+            trim: log.trim(),
+            proposed_trim: Some(self.search.proposed_trim)
+                .filter(|&trim| hard.admits(trim))
+                .unwrap_or_default(),
+            commit: log.commit(),
+            seats: hard.seats().all(config.everyone()),
+        }
+    }
+
+    /// Whether this node is on its way to serving, as far as it can tell.
+    fn is_repairing(&self) -> bool {
+        let log = &self.cx.log;
+        // Its own state can replace any checkpoint.
+        let is_self_sufficient = self.is_proven() && log.holes().is_empty() && self.cx.fitness.loaded;
+        let is_hopeful = !self.is_surveying() || self.repair.is_progressing(&self.cx) || is_self_sufficient;
+        let needs_repair = matches!(self.health, Health::Damaged | Health::Unproven(_));
+        needs_repair && (is_hopeful && log.is_anchored() || !self.search.is_thorough)
+    }
+
+    pub(super) fn advance_repair(&mut self) {
+        self.repair.give_up_blocks(&mut self.cx);
+        self.health.review(&self.cx.log);
+        if self.is_serving() {
+            self.repair.drop_unnamed_checkpoints(&mut self.cx);
+        }
+        let leader = self.follower.leader().map(|(leader, _)| leader);
+        match self.repair.advance(leader, self.health.evidence(), &mut self.cx) {
+            Outcome::Over if self.is_serving() => {
+                self.cx.save_one_copy(false, None);
+                self.cx.out.tell(Event::Repaired);
+                self.repair.rest();
+                self.on_serving();
+            }
+            Outcome::Stalled => self.on_repair_stalled(),
+            Outcome::Over | Outcome::Pending => {}
+        }
+        self.health.review(&self.cx.log);
+    }
+
+    /// Nobody has what this node lacks, so it is time to ask whether that is needed at all.
+    fn on_repair_stalled(&mut self) {
+        match &mut self.recovery {
+            None => self.recovery = Some(Recovery::begin(&mut self.cx)),
+            Some(recovery) => {
+                if !recovery.survey_again(&self.cx) {
+                    return;
+                }
+            }
+        }
+        self.cx.out.tell(Event::Surveying);
+        self.begin_round();
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        if let Some(halt) = self.cx.hard.halted() {
+            return self.spread_halt(halt);
+        }
+        let Some(recovery) = &mut self.recovery else { return };
+        if self.health.role().is_some() {
+            // R2: it was proven all along, and its holes are filled.
+            self.recovery = None;
+            self.on_serving();
+        } else if recovery.has_target() && self.cx.log.is_whole() && self.quiet_until <= self.cx.now {
+            self.finish_recovery();
+        } else if recovery.advance(&mut self.cx) {
+            self.decide();
+        }
+    }
+
+    pub(super) fn decide(&mut self) {
+        let own = self.answer();
+        // A second look opens the disk afresh, and so costs the node its target.
+        let may_look_again = !self.search.is_thorough && !self.repair.is_progressing(&self.cx);
+        let Some(recovery) = self.recovery.as_mut().filter(|_| own.serving.is_none()) else { return };
+        match recovery.decide(own, may_look_again, &mut self.cx) {
+            Decision::Wait => {}
+            Decision::Take(target) => self.take_target(*target),
+            Decision::LookAgain => self.search.wants_second_look = true,
+            Decision::FetchManifests(offers) => self.repair.fetch_manifests(offers, &mut self.cx),
+        }
+    }
+
+    /// R5's steps 1 and 2. Step 3 is ordinary repair.
+    fn take_target(&mut self, target: Target) {
+        let evidence = self.evidence();
+        self.health.doubt(evidence.with_bound(evidence.acked_at_most));
+        // It may have voted in any term up to the highest that it has heard of, and forgotten it.
+        self.raise_term_quietly(target.highest_term);
+        self.cx.hard.spend_vote();
+        self.cx.peers.forget_reported_losses();
+        self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });
+        if self.adopt(target.chain, target.trim) {
+            target.commits.into_iter().for_each(|commit| self.cx.learn_commit(commit));
+            if let Grounds::Witnesses(witnesses) = target.grounds {
+                self.foresee_trio(witnesses);
+            }
+            self.repair.restart(self.cx.now);
+            self.advance_repair();
+            self.advance_recovery();
+        }
+    }
+
+    /// This node has a long repair before it, after which it and the two `witnesses` may be all there is. A permit promises
+    /// nothing until it is used, and ages by being on disk, so it can do that during the repair.
+    fn foresee_trio(&mut self, witnesses: Members) {
+        let trio = witnesses.with(self.cx.config.me);
+        let is_long = self.lacking_bytes() > LONG_REPAIR_UNITS * self.cx.config.io_unit_bytes;
+        if self.cx.config.has_trios() && trio.len() == 3 && is_long && self.leader().is_none() {
+            self.cx.aged_permit(Some(trio));
+            witnesses.iter().for_each(|peer| self.cx.note(peer, Note::Trio(trio)));
+        }
+    }
+
+    /// R5's step 4.
+    fn finish_recovery(&mut self) {
+        assert!(self.cx.log.is_anchored() && self.cx.log.is_whole());
+        self.recovery = None;
+        self.health.prove(&self.cx.log);
+        if !self.seats().is_known(self.cx.config.me) {
+            // Every copy of the seats is gone, so each member is taken to be where it is.
+            self.raise_seats(vec![(self.cx.config.me, Seats::first(&self.cx.config.address))]);
+        }
+        self.cx.hard.owe_everything(self.cx.log.end());
+        self.repair.rest();
+        self.cx.out.save();
+        self.cx.out.tell(Event::Recovered(self.cx.log.end()));
+        self.on_serving();
+    }
+
+    fn on_serving(&mut self) {
+        self.follower.on_serving(self.leader().is_some(), &mut self.cx);
+    }
+}
+
+/// Replacing the chain.
+impl Consensus {
+    /// R9: moves on to a committed chain that this node's own cannot be joined to, since the log between them is trimmed.
+    /// All that it had acknowledged is either in that history or can never be committed.
+    pub(super) fn jump(&mut self, committed: &Chain, trim: EntryId) {
+        let (from, to) = (self.cx.log.end(), committed.end());
+        if to.end <= self.cx.log.commit().end || self.cx.log.chain().contains(to) {
+            return;
+        }
+        // The metadata is about to name a far later end. Until there is fill after it, a power loss would leave the node
+        // unable to tell where its log ended.
+        if self.is_proven() && to.end > from.end {
+            self.cx.out.write(Write::Cut(to.end));
+        }
+        if self.adopt(committed.clone(), trim) {
+            self.cx.out.tell(Event::Jumped { from, to });
+            self.cx.learn_commit(to);
+            self.repair.hurry();
+        }
+    }
+
+    /// Answers for `chain` from now on: what is not in it is cut, and what is not held of it is a hole. Returns false, and
+    /// halts, if that would give up an entry that is known to be committed (R7).
+    pub(super) fn adopt(&mut self, chain: Chain, trim: EntryId) -> bool {
+        let is_allowed = self.answer_for(chain, trim);
+        if is_allowed {
+            self.cx.cut(|_| false);
+        }
+        is_allowed
+    }
+
+    /// `adopt` without the cut.
+    fn answer_for(&mut self, chain: Chain, trim: EntryId) -> bool {
+        if let Err(halt) = self.cx.check_keeps_commit(&chain) {
+            self.halt(halt);
+            return false;
+        }
+        if let Some(evidence) = self.health.evidence() {
+            self.health.doubt(evidence.retargeted(self.cx.log.chain(), &chain));
+        }
+        self.cx.answer_for(chain, trim, self.health.evidence());
+        self.health.review(&self.cx.log);
+        true
+    }
+
+    /// R7 and R10: the node keeps all that it has, and does nothing more until an operator has run `caulk recover`.
+    pub(super) fn halt(&mut self, halt: Halt) {
+        if !self.cx.is_halted() {
+            self.resign("the cluster has halted");
+            self.step_down("the cluster has halted");
+            self.health.halt();
+            self.cx.hard.halt(halt);
+            self.cx.out.tell(Event::Lost(halt.loss()));
+        }
+    }
+
+    fn spread_halt(&mut self, halt: Halt) {
+        if self.spread_halt_at <= self.cx.now {
+            self.spread_halt_at = self.cx.now + self.cx.config.election_timeout / 2;
+            self.cx.note_to_all(Note::Halt(halt));
+        }
+    }
+}

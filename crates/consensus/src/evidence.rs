@@ -1,0 +1,59 @@
+//! What an unproven node can still say about the promises that it may have forgotten.
+//!
+//! If no peer can vouch for it, the cluster must decide from everyone's disks whether an entry is lost or was never
+//! committed (R5). For that, each node gives two bounds on its old log: an entry that it surely wrote, and a point past
+//! which it surely acknowledged nothing. Refilling the log would hide both, so they are saved before it begins.
+
+use crate::{AckBound, Chain, EntryId};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Evidence {
+    /// The sync of this entry had returned, so the node finished writing it.
+    pub written_at_least: EntryId,
+    /// The node acknowledged nothing past this.
+    pub acked_at_most: AckBound,
+    /// As much of that as the log itself will not show at the next boot. The rest may have come from a read error
+    /// that passes, and must not be saved.
+    pub bound_to_save: AckBound,
+    /// See [`crate::Metadata::refilling`].
+    pub refilling: AckBound,
+    /// See [`crate::Metadata::term_may_be_old`].
+    pub term_may_be_old: bool,
+}
+
+impl Evidence {
+    /// Of a proven node whose log ends at `end`: it knows exactly.
+    pub fn exactly(end: EntryId) -> Evidence {
+        let bound = AckBound::of(end);
+        Evidence {
+            written_at_least: end,
+            acked_at_most: bound,
+            bound_to_save: bound,
+            refilling: AckBound::default(),
+            term_may_be_old: false,
+        }
+    }
+
+    /// The same, with a new bound, all of which is saved.
+    pub fn with_bound(self, bound: AckBound) -> Evidence {
+        Evidence { acked_at_most: bound, bound_to_save: bound, ..self }
+    }
+
+    /// The node is about to replace its `old` chain by `target`. What it wrote or acknowledged outside the target was
+    /// never committed, so both bounds come down. Otherwise a crash during the cut would look like a loss.
+    pub fn retargeted(self, old: &Chain, target: &Chain) -> Evidence {
+        let written_at_least = if target.allows(self.written_at_least) {
+            self.written_at_least
+        } else {
+            let shared = old.shared(target).filter(|shared| shared.end <= self.written_at_least.end);
+            shared.unwrap_or(EntryId::GENESIS)
+        };
+        let bound = match self.acked_at_most {
+            AckBound::OPEN_ENDED => AckBound::OPEN_ENDED,
+            bound => target.highest_within(bound),
+        };
+        assert!(bound <= self.acked_at_most);
+        let refilling = AckBound::of(target.end());
+        Evidence { written_at_least, refilling, term_may_be_old: false, ..self.with_bound(bound) }
+    }
+}

@@ -1,0 +1,11 @@
+//! R10: `caulk recover`, the way out of a refusal.
+//!
+//! It first *fences* a majority of the members, so that the old history commits nothing more. From their reports, `plan`
+//! works out the most that can be kept. An operator accepts the loss of the rest, and the members begin a new *era*.
+
+mod fence;
+mod plan;
+
+pub(crate) use fence::Fence;
+pub(crate) use plan::TERM_JUMP;
+pub use plan::{MemberReport, RecoveryPlan, next_era, plan_recovery};

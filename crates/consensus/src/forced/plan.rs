@@ -1,0 +1,321 @@
+//! R10: the way out of a refusal. A person accepts the loss, and a *ruling* says what is kept.
+//!
+//! A ruling begins a new *era*, in a term far above any that the old one can have reached. So an entry
+//! belongs to the history if it is in the ruling's chain or of such a term, and a member that turns up
+//! later can sort its own disk.
+
+use super::fence::Inventory;
+use crate::answer::{Answer, lacking_everywhere};
+use crate::revision::{highest_used, revision_after};
+use crate::{
+    AckBound, Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members,
+    PerMember, Seats, Term, TermIndex,
+};
+use serde::{Deserialize, Serialize};
+
+/// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
+pub(crate) const TERM_JUMP: u32 = 100_000;
+
+/// What one member tells `caulk recover`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberReport {
+    pub(crate) term: Term,
+    pub(crate) forced_recovery: Option<ForcedRecovery>,
+    pub(crate) answer: Answer,
+    /// The history that it can name, whether or not it holds it.
+    pub(crate) chain: Chain,
+    /// See [`crate::Found::ruined_next`].
+    pub(crate) ruined_next: Option<EntryRange>,
+    /// The state that it has in memory. It writes that out once it is fenced.
+    pub applied: Option<EntryId>,
+    pub fenced_for: Option<LeaderId>,
+    /// The permits that it recorded with its fence have yet to age.
+    pub may_forget_fence: bool,
+    pub(crate) inventory: Inventory,
+}
+
+impl MemberReport {
+    /// It is still reading its checkpoints, and may have more or less than it says.
+    pub fn is_searching(&self) -> bool {
+        self.inventory.searches > 0
+    }
+
+    pub fn manifest(&self, at: EntryId) -> Option<&Manifest> {
+        self.inventory.manifests.iter().find(|manifest| manifest.at == at)
+    }
+
+    pub fn has_searched_for(&self, at: EntryId) -> bool {
+        self.inventory.brought.contains(&at)
+    }
+
+    /// Its ruling, if it knows of an entry that was written under that.
+    pub(crate) fn forced_recovery_in_use(&self) -> Option<&ForcedRecovery> {
+        let named = [self.chain.end(), self.answer.commit];
+        let newest =
+            self.answer.intact().map(|range| range.last).chain(named).map(|entry| entry.leader_id.term).max();
+        self.forced_recovery.as_ref().filter(|forced_recovery| newest >= Some(forced_recovery.era.term))
+    }
+
+    /// The last entry of everything that this member holds or can name.
+    fn last_entries(&self) -> impl Iterator<Item = TermIndex> {
+        let held = self.answer.intact().map(|range| range.last);
+        let entries = held.chain([self.answer.commit, self.chain.end()]).chain(self.applied);
+        entries.map(|entry| entry.term_index()).chain([self.answer.written_at_least])
+    }
+
+    /// Whether this member knows that `member`'s seat is at another address.
+    pub fn seats_elsewhere(&self, member: Member, address: &str) -> bool {
+        let mut seats = Seats::default();
+        self.answer.seats.iter().for_each(|(member, seat)| _ = seats.raise(*member, seat.clone()));
+        seats.is_elsewhere(member, address)
+    }
+}
+
+/// A ruling, and what it gives up.
+#[derive(Clone, Debug)]
+pub struct RecoveryPlan {
+    pub forced_recovery: ForcedRecovery,
+    /// The highest entry that some member finished writing or still holds, if that is not kept.
+    pub discarded_to: Option<Index>,
+    /// R7's second history: entries that a member knows were committed, in whose place others are kept.
+    pub supplanted: Option<(Index, Index)>,
+    /// An earlier leader's entries, in whose place others are kept. Their holder may have lost one that committed them.
+    pub rival: Option<(Index, Index)>,
+    /// Members that may have acknowledged more than anyone can name.
+    pub open_ended: Members,
+    /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
+    pub history_lost: Option<(Index, Index)>,
+    /// The ruling rests on a state that is still only in memory, and must not be given yet.
+    pub awaits_checkpoint: bool,
+    /// Damaged checkpoints that would keep more, if a member found the rest of their chunks. The best is first.
+    pub partial_checkpoints: Vec<EntryId>,
+}
+
+/// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
+/// `time` is in microseconds since 1970.
+pub fn next_era(reports: &PerMember<Option<MemberReport>>, time: u64) -> LeaderId {
+    let all = || reports.0.iter().flatten();
+    let term = all().map(|report| report.term).max().unwrap_or_default();
+    let known = all().filter_map(|report| report.forced_recovery.as_ref());
+    let nonce = known.map(|forced_recovery| forced_recovery.era.nonce.saturating_add(1)).fold(time, u64::max);
+    LeaderId { term: Term(term.0.saturating_add(TERM_JUMP)), nonce }
+}
+
+/// Keeps the highest history that can be rebuilt from what the members testify. `addresses` are where
+/// those that answered are now; one that is blank has an address and no testimony.
+pub fn plan_recovery(
+    reports: &PerMember<Option<MemberReport>>,
+    addresses: &[(Member, String)],
+    era: LeaderId,
+) -> RecoveryPlan {
+    let all = || reports.0.iter().flatten();
+    let mut remains = Remains::new(all().collect());
+    let held = remains.ranges.clone();
+    remains.drop_dead_branches();
+    let (base, is_on_disk) = remains.best_base();
+    let trims = remains.reports.iter().map(|t| t.answer.trim).filter(|trim| remains.admits(*trim));
+    let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(EntryId::GENESIS);
+    let chain = remains.longest_chain_through(base, old_trim);
+    let (end, trim) = (chain.end(), if chain.contains(old_trim) { old_trim } else { chain.start() });
+
+    let named = all().flat_map(|t| {
+        [t.answer.written_at_least.index, t.answer.commit.index, t.applied.unwrap_or(end).index]
+    });
+    let strays = held.iter().filter(|range| !chain.allows(range.last)).map(|range| range.last.index);
+    let discarded_to = named.filter(|&index| index > end.index).chain(strays).max();
+    let known = held.iter().map(|range| AckBound::of(range.last)).fold(AckBound::of(end), AckBound::max);
+    let earlier = Vec::from_iter(all().filter_map(|report| report.forced_recovery.as_ref()));
+    let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
+    let unbounded =
+        |member: &Member| reports[*member].as_ref().is_none_or(|t| t.answer.acked_at_most > known);
+    RecoveryPlan {
+        discarded_to,
+        supplanted: remains.commits_supplanted_by(&chain, all()),
+        rival: remains.rival_of(&chain),
+        open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
+        history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
+        awaits_checkpoint: !is_on_disk,
+        partial_checkpoints: remains.hopes_beyond(end),
+        forced_recovery: ForcedRecovery {
+            era,
+            first_revision: revision_after(used, era.nonce),
+            seats: Seats::as_found(all().flat_map(|report| report.answer.seats.clone()), addresses),
+            chain,
+            trim,
+        },
+    }
+}
+
+/// What the members hold between them, less what an earlier ruling gave up.
+struct Remains<'a> {
+    reports: Vec<&'a MemberReport>,
+    before: Option<&'a ForcedRecovery>,
+    ranges: Vec<EntryRange>,
+}
+
+impl<'a> Remains<'a> {
+    fn new(mut reports: Vec<&'a MemberReport>) -> Remains<'a> {
+        // Of two rulings that knew nothing of each other, the later gave up what was written under the earlier.
+        let in_use = reports.iter().filter_map(|report| report.forced_recovery_in_use());
+        if let Some(latest) = in_use.max_by_key(|forced_recovery| forced_recovery.era.nonce) {
+            reports.retain(|t| {
+                t.forced_recovery
+                    .as_ref()
+                    .is_none_or(|forced_recovery| !forced_recovery.outranks_later(latest))
+            });
+        }
+        let before = reports
+            .iter()
+            .filter_map(|t| t.forced_recovery.as_ref())
+            .max_by_key(|forced_recovery| forced_recovery.era);
+        let held = reports.iter().flat_map(|report| report.answer.intact());
+        let ranges =
+            held.filter_map(|range| before.map_or(Some(*range), |r| r.admitted_part(range))).collect();
+        Remains { reports, before, ranges }
+    }
+
+    fn admits(&self, entry: EntryId) -> bool {
+        self.before.is_none_or(|forced_recovery| forced_recovery.admits(entry))
+    }
+
+    fn commits(&self) -> impl Iterator<Item = EntryId> {
+        self.reports.iter().map(|report| report.answer.commit).filter(|&commit| self.admits(commit))
+    }
+
+    fn chain_from(&self, start: EntryId) -> Chain {
+        Chain::piece_together(start, self.ranges.iter().copied())
+    }
+
+    /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
+    /// told that they failed, so they must not take the place of what was lost.
+    fn drop_dead_branches(&mut self) {
+        // A reign that began before a commit, in a later term than that entry's, was deposed without it.
+        let commits = self.binding_commits();
+        let is_deposed = |range: &EntryRange| {
+            commits
+                .iter()
+                .any(|commit| range.leader_id().term > commit.leader_id.term && range.after.end < commit.end)
+        };
+        self.ranges.retain(|range| !is_deposed(range));
+        let base = self.best_base().0;
+        let ruined = self.reports.iter().filter_map(|report| report.ruined_next);
+        let if_whole = Chain::piece_together(base, self.ranges.iter().copied().chain(ruined));
+        let chains = [&if_whole].into_iter().chain(self.reports.iter().map(|report| &report.chain));
+        let may_live =
+            |chain: &&Chain| self.admits(chain.end()) && !chain.ranges().any(|range| is_deposed(&range));
+        let named = chains.filter(may_live).max_by_key(|chain| chain.end().term_index());
+        let end = self.chain_from(base).end();
+        if let Some(named) = named.filter(|named| named.end().term_index() > end.term_index()) {
+            let living = |range: &EntryRange| {
+                let before_it = (range.last.end <= named.start().end).then_some(*range);
+                // Of a dead branch that reaches past that point, only a commit shows which part is alive.
+                let alive =
+                    self.commits().filter(|commit| commit.end < named.start().end).chain([named.start()]);
+                let last = alive.filter(|&entry| range.contains(entry)).max_by_key(|entry| entry.end);
+                let leading_to_it = last.and_then(|last| EntryRange::between(range.after, last));
+                [before_it.or(leading_to_it), named.overlap(range)]
+            };
+            self.ranges = self.ranges.iter().flat_map(living).flatten().collect();
+            let end = self.chain_from(self.best_base().0).end();
+            if named.start().end >= end.end && named.start().leader_id != end.leader_id {
+                self.drop_what_may_be_dead();
+            }
+        }
+    }
+
+    /// Those that are below one which the highest chain reaches are in that chain too, or of a second history.
+    fn binding_commits(&self) -> Vec<EntryId> {
+        let highest = self.chain_from(self.best_base().0);
+        let reached =
+            self.commits().filter(|&commit| highest.contains(commit)).map(|commit| commit.term_index());
+        let reached = reached.fold(highest.start().term_index(), Ord::max);
+        self.commits().filter(|commit| commit.term_index() >= reached).collect()
+    }
+
+    /// Nobody can name the stretch in which a later reign took over. If commits are lost beyond that anyway, only
+    /// what is known to be committed is kept before it.
+    fn drop_what_may_be_dead(&mut self) {
+        let (base, _) = self.best_base();
+        let chain = self.chain_from(base);
+        if self.commits().any(|commit| commit.term_index() > chain.end().term_index()) {
+            let known =
+                self.commits().filter(|&commit| chain.contains(commit)).max_by_key(|commit| commit.end);
+            let known = known.unwrap_or(base);
+            let living = |range: &EntryRange| match range.last.end <= known.end
+                || range.leader_id().term > chain.end().leader_id.term
+            {
+                true => Some(*range),
+                false => EntryRange::between(range.after, known).filter(|_| range.contains(known)),
+            };
+            self.ranges = self.ranges.iter().filter_map(living).collect();
+        }
+    }
+
+    fn commits_supplanted_by(
+        &self,
+        kept: &Chain,
+        all: impl Iterator<Item = &'a MemberReport>,
+    ) -> Option<(Index, Index)> {
+        let supplanted = all.filter_map(|MemberReport { chain, answer, .. }| {
+            let fork = chain.shared(kept).filter(|&fork| fork != kept.end())?;
+            let is_past_fork = chain.contains(answer.commit) && fork.end < answer.commit.end;
+            (is_past_fork && self.admits(answer.commit))
+                .then_some((Index(fork.index.0 + 1), answer.commit.index))
+        });
+        supplanted.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+    }
+
+    /// Raft would go on from the higher branch, but a later leader may have gone on from the lower one (Raft's figure 8).
+    fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
+        let unsure =
+            self.reports.iter().filter(|report| report.answer.acked_at_most > AckBound::of(kept.end()));
+        let ranges = unsure.flat_map(|report| report.answer.intact());
+        let is_earlier = |range: &&EntryRange| range.last.term_index() < kept.end().term_index();
+        let strays =
+            ranges.filter(is_earlier).filter(|range| self.admits(range.last) && !kept.allows(range.last));
+        let spans = strays.map(|range| {
+            let fork = kept.overlap(range).map_or(range.after, |shared| shared.last);
+            (Index(fork.index.0 + 1), range.last.index)
+        });
+        spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).filter(|&(first, _)| first <= kept.end().index)
+    }
+
+    fn hopes_beyond(&self, end: EntryId) -> Vec<EntryId> {
+        let held = self.reports.iter().flat_map(|report| &report.answer.checkpoints);
+        let with_manifest = held.filter(|held| held.lacking().is_some_and(|lacking| !lacking.contains(0)));
+        let mut partial_checkpoints: Vec<EntryId> = with_manifest.map(|held| held.at).collect();
+        partial_checkpoints
+            .retain(|&at| self.admits(at) && self.chain_from(at).end().term_index() > end.term_index());
+        partial_checkpoints.sort_by_key(|at| std::cmp::Reverse(at.end));
+        partial_checkpoints.dedup();
+        partial_checkpoints
+    }
+
+    /// The state from which the log leads highest, and whether it is on a disk. Of those it is the newest, even
+    /// if that has yet to be written: the log before it may have damage that nobody has found.
+    fn best_base(&self) -> (EntryId, bool) {
+        let checkpoints = || self.reports.iter().flat_map(|report| &report.answer.checkpoints);
+        let whole =
+            checkpoints().map(|held| held.at).filter(|&at| lacking_everywhere(checkpoints(), at).is_empty());
+        let in_memory = self.reports.iter().filter_map(|report| report.applied);
+        let bases = whole.map(|base| (base, true)).chain(in_memory.map(|base| (base, false)));
+        bases
+            .filter(|&(base, _)| self.admits(base))
+            .chain([(EntryId::GENESIS, true)])
+            .max_by_key(|&(base, is_on_disk)| {
+                (self.chain_from(base).end().term_index(), base.end, is_on_disk)
+            })
+            .expect("there is always the empty state")
+    }
+
+    /// As much of the log before `base` is kept as leads to it without a gap, back to `trim`.
+    fn longest_chain_through(&self, base: EntryId, trim: EntryId) -> Chain {
+        let shortest = self.chain_from(base);
+        let mut starts: Vec<EntryId> =
+            self.ranges.iter().map(|range| range.after).filter(|s| s.end > trim.end).collect();
+        starts.push(trim);
+        starts.sort_by_key(|start| start.end);
+        let leads_there = |chain: &Chain| chain.end() == shortest.end() && chain.contains(base);
+        starts.into_iter().map(|start| self.chain_from(start)).find(leads_there).unwrap_or(shortest)
+    }
+}

@@ -1,0 +1,122 @@
+//! R1: how far this node may be believed, and so what it may do.
+//!
+//! | Health | Votes, campaigns, leads | Acknowledges entries | Answers surveys and fetches |
+//! |---|---|---|---|
+//! | `Serving` | yes | yes | yes |
+//! | `Damaged` | no | until it has to survey | yes |
+//! | `Unproven` | no | no | yes |
+//! | `Halted` | no | no | yes |
+//!
+//! `boot` decides where a node starts. `recovery` asks the peers what an unproven node must hold, and `survey` is the
+//! table that weighs their answers.
+
+pub(crate) mod boot;
+mod recovery;
+pub(crate) mod survey;
+
+pub(crate) use recovery::{Decision, Recovery, Target};
+
+use crate::evidence::Evidence;
+use crate::raft::{Leader, Role};
+use crate::{Log, Loss, Members};
+
+/// Only the methods here change it from one variant to another.
+pub(crate) enum Health {
+    /// It has forgotten no promise, and has no known damage. This is the only state with a [`Role`], which is how
+    /// promise 4 is kept: a damaged node has no way to vote or to campaign.
+    Serving(Role),
+    /// It has forgotten no promise, but its log has holes, or a checkpoint is damaged.
+    Damaged,
+    /// It may have forgotten promises, so it makes no new ones.
+    Unproven(Evidence),
+    /// It waits for `caulk recover`. The hard state has the reason. It keeps its `evidence` if it was unproven.
+    Halted { evidence: Option<Evidence> },
+}
+
+/// The `state` of `/status`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// It votes and acknowledges.
+    Serving,
+    /// It is proven, and is fetching what is damaged.
+    Repairing,
+    /// It is unproven, and is asking its peers or fetching from them.
+    Recovering,
+    /// It cannot recover until these members answer.
+    Waiting(Members),
+    /// An acknowledged entry may have no copy left.
+    Lost(Loss),
+}
+
+impl Health {
+    /// `None` if the node is proven.
+    pub fn evidence(&self) -> Option<Evidence> {
+        match *self {
+            Health::Serving(_) | Health::Damaged => None,
+            Health::Unproven(evidence) => Some(evidence),
+            Health::Halted { evidence } => evidence,
+        }
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.evidence().is_none()
+    }
+
+    pub fn role(&self) -> Option<&Role> {
+        if let Health::Serving(role) = self { Some(role) } else { None }
+    }
+
+    pub fn role_mut(&mut self) -> Option<&mut Role> {
+        if let Health::Serving(role) = self { Some(role) } else { None }
+    }
+
+    pub fn leader(&self) -> Option<&Leader> {
+        if let Health::Serving(Role::Leader(leader)) = self { Some(leader) } else { None }
+    }
+
+    pub fn leader_mut(&mut self) -> Option<&mut Leader> {
+        if let Health::Serving(Role::Leader(leader)) = self { Some(leader) } else { None }
+    }
+
+    /// Follows the log from whole to damaged, or back. Call it after anything that can change which it is.
+    pub fn review(&mut self, log: &Log) {
+        match self {
+            Health::Serving(_) if !log.is_whole() => self.leave_for(Health::Damaged),
+            Health::Damaged if log.is_whole() => *self = Health::Serving(Role::Follower),
+            _ => {}
+        }
+    }
+
+    /// The node is unproven from now on, with this evidence. A halt outlasts that.
+    pub fn doubt(&mut self, evidence: Evidence) {
+        match self {
+            Health::Halted { evidence: kept } => *kept = Some(evidence),
+            _ => self.leave_for(Health::Unproven(evidence)),
+        }
+    }
+
+    /// The log's chain has every entry that this node may have been counted for. A halt outlasts that.
+    pub fn prove(&mut self, log: &Log) {
+        assert!(!self.is_proven());
+        match self {
+            Health::Halted { evidence } => *evidence = None,
+            _ => *self = Health::Damaged,
+        }
+        self.review(log);
+    }
+
+    pub fn halt(&mut self) {
+        self.leave_for(Health::Halted { evidence: self.evidence() });
+    }
+
+    /// A forced recovery ends any halt, and leaves every node unproven.
+    pub fn enter_era(&mut self, evidence: Evidence) {
+        self.leave_for(Health::Unproven(evidence));
+    }
+
+    fn leave_for(&mut self, next: Health) {
+        let is_resigned = self.role().is_none_or(|role| matches!(role, Role::Follower));
+        assert!(is_resigned, "a candidate or a leader must resign before it stops serving");
+        *self = next;
+    }
+}

@@ -1,0 +1,194 @@
+//! R5: one attempt to recover, from the first survey until the node serves again.
+//!
+//! A node that cannot vouch for its own log asks every peer what it holds. That is a *survey*. The answers give a
+//! *target*: a log that has every committed entry. The node cuts what is not in the target, and repair fetches the rest.
+
+use super::Condition;
+use super::survey::{self, Verdict};
+use crate::answer::Answer;
+use crate::context::Context;
+use crate::message::Request;
+use crate::nonces::RecoveryId;
+use crate::{Chain, EntryId, Event, Grounds, Loss, Member, Members, PerMember, Term, Time};
+
+/// While there is one, the node acknowledges nothing. It has a survey, or a target, or both.
+pub struct Recovery {
+    /// Kept across retries, so that peers change their nonces only once.
+    id: RecoveryId,
+    survey: Option<Survey>,
+    /// The log's chain is a target. That stays so if repair stalls and the node surveys again.
+    has_target: bool,
+    /// The loss that this node reports. It stands until there is a target, whoever goes away meanwhile.
+    loss: Option<Loss>,
+    waiting_for: Option<Members>,
+    /// When a survey last gave a target.
+    since: Time,
+}
+
+#[derive(Default)]
+struct Survey {
+    /// Of the current round only (R4).
+    answers: PerMember<Option<Answer>>,
+    highest_term: Term,
+    ask_at: Time,
+    /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
+    /// since it answered is waited for.
+    began_at: Option<Time>,
+    /// Answers are given at different moments, so a loss is reported only when two rounds agree on it.
+    suspected: Option<Loss>,
+}
+
+/// What the node should do about the answers so far.
+#[must_use]
+pub enum Decision {
+    Wait,
+    Take(Box<Target>),
+    /// Its own disk may have more than the boot found, and that could change the verdict.
+    LookAgain,
+    /// There is no target. These peers have manifests of checkpoints that this node cannot read without them.
+    FetchManifests(Vec<(Member, EntryId)>),
+}
+
+/// A log that has every committed entry, and what else the survey showed.
+pub struct Target {
+    pub chain: Chain,
+    pub grounds: Grounds,
+    pub highest_term: Term,
+    pub trim: EntryId,
+    /// What each member knew to be committed.
+    pub commits: Vec<EntryId>,
+}
+
+impl Recovery {
+    pub fn begin(cx: &mut Context) -> Recovery {
+        let (id, survey) = (RecoveryId::draw(&mut cx.rng), Some(Survey::default()));
+        Recovery { id, survey, has_target: false, loss: None, waiting_for: None, since: cx.now }
+    }
+
+    /// For a node that `caulk recover` has told its target.
+    pub fn with_target(cx: &mut Context) -> Recovery {
+        Recovery { survey: None, has_target: true, ..Recovery::begin(cx) }
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        self.survey.is_some()
+    }
+
+    pub fn has_target(&self) -> bool {
+        self.has_target
+    }
+
+    pub fn loss(&self) -> Option<Loss> {
+        self.loss
+    }
+
+    /// A loss that was reported before the disk was opened again.
+    pub fn carry_over(&mut self, loss: Loss) {
+        self.loss = Some(loss);
+    }
+
+    pub fn obstacle(&self) -> Option<Condition> {
+        self.loss.map(Condition::Lost).or(self.waiting_for.map(Condition::Waiting))
+    }
+
+    /// Nobody has some entry of the target. Returns whether a new survey begins, for which a new round is needed.
+    #[must_use]
+    pub fn survey_again(&mut self, cx: &Context) -> bool {
+        let begins = self.survey.is_none() && self.since + cx.config.election_timeout / 2 <= cx.now;
+        if begins {
+            self.survey = Some(Survey::default());
+        }
+        begins
+    }
+
+    /// R4: a new round has begun.
+    pub fn forget_answers(&mut self) {
+        if let Some(survey) = &mut self.survey {
+            (survey.answers, survey.highest_term, survey.began_at) = Default::default();
+        }
+    }
+
+    pub fn ask_again(&mut self, now: Time) {
+        if let Some(survey) = &mut self.survey {
+            survey.ask_at = now;
+        }
+    }
+
+    /// Sends the survey if that is due, and returns whether it did.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        let began_at = self.survey.as_ref().and_then(|survey| survey.began_at);
+        if began_at.is_some_and(|at| at + cx.patience() * 3 <= cx.now) {
+            self.begin_round(cx);
+        }
+        let Some(survey) = &mut self.survey else { return false };
+        survey.began_at.get_or_insert(cx.now);
+        let is_due = survey.ask_at <= cx.now;
+        if is_due {
+            // Those who have answered are asked again too, for they may be serving by now.
+            survey.ask_at = cx.now + cx.retry_interval();
+            let request = Request::Survey { recovery: self.id, loss: self.loss };
+            cx.config.peers().iter().for_each(|peer| cx.request(peer, request.clone()));
+        }
+        is_due
+    }
+
+    /// Takes an answer of the current round. Returns false if there is no survey.
+    pub fn on_answer(&mut self, from: Member, term: Term, answer: Answer) -> bool {
+        let Some(survey) = &mut self.survey else { return false };
+        survey.answers[from] = Some(answer);
+        survey.highest_term = survey.highest_term.max(term);
+        true
+    }
+
+    /// Weighs the answers so far together with this node's `own`.
+    pub fn decide(&mut self, own: Answer, may_look_again: bool, cx: &mut Context) -> Decision {
+        assert!(own.serving.is_none(), "a node cannot be its own witness");
+        let Some(survey) = &mut self.survey else { return Decision::Wait };
+        survey.answers[cx.config.me] = Some(own);
+        match survey::decide(&cx.config, &survey.answers) {
+            Verdict::Target { chain, grounds } => {
+                Decision::Take(Box::new(self.end_survey(chain, grounds, cx.now)))
+            }
+            Verdict::Lost(loss) => {
+                let manifests = survey::manifests_to_fetch(cx.config.me, &survey.answers);
+                self.suspect(loss, cx);
+                Decision::FetchManifests(manifests)
+            }
+            Verdict::Doubtful(members) if members.contains(cx.config.me) && may_look_again => {
+                Decision::LookAgain
+            }
+            Verdict::Waiting(members) | Verdict::Doubtful(members) => {
+                // Answers get a moment to arrive before anyone is named.
+                let is_settled =
+                    survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
+                if is_settled && self.loss.is_none() && self.waiting_for.replace(members) != Some(members) {
+                    cx.out.tell(Event::Waiting(members));
+                }
+                Decision::Wait
+            }
+        }
+    }
+
+    fn begin_round(&mut self, cx: &mut Context) {
+        cx.begin_round();
+        self.forget_answers();
+        self.ask_again(cx.now);
+    }
+
+    fn suspect(&mut self, loss: Loss, cx: &mut Context) {
+        let Some(survey) = self.survey.as_mut().filter(|_| self.loss != Some(loss)) else { return };
+        if survey.suspected.replace(loss) == Some(loss) {
+            (self.loss, survey.ask_at) = (Some(loss), cx.now);
+            cx.out.tell(Event::Lost(loss));
+        } else {
+            self.begin_round(cx);
+        }
+    }
+
+    fn end_survey(&mut self, chain: Chain, grounds: Grounds, now: Time) -> Target {
+        let Survey { answers, highest_term, .. } = self.survey.take().expect("only a survey gives a target");
+        (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, now);
+        let commits = answers.0.iter().flatten().map(|answer| answer.commit).collect();
+        Target { chain, grounds, highest_term, trim: survey::highest_trim(&answers), commits }
+    }
+}

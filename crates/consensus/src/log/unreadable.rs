@@ -1,0 +1,54 @@
+//! Blocks that cannot be read, and that a repair or an append would have to share with other entries.
+//!
+//! Only a write mends such a block, and a write destroys it. But the error may pass, and the block may hold a
+//! last copy. So it is given up only once every entry that is wanted of it has come from a peer.
+
+use crate::{Batch, EntryRange, Offset};
+use std::ops::Range;
+
+#[derive(Debug, Default)]
+pub struct Unreadable {
+    blocks: Vec<Range<Offset>>,
+    /// Fetched entries that wait for their neighbours.
+    in_hand: Vec<Batch>,
+}
+
+impl Unreadable {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    pub fn insert(&mut self, block: Range<Offset>) {
+        if !self.blocks.contains(&block) {
+            self.blocks.push(block);
+        }
+    }
+
+    /// Whether `range` cannot be written yet.
+    pub fn bars(&self, range: &EntryRange) -> bool {
+        self.blocks.iter().any(|block| range.touches(block))
+    }
+
+    pub fn hold_back(&mut self, entries: Batch) {
+        self.in_hand.push(entries);
+    }
+
+    /// The parts of `holes` that are not in hand.
+    pub fn yet_to_come(&self, holes: Vec<EntryRange>) -> Vec<EntryRange> {
+        let without = |holes: Vec<EntryRange>, held: &Batch| {
+            holes.iter().flat_map(|hole| hole.without(&held.range)).collect()
+        };
+        self.in_hand.iter().fold(holes, without)
+    }
+
+    /// Takes out the blocks in which nothing that is `wanted` is yet to come, and the entries that only they barred.
+    pub fn release(&mut self, wanted: Vec<EntryRange>) -> (Vec<Range<Offset>>, Vec<Batch>) {
+        let awaited = self.yet_to_come(wanted);
+        let blocks =
+            self.blocks.extract_if(.., |block| !awaited.iter().any(|hole| hole.touches(block))).collect();
+        let (barred, free) =
+            std::mem::take(&mut self.in_hand).into_iter().partition(|held| self.bars(&held.range));
+        self.in_hand = barred;
+        (blocks, free)
+    }
+}

@@ -1,0 +1,77 @@
+//! R4: nonces, which keep a promise that has since been forgotten from being counted.
+//!
+//! Suppose that A acknowledges an entry, loses power, forgets the entry, and recovers from B and C, who have yet to
+//! receive it. If the leader then counted A's old acknowledgement with theirs, it would commit on one copy fewer than
+//! it thinks. So every node has a *receiver nonce*, and changes it whenever it, or a node that it is about to vouch
+//! for, may have forgotten something. A request must carry the receiver's present nonce.
+//!
+//! A node that learns of such a change begins a new *round*: it draws a new *request nonce*, discards the replies that
+//! it has, and asks again. The replies of one round were therefore all true at the same moment.
+
+use crate::{Member, PerMember, Rng};
+use serde::{Deserialize, Serialize};
+
+/// Changes whenever its node may have forgotten a promise, or vouches for one that may have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiverNonce(#[serde(with = "postcard::fixint::le")] u64);
+
+/// Names a round. Replies echo it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestNonce(#[serde(with = "postcard::fixint::le")] u64);
+
+/// Names one attempt to recover. It is random because a counter on disk could roll back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryId(u64);
+
+impl RecoveryId {
+    pub fn draw(rng: &mut Rng) -> RecoveryId {
+        RecoveryId(rng.draw())
+    }
+}
+
+/// This node's nonces, and what it knows of its peers'. None of it is saved: a boot draws new ones.
+#[derive(Debug, Default)]
+pub struct Nonces {
+    own: ReceiverNonce,
+    round: RequestNonce,
+    /// Each peer's nonce. None of them has changed since the round began.
+    peers: PerMember<ReceiverNonce>,
+    /// The last recovery that each peer told of.
+    recoveries: PerMember<RecoveryId>,
+}
+
+impl Nonces {
+    pub fn own(&self) -> ReceiverNonce {
+        self.own
+    }
+
+    pub fn round(&self) -> RequestNonce {
+        self.round
+    }
+
+    pub fn of(&self, peer: Member) -> ReceiverNonce {
+        self.peers[peer]
+    }
+
+    /// The caller must begin a new round too.
+    pub fn draw_own(&mut self, rng: &mut Rng) {
+        self.own = ReceiverNonce(rng.draw());
+    }
+
+    /// The caller must discard the replies that it has.
+    pub fn draw_round(&mut self, rng: &mut Rng) {
+        self.round = RequestNonce(rng.draw());
+    }
+
+    /// Returns whether this is news, which ends the round.
+    #[must_use]
+    pub fn learn(&mut self, peer: Member, nonce: ReceiverNonce) -> bool {
+        std::mem::replace(&mut self.peers[peer], nonce) != nonce
+    }
+
+    /// Returns whether this is news, which calls for a new receiver nonce.
+    #[must_use]
+    pub fn learn_recovery(&mut self, peer: Member, recovery: RecoveryId) -> bool {
+        std::mem::replace(&mut self.recoveries[peer], recovery) != recovery
+    }
+}

@@ -1,0 +1,233 @@
+//! One campaign: asking for pre-votes or for votes, and counting them by R3's quorums.
+
+use crate::context::Context;
+use crate::message::{Fitness, Request, VoteRequest};
+use crate::quorum::is_quorum;
+use crate::{Index, Member, Members, PerMember, TermIndex, Time};
+use std::cmp::Reverse;
+use std::time::Duration;
+
+const MAX_SETBACKS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ballot {
+    /// Asks who would vote, and promises nothing. It spares a working leader, and gives permits their time to age.
+    PreVote,
+    Vote,
+}
+
+impl Ballot {
+    pub fn of(pre_vote: bool) -> Ballot {
+        if pre_vote { Ballot::PreVote } else { Ballot::Vote }
+    }
+}
+
+#[must_use]
+pub enum Outcome {
+    Undecided,
+    TimedOut,
+    /// `trio` is set if only three were willing.
+    PreVoteCarried {
+        trio: Option<Members>,
+    },
+    Elected {
+        voters: Members,
+        trio: Option<Members>,
+    },
+}
+
+/// Decides which of two rival candidates goes first: the better log, then the fitter, then the lower member.
+type Merit = (TermIndex, Fitness, Reverse<Member>);
+
+pub struct Campaign {
+    ballot: Ballot,
+    /// The trio that it asks permits for, once it has given up on a fourth node.
+    trio: Option<Members>,
+    /// These three hold replies of the current round only (R4), and never this node's own.
+    granted: Members,
+    denied: Members,
+    /// The aged permit that came with each grant.
+    permits: PerMember<Option<Members>>,
+    /// The best rival that is asking for pre-votes too. Both would carry and then split the vote, so the lesser waits.
+    /// It does not wait for ever, since the rival may be unable to reach a quorum.
+    rival: Option<Merit>,
+    /// When this pre-vote first carried, which is when that wait begins.
+    carried_at: Option<Time>,
+    /// Since when just three have been willing, through all the pre-votes in a row that have found so.
+    three_since: Option<Time>,
+    /// How many real votes in a row have come to nothing. Each makes the next try slower.
+    setbacks: u32,
+    began_at: Time,
+    ends_at: Time,
+    ask_at: Time,
+    /// Starts short, because a peer that denies a pre-vote may be about to notice that the leader is gone.
+    ask_every: Duration,
+}
+
+impl Campaign {
+    /// `previous` is the campaign that this one follows at once, if any.
+    pub fn begin(
+        ballot: Ballot,
+        trio: Option<Members>,
+        previous: Option<&Campaign>,
+        cx: &mut Context,
+    ) -> Campaign {
+        let setbacks = previous.map_or(0, |previous| {
+            (previous.setbacks + u32::from(previous.ballot == Ballot::Vote)).min(MAX_SETBACKS)
+        });
+        let found_three =
+            |previous: &&Campaign| previous.ballot == Ballot::PreVote && previous.granted.len() == 2;
+        let extra_time =
+            cx.config.election_timeout * (setbacks + if ballot == Ballot::PreVote { 2 } else { 0 });
+        let ends_at = cx.election_deadline() + extra_time;
+        cx.begin_round();
+        Campaign {
+            ballot,
+            trio,
+            granted: Members::default(),
+            denied: Members::default(),
+            permits: PerMember::default(),
+            rival: None,
+            carried_at: None,
+            three_since: previous.filter(found_three).and_then(|previous| previous.three_since),
+            setbacks,
+            began_at: cx.now,
+            ends_at,
+            ask_at: cx.now,
+            ask_every: cx.config.heartbeat_interval / 16,
+        }
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.ask_at.min(self.ends_at)
+    }
+
+    pub fn forget_votes(&mut self) {
+        (self.granted, self.permits, self.denied) = Default::default();
+    }
+
+    pub fn ask_now(&mut self, cx: &Context) {
+        self.ask_at = cx.now;
+    }
+
+    /// A peer has begun to serve, and so can now vote.
+    pub fn on_peer_serving(&mut self, cx: &Context) {
+        (self.ask_at, self.ask_every) = (cx.now, cx.config.heartbeat_interval / 4);
+    }
+
+    pub fn note_rival(&mut self, rival: Member, last: TermIndex, fitness: Fitness) {
+        self.rival = self.rival.max(Some((last, fitness, Reverse(rival))));
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Outcome {
+        if self.ends_at <= cx.now {
+            return Outcome::TimedOut;
+        }
+        if cx.now < self.ask_at {
+            return Outcome::Undecided;
+        }
+        self.schedule_next_request(cx);
+        self.consider_trio(cx);
+        let request = VoteRequest {
+            pre_vote: self.ballot == Ballot::PreVote,
+            trio: self.trio,
+            last: cx.log.end().term_index(),
+            fitness: cx.fitness.serving(true),
+        };
+        cx.config.peers().iter().for_each(|peer| cx.request(peer, Request::Vote(request)));
+        self.count_votes(cx)
+    }
+
+    pub fn on_granted(
+        &mut self,
+        from: Member,
+        ballot: Ballot,
+        permit: Option<Members>,
+        cx: &mut Context,
+    ) -> Outcome {
+        if ballot != self.ballot {
+            return Outcome::Undecided;
+        }
+        (self.granted, self.denied) = (self.granted.with(from), self.denied.without(from));
+        self.permits[from] = permit;
+        if self.granted.len() + 1 >= cx.config.majority() {
+            self.ask_at = self.ask_at.min(cx.now + cx.retry_interval() / 2);
+        }
+        self.count_votes(cx)
+    }
+
+    pub fn on_denied(&mut self, from: Member, ballot: Ballot, cx: &mut Context) {
+        if ballot != self.ballot || self.denied.contains(from) {
+            return;
+        }
+        self.denied = self.denied.with(from);
+        match ballot {
+            Ballot::PreVote => self.granted = self.granted.without(from),
+            Ballot::Vote => {
+                // Probably a split vote. If the others win it, their leader will end the next pre-vote.
+                let unit = cx.config.heartbeat_interval.max(cx.lag.allowance(cx.now) / 4);
+                let retry = unit / 4 + cx.rng.up_to(unit * (1 << self.setbacks));
+                self.ends_at = self.ends_at.min(cx.now + retry);
+            }
+        }
+    }
+
+    fn schedule_next_request(&mut self, cx: &Context) {
+        // Two survivors may ask for hours, and need not hurry: those whom they wait for will say when they serve.
+        let is_short = self.granted.len() + self.denied.len() + 1 < cx.config.majority();
+        let is_waiting = self.ballot == Ballot::PreVote && is_short;
+        let longest = if is_waiting { cx.config.election_timeout / 2 } else { cx.retry_interval() / 2 };
+        self.ask_at = cx.now + self.ask_every.min(longest).max(cx.lag.delay(cx.now) / 2);
+        self.ask_every = (self.ask_every * 2).min(longest);
+    }
+
+    /// R3: asks for permits if just three are willing. A permit can hold up its holder's next recovery, so a fourth node
+    /// first gets time to reply, and one that has a better log gets time to win.
+    fn consider_trio(&mut self, cx: &Context) {
+        let willing = self.granted.with(cx.config.me);
+        if self.ballot != Ballot::PreVote || !cx.config.has_trios() || willing.len() != 3 {
+            return;
+        }
+        let three_since = *self.three_since.get_or_insert(cx.now);
+        let soonest = self.began_at + cx.config.heartbeat_interval;
+        let ask_at = match cx.config.everyone().except(willing) {
+            _ if !self.denied.is_empty() => self.began_at + cx.patience(),
+            others if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
+            _ => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
+        };
+        if ask_at <= cx.now {
+            self.trio = Some(willing);
+        }
+    }
+
+    fn count_votes(&mut self, cx: &mut Context) -> Outcome {
+        let (me, mut permits) = (cx.config.me, self.permits.clone());
+        assert!(!self.granted.contains(me));
+        permits[me] = match self.ballot {
+            Ballot::PreVote => cx.aged_permit(self.trio),
+            Ballot::Vote => cx.use_permit(self.trio, Index(0)),
+        };
+        let voters = self.granted.with(me);
+        let trio = self.trio.filter(|_| voters.len() == 3);
+        let ballot = self.ballot;
+        match ballot {
+            _ if !is_quorum(&cx.config, voters, |voter| permits[voter]) => Outcome::Undecided,
+            Ballot::PreVote if self.yields(cx) => Outcome::Undecided,
+            Ballot::PreVote => Outcome::PreVoteCarried { trio },
+            Ballot::Vote => Outcome::Elected { voters, trio },
+        }
+    }
+
+    /// Whether a pre-vote that has carried should wait for a rival. This node's merit may have risen since it heard of
+    /// that one, who then waits for it in turn.
+    fn yields(&mut self, cx: &Context) -> bool {
+        let own = (cx.log.end().term_index(), cx.fitness.serving(true), Reverse(cx.config.me));
+        let until = *self.carried_at.get_or_insert(cx.now) + cx.patience();
+        self.ends_at = self.ends_at.max(until + cx.config.election_timeout);
+        self.rival > Some(own) && cx.now < until
+    }
+}

@@ -1,0 +1,181 @@
+//! What a leader knows of one follower.
+
+use crate::fetch_window::FetchWindow;
+use crate::message::{Ack, Fitness};
+use crate::{Config, EntryId, Offset, Time};
+use std::time::Duration;
+
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    /// The follower's best reply of this round. Nothing else here counts towards a quorum.
+    ack: Option<Ack>,
+    /// The next append follows this entry: Raft's next index, less one.
+    sent: EntryId,
+    /// Up to here nothing is in flight.
+    landed: Offset,
+    /// Counts rewinds, so that the other mismatches from the same gap are ignored.
+    attempt: u32,
+    /// No entry has landed since the last rewind.
+    is_stuck: bool,
+    /// A follower that is stuck, for lack of room say, is not sent the same entries in a tight loop.
+    paused_until: Time,
+    /// Entries are being read from disk for it.
+    is_reading: bool,
+    /// When the last of those reads ended.
+    read_at: Time,
+    window: FetchWindow,
+    /// It is owed an append even if there are no entries for it.
+    is_due: bool,
+    sent_at: Time,
+    /// The end of the newest commit that it has been told of.
+    commit_sent: Offset,
+    fitness: Fitness,
+    heard_at: Option<Time>,
+    /// It holds everything that the leader had at this time.
+    caught_up_to: Option<Time>,
+    /// Where the leader's log ended at some time. Reaching that point moves `caught_up_to` to that time.
+    goal: (Offset, Time),
+}
+
+impl Progress {
+    /// As in Raft, a new leader assumes that the follower has its whole log, and steps back if not.
+    pub fn new(end: EntryId, now: Time, is_alive: bool) -> Progress {
+        let heard_at = is_alive.then_some(now);
+        Progress {
+            sent: end,
+            landed: end.end,
+            is_due: true,
+            heard_at,
+            caught_up_to: heard_at,
+            goal: (end.end, now),
+            ..Progress::default()
+        }
+    }
+
+    pub fn ack(&self) -> Option<Ack> {
+        self.ack
+    }
+
+    pub fn sent(&self) -> EntryId {
+        self.sent
+    }
+
+    pub fn sent_at(&self) -> Time {
+        self.sent_at
+    }
+
+    pub fn attempt(&self) -> u32 {
+        self.attempt
+    }
+
+    pub fn fitness(&self) -> Fitness {
+        self.fitness
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_due
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.is_reading
+    }
+
+    pub fn is_paused(&self, now: Time) -> bool {
+        now < self.paused_until
+    }
+
+    /// However wide its window is, one read counts as one I/O unit here, so that the next can follow it.
+    pub fn in_flight(&self, config: &Config) -> u64 {
+        let beyond_a_unit = (self.window.units(config.io_unit_bytes) - 1) * config.io_unit_bytes;
+        self.sent.end.saturating_sub(self.landed).saturating_sub(beyond_a_unit)
+    }
+
+    pub fn was_heard_within(&self, span: Duration, now: Time) -> bool {
+        self.heard_at.is_some_and(|at| now < at + span)
+    }
+
+    pub fn lags_less_than(&self, span: Duration, now: Time) -> bool {
+        self.caught_up_to.is_some_and(|at| now < at + span)
+    }
+
+    pub fn forget_ack(&mut self) {
+        self.ack = None;
+    }
+
+    pub fn set_due(&mut self) {
+        self.is_due = true;
+    }
+
+    /// The follower has, or is about to take, the log up to `entry`.
+    pub fn skip_to(&mut self, entry: EntryId) {
+        (self.sent, self.landed) = (entry, entry.end);
+    }
+
+    /// An append that ends at `last`, and tells of `commit`, has gone out.
+    pub fn on_sent(&mut self, last: EntryId, commit: EntryId, now: Time) {
+        assert!(last.end >= self.sent.end);
+        (self.sent, self.is_due, self.sent_at, self.commit_sent) = (last, false, now, commit.end);
+    }
+
+    /// Returns whether `commit` is news to the follower, which must then be told.
+    #[must_use]
+    pub fn tell_of_commit(&mut self, commit: EntryId) -> bool {
+        std::mem::replace(&mut self.commit_sent, commit.end) < commit.end
+    }
+
+    /// Returns how many bytes to read. They are fewer if the link is slow to take them, for the follower hears nothing
+    /// else meanwhile.
+    pub fn begin_read(&mut self, now: Time, config: &Config) -> u64 {
+        assert!(!self.is_reading, "one read at a time");
+        if self.read_at + config.election_timeout / 2 < now {
+            self.window.narrow();
+        }
+        self.window.count_step(now, config.election_timeout);
+        self.is_reading = true;
+        self.window.units(config.io_unit_bytes) * config.io_unit_bytes
+    }
+
+    pub fn end_read(&mut self, now: Time) {
+        (self.is_reading, self.read_at) = (false, now);
+    }
+
+    pub fn pause_until(&mut self, at: Time) {
+        self.paused_until = at;
+    }
+
+    pub fn on_ack(&mut self, ack: Ack, leaders_end: Offset, now: Time) {
+        if self.ack.is_none_or(|best| (best.upto.end, best.read_seq) <= (ack.upto.end, ack.read_seq)) {
+            self.ack = Some(ack);
+        }
+        (self.heard_at, self.fitness) = (Some(now), ack.fitness);
+        if ack.upto.end > self.landed {
+            (self.landed, self.is_stuck) = (ack.upto.end, false);
+        }
+        if ack.upto.end >= self.goal.0 {
+            self.caught_up_to = Some(if ack.upto.end >= leaders_end { now } else { self.goal.1 });
+            self.goal = (leaders_end, now);
+        }
+        if ack.upto.end >= leaders_end {
+            self.window = FetchWindow::default();
+        }
+    }
+
+    pub fn on_heard(&mut self, now: Time) {
+        self.heard_at = Some(now);
+    }
+
+    /// Goes back to the newest entry that the two logs share.
+    pub fn rewind(&mut self, to: EntryId, now: Time, pause: Duration) {
+        // Only a heartbeat has gone out since the last rewind. Pausing for that could go on for ever.
+        if self.sent == to {
+            return;
+        }
+        self.skip_to(to);
+        self.attempt = self.attempt.wrapping_add(1);
+        if std::mem::replace(&mut self.is_stuck, true) {
+            self.paused_until = now + pause;
+        } else {
+            self.is_due = true;
+        }
+    }
+}

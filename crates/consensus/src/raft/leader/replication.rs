@@ -1,0 +1,123 @@
+//! Getting the leader's log to each follower: from memory, from disk, or by a jump over what is trimmed.
+
+use super::Leader;
+use crate::context::Context;
+use crate::message::{Ack, Append, AppendPayload, Body, Note, Request};
+use crate::{Batch, Chain, EntryId, Member, Message, Task};
+
+/// How much may be on its way to one follower, in I/O units.
+const WINDOW_UNITS: u64 = 4;
+
+impl Leader {
+    /// News of the commit for `peer`, if it has not had it. It promises nothing, so need wait for no sync.
+    pub fn commit_news(&mut self, peer: Member, cx: &Context) -> Option<Message> {
+        let commit = cx.log.commit();
+        self.followers[peer].tell_of_commit(commit).then(|| cx.message(Body::Note(Note::Commit(commit))))
+    }
+
+    /// Entries have been read from disk for `peer`, or with `None` the read failed.
+    pub fn on_read(&mut self, peer: Member, batch: Option<Batch>, cx: &mut Context) {
+        let follower = &mut self.followers[peer];
+        follower.end_read(cx.now);
+        match batch {
+            Some(batch)
+                if batch.range.after == follower.sent() && cx.log.chain().contains(batch.range.last) =>
+            {
+                self.send_append(peer, AppendPayload::Entries(batch), cx);
+            }
+            Some(_) => {}
+            None => follower.pause_until(cx.now + cx.config.heartbeat_interval),
+        }
+        self.replicate(peer, cx);
+    }
+
+    pub fn on_ack(&mut self, from: Member, ack: Ack, cx: &mut Context) {
+        let (follower, chain, end) = (&mut self.followers[from], cx.log.chain(), cx.log.end());
+        if !chain.allows(ack.upto) {
+            return;
+        }
+        follower.on_ack(ack, end.end, cx.now);
+        // A follower that has recovered may already have what the leader was about to send.
+        if let Some(further) = ack.further.filter(|&at| at.end > follower.sent().end && chain.contains(at)) {
+            follower.skip_to(further);
+            follower.set_due();
+        }
+        self.count_acks(cx);
+        self.replicate(from, cx);
+        if ack.upto == end && self.transfer.is_some_and(|transfer| transfer.to == from) {
+            cx.request(from, Request::TimeoutNow { trio: self.trio });
+        }
+    }
+
+    /// An append did not join the follower's chain, which is `theirs`.
+    pub fn on_mismatch(&mut self, from: Member, attempt: u32, theirs: &Chain, cx: &mut Context) {
+        let follower = &mut self.followers[from];
+        follower.on_heard(cx.now);
+        if attempt == follower.attempt() {
+            // With nothing shared, the follower ends before this node's log begins, and will be sent a jump.
+            let shared = cx.log.chain().shared(theirs).unwrap_or(EntryId::GENESIS);
+            follower.rewind(shared, cx.now, cx.config.heartbeat_interval);
+            self.replicate(from, cx);
+        }
+    }
+
+    /// Sends `peer` what it lacks, as far as its window allows.
+    pub(super) fn replicate(&mut self, peer: Member, cx: &mut Context) {
+        let window = WINDOW_UNITS * cx.config.io_unit_bytes;
+        loop {
+            let follower = &self.followers[peer];
+            let (after, in_flight) = (follower.sent(), follower.in_flight(&cx.config));
+            if after == cx.log.end() || in_flight >= window || follower.is_paused(cx.now) {
+                return;
+            }
+            // Memory may reach back to the very first entry, but a follower that shares none may have trimmed that.
+            let shares_none = after == EntryId::GENESIS && cx.log.chain().start() != after;
+            match cx.log.recent(after).filter(|_| !shares_none) {
+                Some(batch) => self.send_append(peer, AppendPayload::Entries(batch), cx),
+                // Heartbeats queue behind what is read from disk, so less of that is let out at once.
+                None if follower.is_reading() || in_flight >= window / 2 || !cx.heard_lately(peer) => return,
+                None if cx.log.holdings().after(after).is_none() => return self.send_jump(peer, cx),
+                None => return self.begin_read(peer, cx),
+            }
+        }
+    }
+
+    pub(super) fn send_append(&mut self, peer: Member, payload: AppendPayload, cx: &mut Context) {
+        let (follower, commit) = (&mut self.followers[peer], cx.log.commit());
+        let after = follower.sent();
+        let last = if let AppendPayload::Entries(batch) = &payload { batch.range.last } else { after };
+        follower.on_sent(last, commit, cx.now);
+        self.is_read_seq_sent = true;
+        let append = Append {
+            leader_id: self.id,
+            after,
+            payload,
+            commit,
+            trim: cx.log.trim(),
+            trio: self.trio,
+            trio_changes: self.trio_changes,
+            on_four: self.on_four,
+            read_seq: self.read_seq,
+            attempt: follower.attempt(),
+        };
+        cx.request(peer, Request::Append(Box::new(append)));
+    }
+
+    fn begin_read(&mut self, peer: Member, cx: &mut Context) {
+        // The machine's budget puts first the reads that commits are waiting for.
+        let urgent = match self.trio {
+            Some(trio) => trio.contains(peer),
+            None => self.alive(cx).len() < cx.config.wide_quorum(),
+        };
+        let follower = &mut self.followers[peer];
+        let bytes = follower.begin_read(cx.now, &cx.config);
+        cx.out.start(Task::CatchUp { peer, after: follower.sent(), bytes, urgent });
+    }
+
+    /// What Raft does with a snapshot (R9). The follower takes the committed chain, and fetches a checkpoint by itself.
+    fn send_jump(&mut self, peer: Member, cx: &mut Context) {
+        let commit = cx.log.commit();
+        self.followers[peer].skip_to(commit);
+        self.send_append(peer, AppendPayload::Jump(cx.log.chain().up_to(commit)), cx);
+    }
+}

@@ -1,0 +1,215 @@
+//! Raft's three roles, and the transitions between them.
+//!
+//! This is Raft with pre-vote, read index and leadership transfer. It differs in its quorums (`crate::quorum`), and in
+//! that only a serving node has a [`Role`] at all, so that a damaged one has no way to vote or to campaign. Every node
+//! has a [`Follower`], because even a damaged one wants to know where to forward its clients.
+
+mod election;
+mod follower;
+mod leader;
+
+pub(crate) use follower::{Follower, accept_append};
+pub(crate) use leader::Leader;
+
+use crate::context::Context;
+use crate::hard_state::Vote;
+use crate::message::{Note, Reply, VoteRequest};
+use crate::{Event, Index, Member, Members, Term, Time};
+use election::{Ballot, Campaign, Outcome};
+use std::time::Duration;
+
+pub(crate) enum Role {
+    Follower,
+    Candidate(Campaign),
+    Leader(Box<Leader>),
+}
+
+/// The `role` of `/status`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoleName {
+    /// Also a node that is only asking for pre-votes, and any that is not serving.
+    Follower,
+    /// It has raised its term and asked for votes.
+    Candidate,
+    /// It has won them.
+    Leader,
+}
+
+impl Role {
+    pub fn name(&self) -> RoleName {
+        match self {
+            Role::Leader(_) => RoleName::Leader,
+            Role::Candidate(campaign) if campaign.ballot() == Ballot::Vote => RoleName::Candidate,
+            _ => RoleName::Follower,
+        }
+    }
+
+    pub fn deadline(&self, follower: &Follower) -> Time {
+        match self {
+            Role::Follower => follower.deadline(),
+            Role::Candidate(campaign) => campaign.deadline(),
+            Role::Leader(leader) => leader.deadline(),
+        }
+    }
+
+    pub fn advance(&mut self, follower: &mut Follower, cx: &mut Context) {
+        match self {
+            Role::Follower if follower.times_out(cx.now) => {
+                self.campaign(Ballot::PreVote, None, follower, cx)
+            }
+            Role::Follower => {}
+            Role::Candidate(campaign) => {
+                let outcome = campaign.advance(cx);
+                self.act_on(outcome, follower, cx);
+            }
+            Role::Leader(leader) => {
+                if leader.advance(cx).is_err() {
+                    self.resign("it has not heard from a majority", follower, cx);
+                    follower.campaign_soon(cx);
+                }
+            }
+        }
+    }
+
+    /// Becomes a follower that waits a full election timeout for a leader.
+    pub fn step_down(&mut self, why: &'static str, follower: &mut Follower, cx: &mut Context) {
+        if let Role::Leader(_) = std::mem::replace(self, Role::Follower) {
+            cx.out.tell(Event::SteppedDown { why });
+        }
+        follower.follow_nobody(cx);
+    }
+
+    /// Gives up leading or campaigning. A leader says so, which spares its followers their timeout.
+    pub fn resign(&mut self, why: &'static str, follower: &mut Follower, cx: &mut Context) {
+        if let Role::Leader(_) = self {
+            cx.note_to_all(Note::Resigned);
+        }
+        if !matches!(self, Role::Follower) {
+            self.step_down(why, follower, cx);
+        }
+    }
+
+    /// R4: a new round has begun.
+    pub fn forget_replies(&mut self) {
+        match self {
+            Role::Follower => {}
+            Role::Candidate(campaign) => campaign.forget_votes(),
+            Role::Leader(leader) => leader.forget_acks(),
+        }
+    }
+
+    /// Has the next `advance` repeat to `peers` whatever this node wants of them.
+    pub fn ask_again(&mut self, peers: Members, cx: &Context) {
+        match self {
+            Role::Follower => {}
+            Role::Candidate(campaign) => campaign.ask_now(cx),
+            Role::Leader(leader) => leader.ask_again(peers, cx),
+        }
+    }
+
+    /// Raises the term and asks for real votes: a pre-vote has carried, or the leader has sent `TimeoutNow`.
+    pub fn begin_election(&mut self, trio: Option<Members>, follower: &mut Follower, cx: &mut Context) {
+        let Some(term) = cx.term().0.checked_add(1).map(Term) else { return };
+        cx.hard.raise_term(term);
+        cx.hard.vote_for(cx.config.me);
+        cx.out.tell(Event::Stood(term));
+        self.campaign(Ballot::Vote, trio, follower, cx);
+    }
+
+    pub fn on_vote_request(
+        &mut self,
+        from: Member,
+        term: Term,
+        request: VoteRequest,
+        follower: &mut Follower,
+        cx: &mut Context,
+    ) -> Reply {
+        let VoteRequest { pre_vote, last, fitness, trio } = request;
+        let has_live_leader = matches!(self, Role::Leader(_)) || follower.has_live_leader(cx);
+        if term < cx.term() || pre_vote && has_live_leader {
+            return Reply::Denied { pre_vote };
+        }
+        if !pre_vote && term > cx.term() {
+            self.step_down("a higher term has begun", follower, cx);
+            cx.hard.raise_term(term);
+        }
+        if last < cx.log.end().term_index() {
+            // The candidate may be unable to win without this vote, so somebody with a better log had better campaign.
+            follower.campaign_within(Duration::ZERO, cx);
+            return Reply::Denied { pre_vote };
+        }
+        if pre_vote {
+            if let Role::Candidate(campaign) = self {
+                campaign.note_rival(from, last, fitness);
+            }
+            return Reply::Granted { pre_vote, permit: cx.aged_permit(trio) };
+        }
+        match cx.hard.vote() {
+            Vote::Free => {
+                assert!(!matches!(self, Role::Leader(_)), "a leader has voted for itself");
+                cx.hard.vote_for(from);
+                cx.out.tell(Event::Voted { term, candidate: from });
+                if follower.leader().is_none() {
+                    self.step_down("it voted", follower, cx);
+                }
+            }
+            Vote::For(candidate) if candidate == from => {}
+            Vote::For(_) | Vote::Spent => return Reply::Denied { pre_vote },
+        }
+        Reply::Granted { pre_vote, permit: cx.use_permit(trio, Index(0)) }
+    }
+
+    /// A reply of the current round to a vote request or an append.
+    pub fn on_reply(
+        &mut self,
+        from: Member,
+        term: Term,
+        reply: Reply,
+        follower: &mut Follower,
+        cx: &mut Context,
+    ) {
+        match (&mut *self, reply) {
+            (Role::Follower, _) => {}
+            _ if term > cx.term() => {
+                self.resign("a peer has a higher term", follower, cx);
+                follower.follow_nobody(cx);
+                cx.hard.raise_term(term);
+                follower.campaign_soon(cx);
+            }
+            (Role::Candidate(campaign), Reply::Granted { pre_vote, permit }) => {
+                let outcome = campaign.on_granted(from, Ballot::of(pre_vote), permit, cx);
+                self.act_on(outcome, follower, cx);
+            }
+            (Role::Candidate(campaign), Reply::Denied { pre_vote }) => {
+                campaign.on_denied(from, Ballot::of(pre_vote), cx);
+            }
+            (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, ack, cx),
+            (Role::Leader(leader), Reply::Mismatch { attempt, chain }) => {
+                leader.on_mismatch(from, attempt, &chain, cx);
+            }
+            _ => {}
+        }
+    }
+
+    fn campaign(&mut self, ballot: Ballot, trio: Option<Members>, follower: &mut Follower, cx: &mut Context) {
+        assert!(cx.log.is_whole(), "promise 4: a damaged node never campaigns");
+        follower.stop();
+        let previous = if let Role::Candidate(previous) = self { Some(&*previous) } else { None };
+        let mut campaign = Campaign::begin(ballot, trio, previous, cx);
+        let outcome = campaign.advance(cx);
+        *self = Role::Candidate(campaign);
+        self.act_on(outcome, follower, cx);
+    }
+
+    fn act_on(&mut self, outcome: Outcome, follower: &mut Follower, cx: &mut Context) {
+        match outcome {
+            Outcome::Undecided => {}
+            // Grants go stale, so a campaign that has not carried starts again from nothing.
+            Outcome::TimedOut => self.campaign(Ballot::PreVote, None, follower, cx),
+            Outcome::PreVoteCarried { trio } => self.begin_election(trio, follower, cx),
+            Outcome::Elected { voters, trio } => {
+                *self = Role::Leader(Box::new(Leader::new(voters, trio, cx)))
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A checkpoint under repair: from the first bad chunk, or a peer's word that it exists, until it is whole or given up.
+
+use super::Repair;
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::message::{Note, Offer, Pin};
+use crate::{Checkpoint, ChunkSet, EntryId, FetchRequest, Log, Member, Stage, Task, Write};
+use std::ops::Range;
+
+/// Unfinished checkpoints that are kept for their chunks, or repaired at a time.
+pub(super) const MAX_UNFINISHED: usize = 3;
+
+impl Repair {
+    /// The checkpoint at `at` has been read back, and has no bad chunk.
+    pub fn on_checkpoint_whole(&mut self, at: EntryId, cx: &mut Context) {
+        if !matches!(cx.log.stage(at), Some(Stage::Verified { .. } | Stage::Aged)) {
+            cx.log.set_stage(at, Some(Stage::Verified { aged_at: cx.now + cx.config.fsync_window }));
+            (self.wants_rebuild, self.progress_at) = (false, cx.now);
+            cx.schedule.look_at(cx.now);
+            cx.schedule.save_soon(cx.now);
+        }
+    }
+
+    /// These chunks from `peer` are now in place, or with `None` storing them failed.
+    pub fn on_stored(
+        &mut self,
+        peer: Member,
+        at: EntryId,
+        stored: Option<Vec<Range<u32>>>,
+        cx: &mut Context,
+    ) {
+        let (Some(stored), Some(Stage::Lacking(lacking))) = (stored, cx.log.stage(at)) else {
+            return self.fetcher.refused(peer, cx.now);
+        };
+        let mut lacking = lacking.clone();
+        stored.iter().for_each(|chunks| lacking.remove(chunks));
+        if lacking.is_empty() {
+            cx.out.start(Task::Verify(at));
+        }
+        cx.log.set_stage(at, Some(if lacking.is_empty() { Stage::Written } else { Stage::Lacking(lacking) }));
+        self.hopeless.retain(|&base| base != at);
+        self.on_progress(peer, cx);
+    }
+
+    /// Whether only a checkpoint of the state in memory can replace one that is damaged.
+    pub fn wants_checkpoint(&self, log: &Log) -> bool {
+        self.wants_rebuild || log.is_anchored() && self.lacks_a_base(log)
+    }
+
+    /// A peer's checkpoints may say which ones this node's unnamed files are.
+    pub fn recognise(&mut self, theirs: &[Checkpoint], cx: &mut Context) {
+        for &Checkpoint { at, .. } in theirs {
+            let fits = !cx.log.is_anchored() || cx.log.chain().contains(at);
+            if fits && self.unnamed.contains(&at.index) {
+                self.list_checkpoint(at, cx);
+            }
+        }
+    }
+
+    /// Takes on a checkpoint, unless it is known. Until the manifest comes, nothing of it counts.
+    pub fn list_checkpoint(&mut self, at: EntryId, cx: &mut Context) {
+        self.unnamed.retain(|&index| index != at.index);
+        if cx.log.stage(at).is_none() {
+            cx.log.set_stage(at, Some(Stage::Lacking(ChunkSet::all())));
+            cx.out.save();
+        }
+    }
+
+    /// For a node that serves without them.
+    pub fn drop_unnamed_checkpoints(&mut self, cx: &mut Context) {
+        for index in std::mem::take(&mut self.unnamed) {
+            if cx.log.checkpoints().iter().all(|held| held.at.index != index) {
+                cx.out.write(Write::DeleteCheckpoint(index));
+            }
+        }
+    }
+
+    /// Without its manifest a node cannot tell which chunks of a checkpoint it has, and `caulk recover` would foresee a
+    /// greater loss than there is. So a node with no target still fetches it, from those who answered.
+    pub fn fetch_manifests(&mut self, offers: Vec<(Member, EntryId)>, cx: &mut Context) {
+        if offers.is_empty() || cx.log.is_anchored() {
+            return;
+        }
+        let (fetcher, peers) = (&mut self.fetcher, cx.config.peers());
+        fetcher.expire(peers, cx.now);
+        for (peer, at) in offers {
+            let request = FetchRequest::Chunks { at, chunks: 0..1 };
+            let is_willing = fetcher.willing(peers, &request).contains(peer);
+            if is_willing && !fetcher.is_busy(peer) && !fetcher.is_asked_for(peers, &request) {
+                fetcher.reserve(peer, request.clone());
+                fetcher.send(peer, cx.now);
+                let pin = Pin { log_after: at, checkpoint: Some(at) };
+                cx.note(peer, Note::Fetch { request, pin, urgent: true });
+            }
+        }
+    }
+
+    /// The newest checkpoint on offer, if this node needs another.
+    pub fn choose_checkpoint(&self, offer: &Offer, log: &Log) -> Option<EntryId> {
+        // No checkpoint of its own will do once the log between that and the peer's is gone.
+        let is_cut_off = offer.chain.start().end > log.end().end;
+        let is_new = |&at: &EntryId| {
+            log.stage(at).is_none() && at.end >= log.chain().start().end && offer.chain.contains(at)
+        };
+        offer.checkpoints.iter().copied().rfind(is_new).filter(|_| is_cut_off || self.lacks_a_base(log))
+    }
+
+    /// A damaged checkpoint is given up if another will do, and this one is older or cannot be repaired. None will do for
+    /// one that lies past a hole: if the hole is never filled, `caulk recover` may need these chunks.
+    pub(super) fn drop_needless_checkpoints(&mut self, evidence: Option<Evidence>, cx: &mut Context) {
+        let unfinished = cx.log.checkpoints().iter().filter(|checkpoint| checkpoint.lacking().is_some());
+        let unfinished: Vec<EntryId> = unfinished.map(|checkpoint| checkpoint.at).collect();
+        for (older, &at) in unfinished.iter().enumerate() {
+            let base = cx.log.rebuild_from();
+            let is_needless = match base {
+                Some(base) => {
+                    let is_reached = cx.log.holes().iter().all(|hole| hole.after.end >= at.end);
+                    let is_hopeless = is_reached && self.hopeless.contains(&at);
+                    at.end < base.end || is_hopeless || !cx.log.chain().contains(at)
+                }
+                None => unfinished.len() - older > MAX_UNFINISHED,
+            };
+            if is_needless {
+                self.wants_rebuild |= base.is_some_and(|base| base.end < at.end);
+                cx.delete_checkpoint(at, evidence);
+            }
+        }
+    }
+}

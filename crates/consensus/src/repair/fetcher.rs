@@ -1,0 +1,161 @@
+//! Who is asked for what, during repair.
+//!
+//! Each peer has at most one request out, so a transfer draws on all of them at their own speeds. A peer
+//! that refuses, or does not reply, is not asked for the same thing again for a while.
+
+use crate::fetch_window::FetchWindow;
+use crate::{FetchRequest, MAX_MEMBERS, Member, Members, PerMember, Time};
+use std::time::Duration;
+
+/// Enough to pass over a long stretch that one peer lacks and another has.
+pub const MAX_REFUSALS: usize = 128;
+/// How far a peer's time limit may grow, as a multiple of the first.
+const MAX_PATIENCE: u32 = 16;
+
+#[derive(Debug)]
+pub struct Fetcher {
+    sources: PerMember<Source>,
+    /// The first time limit for a reply, and how long a refusal is remembered.
+    patience: Duration,
+    window: FetchWindow,
+    is_hurried: bool,
+}
+
+#[derive(Debug, Default)]
+struct Source {
+    request: Option<Request>,
+    /// Each with the time at which it is forgotten.
+    refusals: Vec<(FetchRequest, Time)>,
+    /// Doubles whenever a reply is late, or a slow link would be asked for the same slice for ever.
+    slowness: u32,
+}
+
+#[derive(Debug)]
+struct Request {
+    request: FetchRequest,
+    /// `None` while the delay is this node's own: it waits for its budget, or is storing the reply.
+    due: Option<Time>,
+}
+
+impl Fetcher {
+    pub fn new(patience: Duration) -> Fetcher {
+        Fetcher { sources: PerMember::default(), patience, window: FetchWindow::default(), is_hurried: false }
+    }
+
+    /// How many slices to ask for at once.
+    pub fn window(&self, io_unit_bytes: u64) -> u64 {
+        self.window.units(io_unit_bytes)
+    }
+
+    /// A reply has brought something. A repair that crawls asks for more at once.
+    pub fn count_progress(&mut self, now: Time) {
+        self.window.count_step(now, self.patience * 2);
+    }
+
+    /// Trimming is gaining on this repair, which cannot wait to find out that it crawls.
+    pub fn hurry(&mut self) {
+        (self.window, self.is_hurried) = (FetchWindow::WIDEST, true);
+        // The peers have moved on, and may have a newer checkpoint to offer.
+        Members::all(MAX_MEMBERS)
+            .iter()
+            .for_each(|peer| self.reconsider(peer, |request| *request == FetchRequest::AnyCheckpoint));
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.is_hurried
+    }
+
+    pub fn is_busy(&self, peer: Member) -> bool {
+        self.sources[peer].request.is_some()
+    }
+
+    /// Whether it has let two time limits pass.
+    pub fn is_tardy(&self, peer: Member) -> bool {
+        self.sources[peer].slowness > 2
+    }
+
+    pub fn is_asked_for(&self, among: Members, request: &FetchRequest) -> bool {
+        among
+            .iter()
+            .filter_map(|peer| self.sources[peer].request.as_ref())
+            .any(|r| r.request.overlaps(request))
+    }
+
+    /// Those of `peers` who have not lately refused `request`.
+    pub fn willing(&self, peers: Members, request: &FetchRequest) -> Members {
+        peers.filter(|peer| !self.sources[peer].refusals.iter().any(|(refused, _)| refused == request))
+    }
+
+    pub fn reserve(&mut self, peer: Member, request: FetchRequest) {
+        self.sources[peer].request = Some(Request { request, due: None });
+    }
+
+    /// The budget allows the request reserved for `peer`: returns it, to be sent.
+    pub fn send(&mut self, peer: Member, now: Time) -> Option<FetchRequest> {
+        let source = &mut self.sources[peer];
+        let request = source.request.as_mut()?;
+        request.due = Some(now + self.patience * source.slowness.max(1));
+        Some(request.request.clone())
+    }
+
+    /// Stops the clock: `peer` stays reserved until `delivered` or `refused`.
+    pub fn hold(&mut self, peer: Member) {
+        if let Some(request) = &mut self.sources[peer].request {
+            request.due = None;
+        }
+    }
+
+    pub fn delivered(&mut self, peer: Member) {
+        self.sources[peer].request = None;
+    }
+
+    /// Counts whatever was asked of `peer` as refused.
+    pub fn refused(&mut self, peer: Member, now: Time) {
+        // A refusal must outlast the wait for each other peer to be free and to reply, or "nobody has it" would
+        // never be seen.
+        let slowest = self.sources.0.iter().map(|source| source.slowness).max().unwrap_or(0).max(1);
+        let source = &mut self.sources[peer];
+        if let Some(request) = source.request.take() {
+            if source.refusals.len() == MAX_REFUSALS {
+                source.refusals.remove(0);
+            }
+            source.refusals.push((request.request, now + self.patience * slowest * 2 * MAX_MEMBERS as u32));
+        }
+    }
+
+    pub fn was_sent(&self, peer: Member) -> Option<&FetchRequest> {
+        self.sources[peer]
+            .request
+            .as_ref()
+            .filter(|request| request.due.is_some())
+            .map(|request| &request.request)
+    }
+
+    pub fn forget_refusals(&mut self, peers: Members) {
+        peers.iter().for_each(|peer| self.sources[peer].refusals.clear());
+    }
+
+    /// `peer` has said what it `has` now. A late reply counts as a refusal, and may be remembered for over a minute.
+    pub fn reconsider(&mut self, peer: Member, has: impl Fn(&FetchRequest) -> bool) {
+        self.sources[peer].refusals.retain(|(request, _)| !has(request));
+    }
+
+    /// There is nothing left to fetch.
+    pub fn rest(&mut self) {
+        *self = Fetcher::new(self.patience);
+    }
+
+    pub fn expire(&mut self, peers: Members, now: Time) {
+        for peer in peers.iter() {
+            let source = &mut self.sources[peer];
+            source.refusals.retain(|&(_, until)| now < until);
+            if source.request.as_ref().and_then(|request| request.due).is_some_and(|due| due <= now) {
+                if source.slowness == MAX_PATIENCE {
+                    self.window.narrow();
+                }
+                source.slowness = (source.slowness.max(1) * 2).min(MAX_PATIENCE);
+                self.refused(peer, now);
+            }
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! R2: filling holes and repairing checkpoints from whoever has an intact copy. No leader is needed.
+//!
+//! This file asks the peers and takes their replies. `plan` says what to ask for, `fetcher` keeps track of who has been
+//! asked, and `holes` and `checkpoints` put what arrives in its place.
+
+mod checkpoints;
+mod fetcher;
+mod holes;
+mod plan;
+
+pub(crate) use plan::lacking_bytes;
+
+use crate::answer::{Answer, lacking_everywhere};
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::message::Note;
+use crate::{
+    ChunkSet, Config, EntryId, FetchRequest, FetchResponse, Index, MAX_MEMBERS, Member, Members, Stage, Task,
+    Time,
+};
+use fetcher::Fetcher;
+
+pub struct Repair {
+    fetcher: Fetcher,
+    /// Checkpoints, or the empty state, that no peer could complete or link to the trim point.
+    hopeless: Vec<EntryId>,
+    /// When something last arrived, or repair began.
+    progress_at: Time,
+    /// There was damage at the last look.
+    is_active: bool,
+    /// A damaged checkpoint was given up, and should be replaced from the state in memory.
+    wants_rebuild: bool,
+    /// See [`crate::Found::unnamed`]. They are kept until a peer names them, or this node serves without them.
+    unnamed: Vec<Index>,
+}
+
+/// What a look at the damage came to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[must_use]
+pub enum Outcome {
+    /// There is nothing to fetch, or the peers have been asked.
+    Pending,
+    /// There was damage to fetch at the last look, and there is none now.
+    Over,
+    /// Something that the log needs is held by no peer in reach.
+    Stalled,
+}
+
+impl Repair {
+    pub fn new(config: &Config, now: Time, unnamed: Vec<Index>) -> Repair {
+        let fetcher = Fetcher::new(config.election_timeout / 2);
+        Repair {
+            fetcher,
+            hopeless: Vec::new(),
+            progress_at: now,
+            is_active: false,
+            wants_rebuild: false,
+            unnamed,
+        }
+    }
+
+    /// Peers have just said that they hold what is wanted, or nobody has been asked for it yet.
+    pub fn restart(&mut self, now: Time) {
+        self.fetcher.forget_refusals(Members::all(MAX_MEMBERS));
+        self.progress_at = now;
+    }
+
+    /// There is nothing left to fetch.
+    pub fn rest(&mut self) {
+        self.fetcher.rest();
+    }
+
+    /// Trimming is gaining on this repair.
+    pub fn hurry(&mut self) {
+        self.fetcher.hurry();
+    }
+
+    pub fn is_progressing(&self, cx: &Context) -> bool {
+        cx.log.is_anchored() && cx.now < self.progress_at + cx.config.election_timeout / 2
+    }
+
+    pub fn on_link(&mut self, peer: Member, up: bool, now: Time) {
+        if up {
+            self.fetcher.forget_refusals(Members::default().with(peer));
+        } else {
+            self.fetcher.refused(peer, now);
+        }
+    }
+
+    /// `peer` has dropped what this node sent. The request is made again, since waiting it out would count as a refusal.
+    pub fn on_request_dropped(&mut self, peer: Member) {
+        if self.fetcher.was_sent(peer).is_some() {
+            self.fetcher.delivered(peer);
+        }
+    }
+
+    /// Asks for whatever is damaged. `leader` is asked last.
+    pub fn advance(
+        &mut self,
+        leader: Option<Member>,
+        evidence: Option<Evidence>,
+        cx: &mut Context,
+    ) -> Outcome {
+        if cx.log.is_whole() || !cx.log.is_anchored() || cx.is_halted() {
+            return if std::mem::take(&mut self.is_active) { Outcome::Over } else { Outcome::Pending };
+        }
+        if !std::mem::replace(&mut self.is_active, true) {
+            self.restart(cx.now);
+            self.hopeless.clear();
+        }
+        self.fetcher.expire(cx.config.peers(), cx.now);
+        let outcome = self.ask_peers(leader, cx);
+        self.drop_needless_checkpoints(evidence, cx);
+        outcome
+    }
+
+    fn ask_peers(&mut self, leader: Option<Member>, cx: &mut Context) -> Outcome {
+        let (peers, sources, mut outcome) = (cx.config.peers(), cx.reachable(), Outcome::Pending);
+        // With no peer in reach nothing can be concluded, for a while: connections take a moment to come up.
+        let is_conclusive = !sources.is_empty()
+            || cx.config.size == 1
+            || self.progress_at + cx.config.election_timeout / 2 <= cx.now;
+        // A machine that has lost power closes no connection. It is asked last, and nothing waits for it.
+        let awake = peers.filter(|peer| cx.heard_lately(peer) || !self.fetcher.is_tardy(peer));
+        for request in self.requests(cx) {
+            if self.fetcher.is_asked_for(awake, &request) {
+                continue;
+            }
+            let willing = self.fetcher.willing(sources, &request);
+            let likely = willing.filter(|peer| awake.contains(peer));
+            let is_last_resort = likely.is_empty() && !self.fetcher.is_asked_for(peers, &request);
+            let idle =
+                if is_last_resort { willing } else { likely }.filter(|peer| !self.fetcher.is_busy(peer));
+            if let Some(peer) = idle.iter().max_by_key(|&peer| (cx.heard_lately(peer), leader != Some(peer)))
+            {
+                cx.out.start(Task::Allowance { peer, bytes: plan::size_of(&request, &cx.config) });
+                self.fetcher.reserve(peer, request.clone());
+            }
+            if likely.is_empty() && is_conclusive && !self.try_another_base(&request, cx) {
+                outcome = Outcome::Stalled;
+            }
+        }
+        outcome
+    }
+
+    /// The machine's budget allows the request that is reserved for `peer`.
+    pub fn on_allowance(&mut self, peer: Member, urgent: bool, cx: &mut Context) {
+        if !cx.log.is_anchored() {
+            // A forced recovery has come in between.
+            self.fetcher.delivered(peer);
+        } else if let Some(request) = self.fetcher.send(peer, cx.now) {
+            cx.note(peer, Note::Fetch { request, pin: plan::pin(&cx.log), urgent });
+        }
+    }
+
+    pub fn on_fetched(&mut self, from: Member, response: FetchResponse, cx: &mut Context) {
+        let was_asked = self.fetcher.was_sent(from).is_some();
+        match response {
+            // A request may reach past the end of its leader's entries, where a deposed leader has more of its own.
+            FetchResponse::Entries(batch) if was_asked && cx.log.chain().overlap(&batch.range).is_none() => {
+                self.fetcher.refused(from, cx.now)
+            }
+            FetchResponse::Entries(batch) => {
+                self.fill_holes(&batch, cx);
+                if was_asked {
+                    self.on_progress(from, cx);
+                }
+            }
+            FetchResponse::Sequel(batch) => self.fill_holes(&batch, cx),
+            FetchResponse::Chunks { at, first, chunks } => {
+                // Only the manifest can check the other chunks, so it must come first.
+                let wants =
+                    |lacking: &ChunkSet| lacking.contains(first) && lacking.lacks_manifest() == (first == 0);
+                if matches!(cx.log.stage(at), Some(Stage::Lacking(lacking)) if wants(lacking)) {
+                    self.fetcher.hold(from);
+                    cx.out.start(Task::Store { peer: from, at, first, chunks });
+                } else if was_asked {
+                    self.fetcher.delivered(from);
+                }
+            }
+        }
+    }
+
+    pub fn on_refused(&mut self, from: Member, request: &FetchRequest, now: Time) {
+        if self.fetcher.was_sent(from) == Some(request) {
+            self.fetcher.refused(from, now);
+        }
+    }
+
+    /// Whatever a peer's answer to a survey shows that it has, it is asked for again.
+    pub fn reconsider_refusals(&mut self, peer: Member, answer: &Answer, cx: &Context) {
+        let (log, checkpoints) = (&cx.log, || answer.checkpoints.iter());
+        let is_new = |at: EntryId| log.stage(at).is_none() && at.end >= log.chain().start().end;
+        let has = |request: &FetchRequest| match request {
+            FetchRequest::Entries { leader_id, span } => {
+                let mut in_chain = answer.intact().filter_map(|range| log.chain().overlap(range));
+                in_chain.any(|range| range.leader_id() == *leader_id && range.touches(span))
+            }
+            FetchRequest::Chunks { at, chunks } => {
+                !lacking_everywhere(checkpoints(), *at).contains(chunks.start)
+            }
+            FetchRequest::AnyCheckpoint => checkpoints().any(|held| held.is_whole() && is_new(held.at)),
+        };
+        // That is as good as progress, so that no loss is reported in the meantime.
+        let may_fetch = |request: &FetchRequest| *request != FetchRequest::AnyCheckpoint && has(request);
+        if log.is_anchored() && self.requests(cx).iter().any(may_fetch) {
+            self.progress_at = cx.now;
+        }
+        self.fetcher.reconsider(peer, has);
+    }
+
+    fn on_progress(&mut self, from: Member, cx: &mut Context) {
+        self.fetcher.delivered(from);
+        self.fetcher.count_progress(cx.now);
+        self.progress_at = cx.now;
+        cx.schedule.save_soon(cx.now);
+    }
+}

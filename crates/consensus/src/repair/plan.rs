@@ -1,0 +1,142 @@
+//! What repair should fetch next, and what it concludes when nobody has it.
+//!
+//! A node needs a *base* from which to rebuild its state, which is a checkpoint or the empty state, and the log from
+//! there on. If no peer can complete one base, it tries another.
+
+use super::Repair;
+use super::checkpoints::MAX_UNFINISHED;
+use super::fetcher::MAX_REFUSALS;
+use crate::context::Context;
+use crate::message::Pin;
+use crate::{ChunkSet, Config, EntryId, EntryRange, FetchRequest, Log, Stage};
+use std::ops::Range;
+
+/// How many requests of each kind are considered at a time.
+const LOOKAHEAD: usize = 16;
+// Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
+const _: () = assert!((MAX_UNFINISHED + 2) * LOOKAHEAD < MAX_REFUSALS);
+
+impl Repair {
+    /// What to fetch next: first the state, then the log, unless trimming is gaining on it.
+    pub(super) fn requests(&self, Context { config, log, .. }: &Context) -> Vec<FetchRequest> {
+        let mut requests = Vec::from_iter(self.lacks_a_base(log).then_some(FetchRequest::AnyCheckpoint));
+        let units = self.fetcher.window(config.io_unit_bytes);
+        let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
+        for (at, lacking) in in_chain.filter_map(|held| Some((held.at, held.lacking()?))).take(MAX_UNFINISHED)
+        {
+            requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
+        }
+        let holes = log.unreadable().yet_to_come(self.wanted_holes(log));
+        let (below_trim, owed): (Vec<EntryRange>, Vec<EntryRange>) =
+            holes.iter().partition(|hole| hole.last.end <= log.trim().end);
+        for holes in [below_trim, owed] {
+            requests.extend(entry_requests(&holes, units * config.io_unit_bytes, units > 1));
+        }
+        // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
+        if self.fetcher.is_hurried() {
+            let base = bases(log).last().unwrap_or_default();
+            requests.sort_by_key(|request| match request {
+                FetchRequest::AnyCheckpoint => 0,
+                FetchRequest::Entries { span, .. } if span.end > base.end => 1,
+                FetchRequest::Chunks { .. } => 2,
+                FetchRequest::Entries { .. } => 3,
+            });
+        }
+        requests
+    }
+
+    /// The holes, and whatever else is lacking between the likeliest base and the trim point.
+    pub(super) fn wanted_holes(&self, log: &Log) -> Vec<EntryRange> {
+        let hopeful = bases(log).filter(|base| !self.hopeless.contains(base)).last();
+        match hopeful.or(bases(log).next()) {
+            Some(base) if log.rebuild_from().is_none() && base.end < log.trim().end => {
+                log.lacking_after(base)
+            }
+            _ => log.holes().to_vec(),
+        }
+    }
+
+    /// No base is whole, and none can be completed.
+    pub(super) fn lacks_a_base(&self, log: &Log) -> bool {
+        log.rebuild_from().is_none() && bases(log).all(|base| self.hopeless.contains(&base))
+    }
+
+    /// Nobody has `request`. If only some bases need it, gives those up and returns true.
+    pub(super) fn try_another_base(&mut self, request: &FetchRequest, Context { log, .. }: &Context) -> bool {
+        let hopeless: Vec<EntryId> = match request {
+            FetchRequest::Entries { span, .. } if span.start < log.trim().end => {
+                bases(log).filter(|base| base.end <= span.start).collect()
+            }
+            FetchRequest::Chunks { at, .. } => vec![*at],
+            FetchRequest::Entries { .. } | FetchRequest::AnyCheckpoint => return false,
+        };
+        self.hopeless.retain(|base| !hopeless.contains(base) && log.chain().contains(*base));
+        self.hopeless.extend(hopeless);
+        true
+    }
+}
+
+/// About how much repair has yet to fetch.
+pub fn lacking_bytes(Context { config, log, .. }: &Context) -> u64 {
+    let chunks = log.checkpoints().iter().filter_map(|checkpoint| checkpoint.lacking()).map(ChunkSet::count);
+    log.holes().iter().map(EntryRange::bytes).sum::<u64>() + chunks.sum::<u64>() * config.chunk_bytes()
+}
+
+/// R9: what this node could not do without, if its sources trimmed it now.
+pub(super) fn pin(log: &Log) -> Pin {
+    let newest = bases(log).last().unwrap_or(log.trim());
+    let log_after = log.lacking_after(newest).first().map_or(log.end(), |hole| hole.after);
+    let is_unfinished = matches!(log.stage(newest), Some(Stage::Lacking(_)));
+    Pin { log_after, checkpoint: is_unfinished.then_some(newest) }
+}
+
+pub(super) fn size_of(request: &FetchRequest, config: &Config) -> u64 {
+    match request {
+        FetchRequest::Entries { span, .. } => span.end - span.start,
+        FetchRequest::Chunks { chunks, .. } => chunks.len() as u64 * config.chunk_bytes(),
+        FetchRequest::AnyCheckpoint => 0,
+    }
+}
+
+/// Where the state could be rebuilt from, once enough is fetched. Oldest first.
+fn bases(log: &Log) -> impl Iterator<Item = EntryId> {
+    let checkpoints = log.checkpoints().iter().map(|checkpoint| checkpoint.at);
+    std::iter::once(EntryId::GENESIS).chain(checkpoints).filter(|&base| log.chain().contains(base))
+}
+
+/// Cuts `span` at the multiples of `size`, so that the parts stay the same while the span shrinks.
+fn split(span: Range<u64>, size: u64) -> impl Iterator<Item = Range<u64>> {
+    (span.start / size..span.end.div_ceil(size))
+        .map(move |n| (n * size).max(span.start)..((n + 1) * size).min(span.end))
+}
+
+/// The first requests for what is `lacking` of a checkpoint. Without the manifest, only that can be asked for.
+fn chunk_requests(at: EntryId, lacking: &ChunkSet, size: u64) -> Vec<FetchRequest> {
+    if lacking.lacks_manifest() {
+        return vec![FetchRequest::Chunks { at, chunks: 0..1 }];
+    }
+    let spans = lacking.ranges().iter().map(|chunks| chunks.start.into()..chunks.end.into());
+    let parts = spans.flat_map(|span| split(span, size)).take(LOOKAHEAD);
+    parts.map(|part| FetchRequest::Chunks { at, chunks: part.start as u32..part.end as u32 }).collect()
+}
+
+/// The first requests for `holes`. With `across_leaders`, adjoining holes share one, under the first one's leader id,
+/// because a log of many short terms would otherwise take a round trip for each.
+fn entry_requests(holes: &[EntryRange], size: u64, across_leaders: bool) -> Vec<FetchRequest> {
+    let mut requests = Vec::new();
+    for (leader_id, span) in
+        holes.iter().flat_map(|hole| split(hole.span(), size).map(|span| (hole.leader_id(), span)))
+    {
+        let is_full = requests.len() == LOOKAHEAD;
+        match requests.last_mut() {
+            Some(FetchRequest::Entries { span: last, .. })
+                if across_leaders && last.end == span.start && span.start % size != 0 =>
+            {
+                last.end = span.end
+            }
+            _ if is_full => break,
+            _ => requests.push(FetchRequest::Entries { leader_id, span }),
+        }
+    }
+    requests
+}

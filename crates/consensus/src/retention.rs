@@ -1,0 +1,76 @@
+//! R8 and R9: ageing checkpoints, and deleting old log and checkpoints without pulling them from under a repair.
+//!
+//! A disk can forget a checkpoint that it has just synced. So a checkpoint justifies deleting nothing until it has aged.
+
+use crate::context::Context;
+use crate::evidence::Evidence;
+use crate::message::Pin;
+use crate::{EntryId, Stage, Write};
+
+#[derive(Default)]
+pub struct Retention {
+    /// The log up to here has been handed over for deletion. It is at or before the trim point.
+    deleted: EntryId,
+}
+
+impl Retention {
+    /// `pins` are what peers still need of this node.
+    pub fn do_chores(&mut self, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) {
+        age_checkpoints(cx);
+        let aged = cx.log.aged_checkpoint();
+        if cx.log.is_anchored() && !cx.is_halted() && aged != EntryId::GENESIS {
+            let is_log_pinned = self.delete_log(aged, pins, cx);
+            let is_checkpoint_pinned = delete_checkpoints(aged, pins, evidence, cx);
+            if is_log_pinned || is_checkpoint_pinned {
+                cx.schedule.look_at(cx.now + cx.config.election_timeout);
+            }
+        }
+        if let Some(refresh) = cx.schedule.take_save(cx.now, &cx.config) {
+            cx.save_one_copy(refresh, evidence);
+        }
+    }
+
+    /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether a pin keeps some of that.
+    fn delete_log(&mut self, aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
+        let (chain, trim) = (cx.log.chain(), cx.log.trim());
+        let free = if aged.end < trim.end { aged } else { trim };
+        let is_within_bounds = |entry: EntryId| entry.end.saturating_add(cx.config.pin_bytes) >= free.end;
+        let pinned = pins
+            .iter()
+            .map(|pin| pin.log_after)
+            .filter(|&entry| is_within_bounds(entry) && chain.contains(entry));
+        let start = pinned.chain([free]).min_by_key(|entry| entry.end).unwrap_or(free);
+        if start.end > self.deleted.end {
+            cx.log.forget_up_to(start);
+            self.deleted = start;
+            cx.schedule.save_soon(cx.now);
+            cx.out.write(Write::DeleteLog(start.end));
+        }
+        start != free
+    }
+}
+
+fn age_checkpoints(cx: &mut Context) {
+    for checkpoint in cx.log.checkpoints().to_vec() {
+        match checkpoint.stage {
+            Stage::Verified { aged_at } if aged_at <= cx.now => {
+                cx.log.set_stage(checkpoint.at, Some(Stage::Aged));
+                cx.schedule.save_soon(cx.now);
+            }
+            Stage::Verified { aged_at } => cx.schedule.look_at(aged_at),
+            _ => {}
+        }
+    }
+}
+
+/// Deletes those before the `aged` one. Returns whether a pin keeps any of them.
+fn delete_checkpoints(aged: EntryId, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) -> bool {
+    let older = cx.log.checkpoints().iter().map(|checkpoint| checkpoint.at).filter(|at| at.end < aged.end);
+    let mut older: Vec<EntryId> = older.collect();
+    // One is kept while the log leads on from it, as a second way to rebuild the state.
+    older.pop_if(|&mut at| cx.log.leads_on_from(at));
+    let (pinned, free): (Vec<_>, Vec<_>) =
+        older.iter().partition(|&&at| pins.iter().any(|pin| pin.checkpoint == Some(at)));
+    free.into_iter().for_each(|at| cx.delete_checkpoint(at, evidence));
+    !pinned.is_empty()
+}

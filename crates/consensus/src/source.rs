@@ -1,0 +1,129 @@
+//! The other side of repair: every node hands out what it holds intact, whatever its own health.
+//!
+//! A transfer can take longer than the log is kept. So each request *pins* what its sender still needs (R9), and
+//! `retention` deletes nothing that is pinned.
+
+use crate::context::Context;
+use crate::fetch_window::MOST_UNITS;
+use crate::message::{Note, Offer, Pin};
+use crate::{Batch, FetchRequest, FetchResponse, Member, PerMember, Task, Time};
+
+/// How long a pin outlasts the request that made it, in election timeouts.
+const PIN_TIMEOUTS: u32 = 10;
+
+#[derive(Default)]
+pub struct Source(PerMember<Client>);
+
+/// A peer that fetches from this node.
+#[derive(Default)]
+struct Client {
+    /// What it last asked for and was last offered, and when each of those pins lapses.
+    asked: Option<(Pin, Time)>,
+    offered: Option<(Pin, Time)>,
+    /// Its request, while that is being read. There is one read at a time for each peer.
+    reading: Option<FetchRequest>,
+}
+
+impl Source {
+    pub fn pins(&self, now: Time) -> impl Iterator<Item = Pin> {
+        let pins = self.0.0.iter().flat_map(|client| [client.asked, client.offered]).flatten();
+        pins.filter(move |&(_, until)| now < until).map(|(pin, _)| pin)
+    }
+
+    pub fn on_fetch(
+        &mut self,
+        from: Member,
+        request: FetchRequest,
+        pin: Pin,
+        urgent: bool,
+        cx: &mut Context,
+    ) {
+        let client = &mut self.0[from];
+        client.asked = Some((pin, pin_deadline(cx)));
+        match held_part(&request, cx) {
+            // The reply to the read that is under way answers this request too.
+            Some(_) if client.reading.is_some() => {}
+            Some(part) => {
+                let until = match &request {
+                    FetchRequest::Entries { span, .. } => {
+                        span.end.min(span.start.saturating_add(most_bytes(cx)))
+                    }
+                    _ => 0,
+                };
+                client.reading = Some(request);
+                cx.out.start(Task::Serve { peer: from, request: part, until, urgent });
+            }
+            None => self.refuse(from, request, cx),
+        }
+    }
+
+    /// The read for `peer` is over. With `None`, it failed.
+    pub fn on_read(
+        &mut self,
+        peer: Member,
+        response: Option<FetchResponse>,
+        sequels: Vec<Batch>,
+        cx: &mut Context,
+    ) {
+        // These go first, since the reply makes the peer ask for whatever it then lacks.
+        sequels.into_iter().for_each(|batch| cx.note(peer, Note::Fetched(FetchResponse::Sequel(batch))));
+        match (self.0[peer].reading.take(), response) {
+            (_, Some(response)) => cx.note(peer, Note::Fetched(response)),
+            (Some(request), None) => self.refuse(peer, request, cx),
+            (None, None) => {}
+        }
+    }
+
+    /// What was asked for may have been trimmed, so the refusal offers what could take its place.
+    fn refuse(&mut self, peer: Member, request: FetchRequest, cx: &mut Context) {
+        let log = &cx.log;
+        let offer = log.is_anchored().then(|| Offer {
+            chain: log.chain().up_to(log.commit()),
+            trim: log.trim(),
+            checkpoints: log
+                .checkpoints()
+                .iter()
+                .filter(|held| held.is_whole())
+                .map(|held| held.at)
+                .collect(),
+        });
+        // The peer cannot pin what it is offered until a round trip later.
+        if let Some(&newest) = offer.as_ref().and_then(|offer| offer.checkpoints.last()) {
+            self.0[peer].offered =
+                Some((Pin { log_after: newest, checkpoint: Some(newest) }, pin_deadline(cx)));
+        }
+        cx.note(peer, Note::Refused { request, offer });
+    }
+}
+
+fn pin_deadline(cx: &Context) -> Time {
+    cx.now + cx.config.election_timeout * PIN_TIMEOUTS
+}
+
+fn most_bytes(cx: &Context) -> u64 {
+    MOST_UNITS * cx.config.io_unit_bytes
+}
+
+/// The first unbroken stretch of `request` that this node holds.
+fn held_part(request: &FetchRequest, cx: &Context) -> Option<FetchRequest> {
+    match request {
+        FetchRequest::Entries { leader_id, span } => {
+            cx.log.intact_of(*leader_id).ranges().iter().find_map(|range| {
+                let start = span.start.max(range.after.end);
+                let span = start..span.end.min(range.last.end).min(start.saturating_add(most_bytes(cx)));
+                (!span.is_empty()).then_some(FetchRequest::Entries { leader_id: *leader_id, span })
+            })
+        }
+        FetchRequest::Chunks { at, chunks } => {
+            let held = cx.log.checkpoints().iter().find(|checkpoint| checkpoint.at == *at)?;
+            let has = |chunk: &u32| held.lacking().is_none_or(|lacking| !lacking.contains(*chunk));
+            let mut asked = chunks.clone().take(MOST_UNITS as usize * cx.config.io_unit_chunks as usize);
+            let first = asked.find(has)?;
+            Some(FetchRequest::Chunks {
+                at: *at,
+                chunks: first..first + 1 + asked.take_while(has).count() as u32,
+            })
+        }
+        FetchRequest::AnyCheckpoint => None,
+    }
+}
