@@ -195,7 +195,7 @@ fn show_receipt(receipt: &Option<pb::Receipt>) -> String {
     format!("{index}:{hash:x}")
 }
 
-fn escape(record: &[u8]) -> String {
+pub fn escape(record: &[u8]) -> String {
     let mut text = String::new();
     for chunk in record.utf8_chunks() {
         for character in chunk.valid().chars() {

@@ -1,5 +1,6 @@
 //! The `caulk` program.
 
+mod aside;
 mod backup;
 mod dev;
 mod grpc;
@@ -58,6 +59,8 @@ enum Command {
     /// Take and verify backups
     #[command(subcommand)]
     Backup(backup::Backup),
+    /// Print the writes that a node has set aside, such as those that `caulk recover` gave up
+    Aside(aside::Aside),
     /// Make one member's data directory for a new cluster, from a backup
     Restore(RestoreArgs),
     /// Copy a running etcd into a backup, keeping its revisions and leases
@@ -123,6 +126,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(status) => return block_on(status.run()),
         Command::Inspect(inspect) => return inspect.run(),
         Command::Recover(recover) => block_on(recover.run())?,
+        Command::Aside(aside) => return aside.run(),
         Command::Restore(args) => {
             let restored = caulk_server::restore(&args)?;
             let (id, contents) = (restored.cluster.public(), contents(&restored.store));

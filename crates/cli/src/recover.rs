@@ -1,13 +1,17 @@
 //! `caulk recover`: says what going on would cost, and goes on if a person accepts that.
 
+use crate::log::escape;
 use crate::status::list;
 use anyhow::{Context, Result, anyhow};
 use caulk_node::Members;
-use caulk_server::admin::Inquiry;
+use caulk_server::admin::{GivenUp, Inquiry};
 use caulk_server::dial::DialArgs;
-use caulk_server::units::parse_duration;
+use caulk_server::units::{format_size, parse_duration};
 use std::io::{Write, stdout};
 use std::time::Duration;
+
+/// Without `--all-keys`.
+const KEYS_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Recover {
@@ -22,6 +26,9 @@ pub struct Recover {
     /// or if an earlier recover said to
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..1 << 61))]
     min_revision: u64,
+    /// List every key that the given-up entries touched, and not just the first few
+    #[arg(long)]
+    all_keys: bool,
     /// How long to wait for each step
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "60s")]
     timeout: Duration,
@@ -36,7 +43,7 @@ impl Recover {
             writeln!(stdout(), "{silence:#}")?;
         }
         let foreseen = describe(&inquiry);
-        writeln!(stdout(), "{foreseen}\n")?;
+        writeln!(stdout(), "{foreseen}\n{}", self.preview(&inquiry).await)?;
         if !self.accept_loss {
             return Ok(writeln!(
                 stdout(),
@@ -51,16 +58,56 @@ impl Recover {
         inquiry.plan.recovery.partial_checkpoints.clear();
         let decided = describe(&inquiry);
         if decided != foreseen {
-            tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n"));
+            let preview = self.preview(&inquiry).await;
+            tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n{preview}"));
         }
         inquiry.apply(self.timeout).await.context(unfinished)?;
         let leader = inquiry.wait_for_writes(self.timeout).await.context(
-            "the members have the ruling, but take no writes yet; `caulk status` says whether they are still \
+            "the members know what to keep, but take no writes yet; `caulk status` says whether they are still \
              fetching, or have found more damage and need another recover",
         )?;
         tell(&format!("Recovered. The cluster takes writes, and {} leads.", leader.name));
         Ok(())
     }
+
+    /// A preview that fails is no reason to stay down, so this only says so.
+    async fn preview(&self, inquiry: &Inquiry) -> String {
+        match inquiry.preview(self.timeout).await {
+            Ok(given_up) => describe_given_up(&given_up, if self.all_keys { usize::MAX } else { KEYS_SHOWN }),
+            Err(error) => {
+                format!("{:<12} Not known, nor whether there is room to set them aside: {error:#}\n", "Keys")
+            }
+        }
+    }
+}
+
+fn describe_given_up(GivenUp { keys, has_more_keys, members }: &GivenUp, keys_shown: usize) -> String {
+    let mut text = String::new();
+    let mut say = |label: &str, line: String| text += &format!("{label:<12} {line}\n");
+    if !keys.is_empty() {
+        let count = format!("{}{}", if *has_more_keys { "at least " } else { "" }, keys.len());
+        say("Keys", format!("The given-up entries that can be read put or deleted these, {count} in all:"));
+        keys.iter().take(keys_shown).for_each(|key| say("", format!("  {}", escape(key))));
+        if keys.len() > keys_shown {
+            say("", "  and so on: --all-keys lists them.".into());
+        }
+    }
+    if let Some(most) = members.iter().map(|(_, preview)| preview.bytes).max().filter(|&most| most > 0) {
+        let most = format_size(most);
+        say(
+            "Set aside",
+            format!("Each member keeps a copy of what it gives up, {most} at most. `caulk aside` reads it."),
+        );
+    }
+    for (name, preview) in members {
+        if let Some(room) = preview.room.filter(|&room| room < preview.bytes) {
+            let (room, bytes) = (format_size(room), format_size(preview.bytes));
+            let advice =
+                "The rest would be lost: free some space, or copy its data directory, before you go on.";
+            say("No room", format!("{name} can keep only {room} of the {bytes} that it gives up. {advice}"));
+        }
+    }
+    text
 }
 
 /// A terminal that has gone away is no reason to leave the cluster halted.
@@ -121,7 +168,7 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", named(plan.absent)));
     }
     if !plan.moved.is_empty() {
-        let text = "no member that has the ruling counts the old machine again.";
+        let text = "no member that knows of this recovery counts the old machine again.";
         say("Moved", format!("{}: {text}", named(plan.moved)));
     }
     if !plan.absent.is_empty() || !plan.moved.is_empty() {
@@ -140,4 +187,13 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
 
 fn entries(first: u64, last: u64) -> String {
     if first == last { format!("Entry {first}") } else { format!("Entries {first} to {last}") }
+}
+
+#[test]
+fn a_member_without_room_for_what_it_gives_up_is_named() {
+    let member =
+        |name: &str, room| (name.into(), caulk_node::Preview { bytes: 9000, room, ..Default::default() });
+    let members = vec![member("n1", Some(9000)), member("n2", Some(2000)), member("n3", None)];
+    let text = describe_given_up(&GivenUp { members, ..GivenUp::default() }, KEYS_SHOWN);
+    assert!(text.contains("n2 can keep only 2") && text.matches("No room").count() == 1, "{text}");
 }

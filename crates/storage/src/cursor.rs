@@ -3,7 +3,7 @@
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header};
 use crate::segments::Segments;
-use caulk_consensus::{EntryId, EntryRange, Offset};
+use caulk_consensus::{Batch, EntryId, EntryRange, Offset};
 use std::ops::Range;
 
 /// Reading ahead starts at this many blocks and doubles, so that one entry costs little and a scan is fast.
@@ -118,6 +118,32 @@ impl<'a> Cursor<'a> {
     pub fn next_in(&mut self, range: &EntryRange, offset: Offset) -> Option<Intact> {
         let mut starts = self.starts(offset..range.last.end);
         starts.find_map(|start| self.intact(start, range.last.end).filter(|entry| entry.is_in(range)))
+    }
+
+    /// The first intact entry of `range` that begins in `span`, and those that follow it there without a break, up to
+    /// about `bytes`.
+    pub fn batch_in(&mut self, range: &EntryRange, span: Range<Offset>, bytes: u64) -> Option<Batch> {
+        let span = span.start.max(range.after.end)..span.end.min(range.last.end);
+        let intact =
+            |cursor: &mut Cursor, at| cursor.intact(at, range.last.end).filter(|entry| entry.is_in(range));
+        let mut entry = self.starts(span.clone()).find_map(|at| intact(self, at))?;
+        let (after, mut batch) = (entry.parent, Vec::new());
+        loop {
+            self.copy_entry(&entry.header, &mut batch);
+            let last = entry.header.id;
+            let wants_more = last.end < span.end && (batch.len() as u64) < bytes;
+            match wants_more.then(|| intact(self, last.end)).flatten().filter(|next| next.parent == last) {
+                Some(next) => entry = next,
+                None => return Some(Batch { range: EntryRange { after, last }, bytes: batch.into() }),
+            }
+        }
+    }
+
+    /// Appends the entry with fresh padding, so that damage there is not passed on.
+    pub fn copy_entry(&mut self, header: &Header, into: &mut Vec<u8>) {
+        let end = into.len() + header.stride();
+        into.extend_from_slice(&self.entry(header)[..header.padding_from()]);
+        into.resize(end, 0);
     }
 
     /// The last intact entry of `range` that begins at or before `offset`.

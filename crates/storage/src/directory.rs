@@ -3,7 +3,8 @@
 //! I/O is direct: a verifying read must see the device and not the page cache, and after a failed sync the
 //! cache would go on showing bytes that the device never got.
 
-use crate::{Disk, File, Origin};
+use crate::{Disk, File, Origin, aside};
+use caulk_consensus::Batch;
 use rustix::fs::{Advice, FlockOperation, OFlags};
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
@@ -42,6 +43,14 @@ impl Directory {
         Ok(Directory { path, handle, removals: AtomicU32::new(0) })
     }
 
+    /// The batches in an `aside-*` file, with a `None` for each block that is damaged. This takes no lock, so the node
+    /// may be running.
+    pub fn read_aside(path: &Path) -> io::Result<impl Iterator<Item = Option<Batch>>> {
+        let file = fs::File::open(path)?;
+        let length = file.metadata()?.len();
+        Ok(aside::read_aside(Box::new(RealFile { file, direct: false }), length, BLOCK_BYTES as u64))
+    }
+
     /// A disk may discard a file's blocks as they are freed, and serve no sync meanwhile. Freed at once, the
     /// segments of one trim held up the log for tens of milliseconds.
     fn release_gently(&self, file: &fs::File) -> io::Result<()> {
@@ -77,6 +86,10 @@ impl Directory {
 impl Disk for Directory {
     fn block_bytes(&self) -> u64 {
         BLOCK_BYTES as u64
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        rustix::fs::fstatvfs(&self.handle).ok().map(|found| found.f_bavail.saturating_mul(found.f_frsize))
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {

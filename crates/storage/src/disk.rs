@@ -7,6 +7,10 @@ use std::io;
 pub trait Disk: Send + Sync {
     /// The unit of writing, a power of two. A torn write may ruin the blocks that it covers, and no others.
     fn block_bytes(&self) -> u64;
+    /// How much more can be written, if that can be told. It is only advice: any write may still find the disk full.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
     /// Every file's name and length, sorted by name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;

@@ -33,7 +33,8 @@ pub enum Purpose {
     Memo,
     RepairJournal(ClusterId),
     Manifest(ClusterId),
-    Aside(ClusterId),
+    /// Not bound to a cluster, so that such a file can be read wherever it is taken.
+    Aside,
 }
 
 impl Purpose {
@@ -44,7 +45,7 @@ impl Purpose {
             Purpose::Memo => (ClusterId(0), 2),
             Purpose::RepairJournal(cluster) => (cluster, 3),
             Purpose::Manifest(cluster) => (cluster, 4),
-            Purpose::Aside(cluster) => (cluster, 5),
+            Purpose::Aside => (ClusterId(0), 5),
         };
         cluster.hash(place, bytes).0
     }

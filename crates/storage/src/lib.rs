@@ -27,6 +27,7 @@ mod tail;
 mod tests;
 mod writer;
 
+pub use aside::{ASIDE_CHECKPOINT_PREFIX, ASIDE_PREFIX};
 pub use checkpoint::Checkpoints;
 pub use cluster::ClusterId;
 pub use directory::Directory;

@@ -56,6 +56,15 @@ impl Reader {
         entries(&self.span(offset..offset + 1)?).next().ok_or(ReadError::Absent)
     }
 
+    /// The intact entries of `range` that begin in `span`, whether or not the node holds them. Damage is passed over.
+    pub fn intact_in(&self, range: &EntryRange, mut span: Range<Offset>) -> Vec<Batch> {
+        let mut cursor = Cursor::towards(&self.segments, span.end);
+        let next = || {
+            cursor.batch_in(range, span.clone(), u64::MAX).inspect(|batch| span.start = batch.range.last.end)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
     /// A checkpoint's chunks, in order.
     pub fn checkpoint(&self, at: EntryId) -> impl Iterator<Item = Result<Bytes, ReadError>> + use<> {
         self.chunks(at, 1..u32::MAX)
@@ -106,10 +115,8 @@ fn read(
         if header.id.end > until {
             break;
         }
-        // The padding is made afresh, so that a smudge in it is not passed on.
-        bytes.extend_from_slice(&cursor.entry(&header)[..header.padding_from()]);
+        cursor.copy_entry(&header, &mut bytes);
         last = header.id;
-        bytes.resize((last.end - range.after.end) as usize, 0);
     }
     EntryRange::between(range.after, last).map(|range| Batch { range, bytes: bytes.into() }).ok_or(error)
 }

@@ -8,7 +8,7 @@ use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State};
 use caulk_server::proto::etcdserverpb::{
-    RangeRequest, RangeResponse, WatchCreateRequest, WatchRequest, kv_client::KvClient,
+    PutRequest, RangeRequest, RangeResponse, WatchCreateRequest, WatchRequest, kv_client::KvClient,
     watch_client::WatchClient, watch_request::RequestUnion,
 };
 use futures_util::{StreamExt, stream};
@@ -104,6 +104,39 @@ fn a_proven_loss_keeps_all_before_it_and_only_when_a_person_accepts() -> Result<
     accept_loss(&story)?;
     story.expect_writes("recover")?;
     expect_history(&story, &story.all(), &[&before], &[&ruined, &after])?;
+    live_on(story)
+}
+
+#[test]
+fn the_keys_that_are_given_up_are_listed_and_all_their_values_are_set_aside() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let all = story.cast::<5>()?;
+    let value = |number: usize| format!("{number:02}").repeat(250_000);
+    let put = |key: String, value: String| -> Result<()> {
+        let request = PutRequest { key: key.into(), value: value.into(), ..Default::default() };
+        BACKGROUND.block_on(async {
+            Ok(KvClient::connect(story[0].endpoint()).await?.put(request).await.map(drop)?)
+        })
+    };
+    put("a-key-that-stays".into(), "kept".into())?;
+    let ruined = story.landmark(&all)?;
+    (0..40).try_for_each(|number| put(format!("given-up-{number:02}"), value(number)))?;
+    story.landmark(&all)?;
+    story.power_loss(&all)?;
+    story.flip(&all, &ruined)?;
+    story.start(&all)?;
+    wait_for_state(&story, &all, State::Lost)?;
+
+    let (_, printed) = recover(&story, &["--all-keys"])?;
+    ensure!(printed.matches("given-up-").count() >= 40 && !printed.contains("a-key-that-stays"), "{printed}");
+    ensure!((0..40).all(|number| printed.contains(&format!("given-up-{number:02}"))), "{printed}");
+    ensure!(accept_loss(&story)?.contains("--all-keys lists them"));
+    for node in all {
+        let output = caulk(["aside", "--data-dir", story[node].data_dir.to_str().context("not text")?])?;
+        let printed = String::from_utf8(output.stdout)?;
+        let has = |number| printed.contains(&format!("put\tgiven-up-{number:02}\t{}\n", value(number)));
+        ensure!(output.status.success() && (0..40).all(has), "node {node} has not set all of them aside");
+    }
     live_on(story)
 }
 

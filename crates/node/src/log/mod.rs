@@ -5,6 +5,7 @@
 //! around: the replica drops all that it knew and opens the disk again, as after a crash.
 
 mod founding;
+mod given_up;
 mod interface;
 mod open;
 mod overheard;
@@ -14,6 +15,7 @@ mod restore;
 mod scrub;
 mod work;
 
+pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
 pub use restore::{RestoreError, restore};
 
@@ -24,7 +26,8 @@ use crate::packet::{Outgoing, Packet};
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
-    self as consensus, AckBound, Consensus, EntryId, Loss, Member, Metadata, PerMember, Rng, Term, Time,
+    self as consensus, AckBound, Consensus, EntryId, LeaderId, Loss, Member, Metadata, PerMember, Rng, Term,
+    Time, Unchained,
 };
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Refusal, Storage};
 use founding::Blank;
@@ -99,6 +102,10 @@ struct Open {
     scrubber: Scrubber,
     /// The last intact entry, if what followed it at boot was neither an entry nor an unfinished write.
     damaged_after: Option<u64>,
+    /// The era that the metadata names. It differs from consensus's only until the next flush.
+    era_on_disk: LeaderId,
+    /// The unchained entries as of the last flush. Consensus drops them without a word when it enters a new era.
+    unchained: Unchained,
 }
 
 /// Why the disk is being opened.

@@ -21,6 +21,8 @@ impl Open {
             consensus.handle_link(now, peer, up);
         }
         Open {
+            era_on_disk: consensus.era(),
+            unchained: consensus.log().unchained().clone(),
             consensus,
             storage: boot.storage,
             opening: context.rng.draw(),
@@ -83,6 +85,12 @@ impl Open {
     pub(super) fn flush(&mut self, context: &mut Context) -> Result<(), Failure> {
         while self.consensus.has_writes() {
             let mut was_cut = false;
+            if let Some(recovery) =
+                self.consensus.forced_recovery().filter(|new| new.era != self.era_on_disk).cloned()
+            {
+                was_cut = self.write_new_era(context, &recovery)?;
+                self.era_on_disk = recovery.era;
+            }
             while let Some(write) = self.consensus.poll_write() {
                 was_cut |= matches!(write, Write::Cut(_));
                 self.storage.write(write, &mut *context.machine.memory)?;
@@ -93,6 +101,7 @@ impl Open {
                 self.look_before_rewriting(context, self.consensus.log().end().end)?;
             }
         }
+        self.unchained.clone_from(self.consensus.log().unchained());
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();
         context.era = Era::of(&self.consensus);

@@ -3,10 +3,10 @@
 //! It asks every member what it holds and makes a [`Plan`]. If a person accepts that, it fences them, has
 //! them search their disks, and gives them the ruling. It can be interrupted anywhere, and run again.
 
-use super::{Life, Occasion, Replica};
+use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
     self as consensus, Condition, Consensus, EntryId, ForcedRecovery, LeaderId, MAX_MEMBERS, Manifest,
-    Member, MemberReport, Members, PerMember, RecoveryPlan, TermIndex,
+    Member, MemberReport, Members, Offset, PerMember, RecoveryPlan, TermIndex,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
@@ -50,6 +50,8 @@ impl Era {
 pub enum RecoverStep {
     /// Changes nothing.
     Ask,
+    /// Asks what the member would give up, from this offset of its log on. Changes nothing.
+    Preview(ForcedRecovery, Offset),
     /// Halts the cluster until there is a ruling.
     Fence {
         cluster: ClusterId,
@@ -67,6 +69,8 @@ pub struct RecoverReply {
     /// The member's wall clock, in microseconds since 1970.
     clock: Option<u64>,
     address: String,
+    /// The answer to [`RecoverStep::Preview`].
+    pub preview: Option<Preview>,
     outlook: Outlook,
     /// `None` from a blank node.
     report: Option<(ClusterId, MemberReport)>,
@@ -266,8 +270,13 @@ impl Replica {
         step: RecoverStep,
         applied: Option<EntryId>,
     ) -> Result<RecoverReply, RecoverError> {
+        let mut preview = None;
         let accepted = match step {
             RecoverStep::Ask => Some(true),
+            RecoverStep::Preview(recovery, from) => {
+                preview = self.opened().map(|open| open.preview(&self.context, &recovery, from));
+                Some(true)
+            }
             RecoverStep::Fence { cluster, era } => {
                 if let Life::Blank(_) = self.life {
                     _ = self.open_disk(Occasion::Wiped(cluster));
@@ -301,6 +310,7 @@ impl Replica {
             member: config.me,
             members: config.names.clone(),
             clock: None,
+            preview,
             address: config.address.clone(),
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),

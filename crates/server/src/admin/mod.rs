@@ -5,7 +5,7 @@ mod recover;
 mod waiting;
 
 pub use init::init;
-pub use recover::Inquiry;
+pub use recover::{GivenUp, Inquiry};
 
 use crate::dial::Dialer;
 use crate::handle::Handle;

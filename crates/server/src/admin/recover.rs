@@ -5,14 +5,30 @@ use super::{Forbidden, RECOVER, ask};
 use crate::dial::Dialer;
 use crate::settings::Url;
 use anyhow::{Context, Result, bail, ensure};
-use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, Status};
+use bytes::Bytes;
+use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status};
 use futures_util::future::join_all;
-use std::time::{Duration, SystemTime};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime};
 
 /// For a member to say what it holds. One that is slower counts as absent.
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 /// A cluster that refuses only for a moment, as its members start, has moved on after this.
 const SECOND_LOOK: Duration = Duration::from_secs(1);
+
+/// A preview stops reading once it has found this many keys.
+const MAX_KEYS_LISTED: usize = 1_000_000;
+
+/// What a plan would take from the members that answered.
+#[derive(Default)]
+pub struct GivenUp {
+    /// Those that the entries put or deleted, as far as any member can read them.
+    pub keys: BTreeSet<Bytes>,
+    /// The reading was stopped, for time or because there are so many.
+    pub has_more_keys: bool,
+    /// How much each member would set aside, and has room for.
+    pub members: Vec<(String, Preview)>,
+}
 
 /// One run of `caulk recover`.
 pub struct Inquiry {
@@ -64,6 +80,36 @@ impl Inquiry {
         }
         let plan = Plan::new(&replies, wall_clock())?;
         Ok(Inquiry { dialer, present, silences, names: replies.swap_remove(0).members, plan })
+    }
+
+    /// Asks the members what the plan would take from them. Changes nothing.
+    pub async fn preview(&self, timeout: Duration) -> Result<GivenUp> {
+        let previews = join_all(self.present.iter().map(|url| self.preview_of(url, timeout))).await;
+        let mut all = GivenUp::default();
+        for (name, mut preview) in previews.into_iter().collect::<Result<Vec<_>>>()? {
+            all.keys.append(&mut preview.keys);
+            all.has_more_keys |= preview.next.is_some();
+            all.members.push((name, preview));
+        }
+        Ok(all)
+    }
+
+    /// One member's name, and its pages put together.
+    async fn preview_of(&self, url: &Url, timeout: Duration) -> Result<(String, Preview)> {
+        let (began, mut keys, mut from) = (Instant::now(), BTreeSet::new(), 0);
+        loop {
+            let step = RecoverStep::Preview(self.plan.recovery.forced_recovery.clone(), from);
+            let reply = take_step(&self.dialer, url, &step, timeout).await?;
+            let mut page = reply.preview.unwrap_or_default();
+            keys.append(&mut page.keys);
+            match page.next.filter(|_| keys.len() < MAX_KEYS_LISTED && began.elapsed() < timeout) {
+                Some(next) => from = next,
+                None => {
+                    let name = self.names.get(reply.member.position()).cloned().unwrap_or_default();
+                    return Ok((name, Preview { keys, ..page }));
+                }
+            }
+        }
     }
 
     /// Halts the cluster, and revises the plan. Returns false if some state was only in memory and was not

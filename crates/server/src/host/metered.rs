@@ -37,6 +37,10 @@ impl Disk for MeteredDisk {
         self.disk.block_bytes()
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
+    }
+
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         self.disk.list()
     }

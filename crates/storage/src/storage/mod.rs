@@ -5,15 +5,19 @@ mod examine;
 
 pub use boot::{Boot, OpenError};
 
+use crate::aside::{self, Reason};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
 use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::segments::Spare;
 use crate::writer::Writer;
-use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Reader, aside};
-use caulk_consensus::{AckBound, EntryId, Holdings, LeaderId, Offset, Write};
+use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Reader};
+use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Write};
 use std::ops::Range;
+
+/// Of entries that a later leader replaces, this many I/O units are set aside. The node waits for the copy.
+const UNITS_KEPT_OF_A_CUT: u64 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -136,15 +140,8 @@ impl Storage {
         let disk = self.log.segments.disk.clone();
         match write {
             Write::Put(batch) => self.log.put(batch.range.after.end, batch.bytes)?,
-            Write::SetAside(discarded) if discarded.is_empty() => {}
-            Write::SetAside(discarded) => {
-                self.log.sync()?;
-                // Nobody is owed them, so a disk too full to keep them is no reason to stop.
-                match aside::set_aside(&self.log.segments, &discarded, 8 * self.settings.io_unit_bytes) {
-                    Ok(kept) => self.bytes_set_aside += kept,
-                    Err(Failure::Write(_)) => {}
-                    Err(failure @ Failure::Sync(_)) => return Err(failure),
-                }
+            Write::SetAside(ranges) => {
+                self.set_aside(&ranges, Reason::Replaced, UNITS_KEPT_OF_A_CUT * self.settings.io_unit_bytes)?;
             }
             Write::Claim(ranges) => self.restore_padding(&self.check(&ranges, 0..Offset::MAX))?,
             Write::GiveUp(block) => self.log.give_up(block)?,
@@ -177,6 +174,48 @@ impl Storage {
             Write::DeleteCheckpoint(at) => self.delete_checkpoint(&checkpoint::name_at(at))?,
         }
         Ok(())
+    }
+
+    /// Keeps a copy of entries that a forced recovery gives up, as far as there is room. Returns how many bytes that was.
+    pub fn give_up(&mut self, ranges: &[EntryRange]) -> Result<u64, Failure> {
+        self.set_aside(ranges, Reason::GivenUp, self.room_to_set_aside().unwrap_or(u64::MAX))
+    }
+
+    /// Takes a checkpoint that a forced recovery gives up out of use, and keeps its file.
+    pub fn give_up_checkpoint(&mut self, at: Index) -> Result<(), Failure> {
+        let name = checkpoint::name_at(at);
+        self.log
+            .segments
+            .disk
+            .rename(&name, &aside::checkpoint_name(at))
+            .or_else(|_| self.delete_checkpoint(&name))
+    }
+
+    /// How many bytes of entries can be set aside, if the disk can tell. The rest is left for the node to run on.
+    pub fn room_to_set_aside(&self) -> Option<u64> {
+        let spare = self.log.segments.disk.free_bytes()?.saturating_sub(4 * self.settings.segment_bytes);
+        // The copy is a little larger than its entries.
+        Some(spare - spare / 32)
+    }
+
+    fn set_aside(&mut self, ranges: &[EntryRange], reason: Reason, max_bytes: u64) -> Result<u64, Failure> {
+        if ranges.is_empty() {
+            return Ok(0);
+        }
+        self.log.sync()?;
+        let kept = match aside::set_aside(
+            &self.log.segments,
+            ranges,
+            reason,
+            self.settings.io_unit_bytes,
+            max_bytes,
+        ) {
+            // No promise rests on the copy, so a disk too full to keep it is no reason to stop.
+            Err(Failure::Write(_)) => 0,
+            result => result?,
+        };
+        self.bytes_set_aside += kept;
+        Ok(kept)
     }
 
     fn remember(&mut self, memory: &mut dyn Memory) -> std::io::Result<()> {

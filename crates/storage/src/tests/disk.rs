@@ -18,6 +18,7 @@ pub struct State {
     /// So many reads will fail.
     pub read_errors: usize,
     pub syncs_fail: bool,
+    pub free_bytes: Option<u64>,
     pub open_files: usize,
     pub most_open_files: usize,
 }
@@ -43,6 +44,10 @@ impl TestDisk {
 impl Disk for TestDisk {
     fn block_bytes(&self) -> u64 {
         BLOCK
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.state().free_bytes
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {

@@ -1,5 +1,6 @@
 //! Storage by itself, with a test in consensus's place.
 
+mod aside;
 mod boot;
 mod directory;
 mod disk;

@@ -1,0 +1,96 @@
+//! What a forced recovery gives up on this node: showing it to the operator beforehand, and keeping a copy of it.
+
+use super::{Context, Open};
+use crate::api::Level;
+use bytes::Bytes;
+use caulk_consensus::{EntryRange, ForcedRecovery, Offset, Write};
+use caulk_kv::Effects;
+use caulk_storage::{Content, Failure, entries};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// One page of a preview reads this many I/O units of the log, on the node's own thread.
+const UNITS_PER_PAGE: u64 = 4;
+
+/// One page of what a member would give up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Preview {
+    /// How much of its log it would set aside, in all.
+    pub bytes: u64,
+    /// How much it has room to set aside, if it can tell.
+    pub room: Option<u64>,
+    /// The keys that this page's entries put or deleted.
+    pub keys: BTreeSet<Bytes>,
+    /// Where in the log the next page begins, if there is one.
+    pub next: Option<Offset>,
+}
+
+/// The parts of `held` that are not in the history that `recovery` keeps.
+fn left_out<'a>(held: impl Iterator<Item = &'a EntryRange>, recovery: &ForcedRecovery) -> Vec<EntryRange> {
+    let parts = |range: &EntryRange| match recovery.chain.overlap(range) {
+        Some(kept) => range.without(&kept).collect(),
+        None => vec![*range],
+    };
+    held.filter(|range| range.leader_id().term < recovery.era.term).flat_map(parts).collect()
+}
+
+impl Open {
+    /// Changes nothing. Entries that cannot be read are passed over.
+    pub(super) fn preview(&self, context: &Context, recovery: &ForcedRecovery, from: Offset) -> Preview {
+        let (log, reader) = (self.consensus.log(), self.reader());
+        let ranges = left_out(log.holdings().ranges().iter().chain(log.unchained().ranges()), recovery);
+        let first_from = |offset: Offset| {
+            let rest = ranges.iter().filter(|range| range.last.end > offset);
+            rest.map(|range| range.after.end.max(offset)).min()
+        };
+        // The effects of earlier entries are in the checkpoint that the kept history starts from.
+        let start = first_from(from.max(recovery.chain.start().end)).unwrap_or(Offset::MAX);
+        let page = start..start.saturating_add(UNITS_PER_PAGE * context.config.io_unit_bytes);
+        let batches = ranges.iter().flat_map(|range| reader.intact_in(range, page.clone()));
+        let mut keys = BTreeSet::new();
+        for entry in batches.flat_map(|batch| entries(&batch)) {
+            if let Content::Data(payload) = &entry.content
+                && let Ok(effects) = Effects::decode(payload)
+            {
+                keys.extend(effects.changes().iter().map(|(record, _)| Bytes::copy_from_slice(record.key())));
+            }
+        }
+        let bytes = ranges.iter().map(EntryRange::bytes).sum();
+        Preview { bytes, room: self.storage.room_to_set_aside(), keys, next: first_from(page.end) }
+    }
+
+    /// Carries out the writes with which this node enters the era of `recovery`, and keeps all that they discard.
+    ///
+    /// The entries are copied before anything else. Once the metadata names the new era, a restart would forget them.
+    /// Returns whether the log was cut.
+    pub(super) fn write_new_era(
+        &mut self,
+        context: &mut Context,
+        recovery: &ForcedRecovery,
+    ) -> Result<bool, Failure> {
+        let mut given_up = left_out(self.unchained.ranges().iter(), recovery);
+        let mut writes = Vec::new();
+        while let Some(write) = self.consensus.poll_write() {
+            match write {
+                Write::SetAside(ranges) => given_up.extend(ranges),
+                write => writes.push(write),
+            }
+        }
+        let (bytes, kept) = (given_up.iter().map(EntryRange::bytes).sum(), self.storage.give_up(&given_up)?);
+        if kept < bytes {
+            let text =
+                format!("of {bytes} bytes of entries that are given up, {kept} could be read and set aside");
+            context.notice(Level::Warning, text);
+        }
+        let was_cut = writes.iter().any(|write| matches!(write, Write::Cut(_)));
+        for write in writes {
+            match write {
+                Write::DeleteCheckpoint(at) if at > recovery.chain.start().index => {
+                    self.storage.give_up_checkpoint(at)?
+                }
+                write => self.storage.write(write, &mut *context.machine.memory)?,
+            }
+        }
+        Ok(was_cut)
+    }
+}
