@@ -58,7 +58,7 @@ fn verify(files: &[PathBuf]) -> Result<ExitCode> {
     for file in files {
         let verdict = backup::load(file).map(|(store, _)| format!("whole, with {}", crate::contents(&store)));
         all_are_whole &= verdict.is_ok();
-        writeln!(stdout(), "{}: {}", file.display(), verdict.unwrap_or_else(|error| format!("{error:#}")))?;
+        writeln!(stdout(), "{}: {}", file.display(), verdict.unwrap_or_else(|error| error.to_string()))?;
     }
     Ok(crate::exit_code(all_are_whole))
 }
@@ -85,7 +85,7 @@ impl Take {
         let mut failures = Vec::new();
         for url in std::mem::take(&mut self.dial.endpoints) {
             self.dial.endpoints = vec![url.clone()];
-            match download(&self.dial, part).await.and_then(|()| backup::load(part)) {
+            match download(&self.dial, part).await.and_then(|()| Ok(backup::load(part)?)) {
                 Ok((store, _)) => return Ok(store),
                 Err(error) => failures.push(format!("{url}: {}", error.root_cause())),
             }

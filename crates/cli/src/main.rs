@@ -131,6 +131,8 @@ fn run(command: Command) -> Result<ExitCode> {
             let restored = caulk_server::restore(&args)?;
             let (id, contents) = (restored.cluster.public(), contents(&restored.store));
             let next = "Restore every member alike, then start them all. Do not run `caulk init`.";
+            // Writers may be waiting, and the end of the process frees it faster.
+            std::mem::forget(restored);
             writeln!(std::io::stdout(), "Restored {contents}, as cluster {id:x}.\n{next}")?;
         }
         Command::Import(import) => block_on(import.run())?,

@@ -25,11 +25,14 @@ impl Store {
         self.leases.by_id.get_mut(&lease).expect("it was just granted").keys = keys;
     }
 
-    /// Drops a lease that has ended at the source. One with keys stays until their deletion has been copied.
-    pub fn forget_lease_if_empty(&mut self, lease: LeaseId) {
-        if self.leases.get(lease).is_some_and(|lease| lease.keys.len() == 0) {
-            self.leases.revoke(lease);
-        }
+    /// Drops a lease that has ended at the source. It must have no keys.
+    pub fn forget_lease(&mut self, lease: LeaseId) {
+        self.leases.revoke(lease);
+    }
+
+    /// The leases that have no keys.
+    pub fn empty_leases(&self) -> impl Iterator<Item = LeaseId> {
+        self.leases.by_id.iter().filter(|lease| lease.keys.len() == 0).map(|lease| lease.id)
     }
 
     /// Each lease and the seconds that it was granted for, in order of id.

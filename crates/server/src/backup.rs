@@ -10,20 +10,23 @@
 //! SHA-256 of all the above
 //! ```
 
-use bytes::{Buf, Bytes};
 use caulk_node::Snapshot;
 use caulk_node::kv::{Loader, Revision, Store};
 use sha2::{Digest, Sha256};
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
 
 pub(crate) const MAGIC: &[u8; 16] = b"caulk backup v1\n";
 const NO_MORE_CHUNKS: u32 = u32::MAX;
 const ALIGNMENT: usize = 512;
 const DIGEST_BYTES: usize = 32;
 const CHUNK_BYTES: u64 = 1 << 20;
+/// How far one thread may be ahead of the next.
+const CHUNKS_AHEAD: usize = 8;
 
 /// The file, piece by piece, so that it need never be in memory whole.
 pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send {
@@ -50,33 +53,34 @@ pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send 
 }
 
 /// Writes the file whole or not at all, for its owner alone.
+///
+/// The writers of an etcd may be waiting for this, so one thread encodes, one hashes, and this one writes.
 pub fn save(store: &Store, path: &Path) -> io::Result<()> {
     let part = path.with_added_extension("part");
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
-    let snapshot = Snapshot { revision: store.revision(), chunks: Box::new(store.chunks(CHUNK_BYTES)) };
-    write(snapshot).try_for_each(|piece| file.write_all(&piece))?;
+    let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)));
+    made_ahead(write(Snapshot { revision: store.revision(), chunks }))
+        .try_for_each(|piece| file.write_all(&piece))?;
     file.sync_all()?;
     fs::rename(part, path)
 }
 
-/// Verifies the file and loads its state. Also returns its digest.
-pub fn load(path: &Path) -> anyhow::Result<(Store, Bytes)> {
-    let backup = Backup::read(fs::read(path)?.into())?;
-    let mut loader = Loader::default();
-    backup.chunks.iter().try_for_each(|chunk| loader.push(chunk))?;
-    Ok((loader.finish()?, backup.digest))
+/// The same items, made on a thread of their own.
+fn made_ahead<T: Send + 'static>(
+    mut items: impl Iterator<Item = T> + Send + 'static,
+) -> impl Iterator<Item = T> {
+    let (sender, receiver) = mpsc::sync_channel(CHUNKS_AHEAD);
+    let mut maker = Some(thread::spawn(move || _ = items.try_for_each(|item| sender.send(item))));
+    std::iter::from_fn(move || {
+        // A thread that has panicked must not pass for one that has finished.
+        receiver
+            .recv()
+            .inspect_err(|_| _ = maker.take().map(|maker| maker.join().expect("it made every item")))
+            .ok()
+    })
 }
 
-/// A file that has been verified whole.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Backup {
-    pub revision: Revision,
-    /// As in a checkpoint.
-    pub chunks: Vec<Bytes>,
-    pub digest: Bytes,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, thiserror::Error)]
 pub enum BackupError {
     #[error(
         "this is not a backup of a caulk cluster (for a snapshot of etcd itself, start etcd on it and use `caulk import`)"
@@ -84,32 +88,50 @@ pub enum BackupError {
     Foreign,
     #[error("the backup is damaged or incomplete; use another copy")]
     Damaged,
+    #[error(
+        "the backup's checksum is right, but it cannot be loaded; use the version of caulk that wrote it"
+    )]
+    Malformed,
+    #[error(transparent)]
+    Unreadable(#[from] io::Error),
 }
 
-impl Backup {
-    pub fn read(mut file: Bytes) -> Result<Backup, BackupError> {
-        if !file.starts_with(MAGIC) {
-            return Err(BackupError::Foreign);
-        }
-        let digest = file.split_off(file.len().saturating_sub(DIGEST_BYTES));
-        if Sha256::digest(&file)[..] != digest[..] {
-            return Err(BackupError::Damaged);
-        }
-        Backup::parse(file, digest).ok_or(BackupError::Damaged)
-    }
+/// Verifies the file and returns its state, and its digest. Another thread reads and hashes while this one loads.
+pub fn load(path: &Path) -> Result<(Store, Vec<u8>), BackupError> {
+    let file = File::open(path)?;
+    let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
+    let reader = thread::spawn(move || read(file, |chunk| _ = sender.send(chunk)));
+    let mut loader = Loader::default();
+    let loaded = chunks.into_iter().try_for_each(|chunk| loader.push(&chunk));
+    let digest = reader.join().expect("reading does not panic")?;
+    let store = loaded.and_then(|()| loader.finish()).map_err(|_| BackupError::Malformed)?;
+    Ok((store, digest))
+}
 
-    fn parse(mut file: Bytes, digest: Bytes) -> Option<Backup> {
-        file.try_copy_to_slice(&mut [0; MAGIC.len()]).ok()?;
-        let mut backup =
-            Backup { revision: Revision(file.try_get_i64_le().ok()?), chunks: Vec::new(), digest };
-        loop {
-            match file.try_get_u32_le().ok()? {
-                NO_MORE_CHUNKS => return Some(backup),
-                length if length as usize > file.len() => return None,
-                length => backup.chunks.push(file.split_to(length as usize)),
-            }
+/// Returns the digest. The chunks are not to be trusted until it has.
+pub(crate) fn read(mut file: impl Read, mut visit: impl FnMut(Vec<u8>)) -> Result<Vec<u8>, BackupError> {
+    let (mut digest, mut position) = (Sha256::new(), 0);
+    // Fewer than `length` at the end of the file. A damaged length must not be allocated in one go.
+    let mut next = |length: usize| {
+        let mut bytes = Vec::with_capacity(length.min(8 * CHUNK_BYTES as usize));
+        file.by_ref().take(length as u64).read_to_end(&mut bytes)?;
+        digest.update(&bytes);
+        position += bytes.len();
+        io::Result::Ok((bytes, position))
+    };
+    if !next(MAGIC.len() + size_of::<Revision>())?.0.starts_with(MAGIC) {
+        return Err(BackupError::Foreign);
+    }
+    loop {
+        let (length, position) = next(size_of::<u32>())?;
+        match u32::from_le_bytes(length.try_into().map_err(|_| BackupError::Damaged)?) {
+            NO_MORE_CHUNKS => break drop(next(position.next_multiple_of(ALIGNMENT) - position)?),
+            length => visit(next(length as usize)?.0),
         }
     }
+    let mut rest = Vec::new();
+    file.take(DIGEST_BYTES as u64 + 1).read_to_end(&mut rest)?;
+    if rest == digest.finalize()[..] { Ok(rest) } else { Err(BackupError::Damaged) }
 }
 
 #[cfg(test)]
@@ -126,9 +148,9 @@ mod tests {
             let chunks = vec![vec![1; length], vec![], vec![2; 3]];
             let file = file(chunks.clone());
             assert_eq!(file.len() % 512, 32);
-            let backup = Backup::read(file.into()).unwrap();
-            assert_eq!(backup.revision, Revision(7));
-            assert_eq!(backup.chunks, chunks);
+            let mut read_back = Vec::new();
+            read(&file[..], |chunk| read_back.push(chunk)).unwrap();
+            assert_eq!(read_back, chunks);
         }
     }
 
@@ -138,8 +160,9 @@ mod tests {
         for at in 0..whole.len() {
             let mut flipped = whole.clone();
             flipped[at] ^= 1;
-            assert!(Backup::read(flipped.into()).is_err());
-            assert!(Backup::read(whole[..at].to_vec().into()).is_err());
+            assert!(read(&flipped[..], drop).is_err());
+            assert!(read(&whole[..at], drop).is_err());
         }
+        assert!(read(&[&whole[..], &[0]].concat()[..], drop).is_err());
     }
 }

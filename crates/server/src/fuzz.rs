@@ -1,14 +1,13 @@
 //! Fuzz targets for the bytes that reach the server from a socket or a backup. Each asks only that nothing
 //! panics. `fuzz/` runs these under libFuzzer.
 
-use crate::backup::{Backup, MAGIC};
+use crate::backup::{self, MAGIC};
 use crate::peer::Handshaker;
 use crate::settings::Roster;
 use crate::{Handle, ServeArgs, api};
 use bytes::Bytes;
 use clap::{Args, FromArgMatches};
 use http_body_util::{BodyExt, Full};
-use sha2::{Digest, Sha256};
 use std::pin::pin;
 use std::sync::LazyLock;
 use std::task::{Context, Waker};
@@ -43,11 +42,10 @@ pub fn link(input: &[u8]) {
     Handshaker::new(ROSTER.clone(), Handle::new(&ROSTER), None, Vec::new()).hear(input);
 }
 
-/// A backup whose digest is right.
+/// A backup. Its chunks are loaded before its digest is checked, so that need not be right.
 pub fn backup(input: &[u8]) {
-    let mut file = [MAGIC, input].concat();
-    file.extend(Sha256::digest(&file));
-    _ = Backup::read(file.into());
+    let mut loader = caulk_node::kv::Loader::default();
+    _ = backup::read(&[MAGIC, input].concat()[..], |chunk| _ = loader.push(&chunk));
 }
 
 /// There is no node, so whatever gets as far as asking it goes no further.

@@ -54,7 +54,10 @@ impl Export {
         );
         let read = async {
             let mut mirror = Mirror::copy(Remote::connect(&self.dial).await?).await?;
-            let store = mirror.snapshot().await?;
+            let mut store = mirror.snapshot().await?;
+            while !mirror.confirm(&store).await? {
+                store = mirror.snapshot().await?;
+            }
             anyhow::Ok((mirror, store))
         };
         let (mut mirror, store) = read.await.context("cannot read the cluster; nothing was changed")?;

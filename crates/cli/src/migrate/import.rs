@@ -73,7 +73,7 @@ impl Import {
                 let store = mirror.snapshot().await?;
                 let (copy, file) = (store.clone(), self.file.clone());
                 let saving = tokio::task::spawn_blocking(move || backup::save(&copy, &file));
-                let confirmed = mirror.confirm().await;
+                let confirmed = mirror.confirm(&store).await;
                 saving.await?.with_context(|| format!("cannot write {}", self.file.display()))?;
                 if confirmed? {
                     let is_behind = mirror.was_written_since(&store).await?;

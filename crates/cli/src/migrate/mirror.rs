@@ -5,6 +5,8 @@
 //! that revision, and since the revision is always recent, a compaction during a long copy does no harm.
 //!
 //! Leases have no revisions and no watch. They are listed, and looked up when a key names one that is not known.
+//! A client may also revoke a lease and grant its id again, for another time. Such a lease is then either empty, or
+//! named by a later put, so those two kinds are looked up once more.
 
 use super::pages::{Page, Pages, key_value};
 use super::progress::Progress;
@@ -26,7 +28,8 @@ pub struct Mirror {
     watch: Streaming<WatchResponse>,
     /// The last revision that put a key, or deleted one that had no lease.
     last_write: Revision,
-    /// The leases of the keys that were deleted since the last [`Mirror::refresh`].
+    /// The leases of the keys that were put, and of those that were deleted, since the last [`Mirror::refresh`].
+    put_on: BTreeSet<LeaseId>,
     deleted_from: BTreeSet<LeaseId>,
 }
 
@@ -35,8 +38,9 @@ impl Mirror {
     pub async fn copy(source: Remote) -> Result<Mirror> {
         let revision = source.revision().await?;
         let watch = source.watch(Revision(revision.0 + 1)).await?;
-        let (store, deleted_from) = (Store::default(), BTreeSet::new());
-        let mut mirror = Mirror { source, store, revision, watch, last_write: revision, deleted_from };
+        let (store, put_on, deleted_from) = Default::default();
+        let mut mirror =
+            Mirror { source, store, revision, watch, last_write: revision, put_on, deleted_from };
 
         let leases = mirror.source.lease_ids().await?;
         let mut progress = Progress::new("Reading leases", leases.len() as u64);
@@ -83,10 +87,12 @@ impl Mirror {
         let listed: BTreeSet<LeaseId> = self.source.lease_ids().await?.into_iter().collect();
         self.look_up(listed.iter().copied()).await?;
         self.catch_up().await?;
-        let ended: Vec<_> = self.store.lease_ttls().filter(|(lease, _)| !listed.contains(lease)).collect();
-        ended.into_iter().for_each(|(lease, _)| self.store.forget_lease_if_empty(lease));
+        // One that still has keys was granted after the listing.
+        let ended: Vec<_> = self.store.empty_leases().filter(|lease| !listed.contains(lease)).collect();
+        ended.into_iter().for_each(|lease| self.store.forget_lease(lease));
         self.deleted_from.clear();
-        Ok(())
+        let put_on = std::mem::take(&mut self.put_on);
+        self.look_up_again(put_on.into_iter().filter(|&lease| self.store.has_lease(lease)).collect()).await
     }
 
     /// The cluster as it is now. It costs nothing more than a [`Mirror::refresh`].
@@ -97,22 +103,20 @@ impl Mirror {
         Ok(store)
     }
 
-    /// Checks the last snapshot for what a watch cannot show: that no key is missing, and that no lease was
-    /// revoked and granted again under the same id. If one was, this corrects the mirror and returns false.
-    pub async fn confirm(&mut self) -> Result<bool> {
-        let known: Vec<(LeaseId, i64)> = self.store.lease_ttls().collect();
-        let ttls = self.source.granted_ttls(known.iter().map(|&(lease, _)| lease)).try_collect::<Vec<_>>();
-        let (count, ttls) = tokio::try_join!(self.source.key_count(self.revision), ttls)?;
-        let copied = self.store.key_count();
+    /// Checks the last `snapshot` for what a watch cannot show: that no key is missing, and that no empty lease was
+    /// granted again for another time. If one was, this corrects the mirror and returns false.
+    pub async fn confirm(&mut self, snapshot: &Store) -> Result<bool> {
+        let (source, revision, copied) = (self.source.clone(), snapshot.revision(), snapshot.key_count());
+        let (count, ()) = tokio::try_join!(
+            source.key_count(revision),
+            self.look_up_again(snapshot.empty_leases().collect())
+        )?;
         ensure!(
             count == copied,
             "the copy has {copied} keys at revision {}, and its source {count}",
-            self.revision.0
+            revision.0
         );
-        for (lease, ttl) in ttls.into_iter().filter(|&(_, ttl)| ttl > 0) {
-            self.store.import_lease(lease, ttl);
-        }
-        Ok(self.store.lease_ttls().eq(known))
+        Ok(self.store.lease_ttls().eq(snapshot.lease_ttls()))
     }
 
     /// Whether a client has changed the cluster since the last `snapshot`. A lease that ends does not count: the
@@ -168,6 +172,7 @@ impl Mirror {
             self.revision = kv.mod_revision;
             if !is_deletion {
                 self.insert(&kv)?;
+                self.put_on.insert(kv.lease);
             } else if let Some(lease) = self.store.import_deletion(&kv.key) {
                 self.deleted_from.insert(lease);
                 continue;
@@ -194,6 +199,15 @@ impl Mirror {
         for (lease, ttl) in self.source.granted_ttls(unknown).try_collect::<Vec<_>>().await? {
             self.store.import_lease(lease, ttl);
         }
+        Ok(())
+    }
+
+    /// One that has ended meanwhile is left as it was.
+    async fn look_up_again(&mut self, leases: Vec<LeaseId>) -> Result<()> {
+        let ttls: Vec<_> = self.source.granted_ttls(leases).try_collect().await?;
+        ttls.into_iter()
+            .filter(|&(_, ttl)| ttl > 0)
+            .for_each(|(lease, ttl)| self.store.import_lease(lease, ttl));
         Ok(())
     }
 }

@@ -50,18 +50,21 @@ fn following_outlasts_a_restart_of_etcd_and_sees_what_no_watch_shows() {
     populate(&source);
     grant(&source, 1, 500);
     grant(&source, 2, 500);
+    grant(&source, 4, 500);
     let import = follow(&source);
 
     source[0].crash();
     source.start(&[0]).unwrap();
-    for words in ["put b 1", "del a", "lease revoke 1", "lease revoke 2"] {
+    for words in ["put b 1", "del a", "lease revoke 1", "lease revoke 2", "lease revoke 4"] {
         etcdctl(&source, words);
     }
     grant(&source, 2, 700);
     grant(&source, 3, 900);
+    grant(&source, 4, 800);
+    etcdctl(&source, "put --lease 4 c 1");
 
     let copy = finish(&import, &source);
-    for (lease, words) in [(1, "already expired"), (2, "TTL(700s)"), (3, "TTL(900s)")] {
+    for (lease, words) in [(1, "already expired"), (2, "TTL(700s)"), (3, "TTL(900s)"), (4, "TTL(800s)")] {
         assert!(etcdctl(&copy, &format!("lease timetolive {lease}")).contains(words), "lease {lease}");
     }
 }
