@@ -1,7 +1,8 @@
 //! `caulk-lab bench`: the checked load, against any etcd v3 endpoints.
 
 use crate::Findings;
-use crate::load::{self, Checks, Endpoint, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
+use crate::grpc::Endpoint;
+use crate::load::{self, Checks, Keys, Load, Mix, Pace, Plan, State, Threads, Window};
 use crate::usage::Usage;
 use anyhow::Result;
 use caulk_server::Url;

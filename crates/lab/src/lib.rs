@@ -8,6 +8,7 @@ pub mod cluster;
 pub mod compare;
 pub mod demo;
 pub mod full_log;
+pub mod grpc;
 pub mod harm;
 pub mod history;
 pub mod hostile;

@@ -2,10 +2,10 @@
 
 use super::keys::{self, RECORDED};
 use super::{CALL_TIMEOUT, IMPATIENCE, Shared, outcome_of};
+use crate::grpc::{Failure, Pool};
 use crate::history::{Answer, Call, Id, Key, Outcome, ReadBack, ReadMode, Request, Revision};
 use anyhow::{Result, ensure};
 use caulk_server::proto::etcdserverpb::compare::{CompareTarget, TargetUnion};
-use caulk_server::proto::etcdserverpb::kv_client::KvClient;
 use caulk_server::proto::etcdserverpb::{
     CompactionRequest, Compare, DeleteRangeRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
     TxnResponse, request_op, response_op,
@@ -14,8 +14,6 @@ use caulk_server::proto::mvccpb::KeyValue;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinSet;
-use tonic::Status;
-use tonic::transport::Channel;
 
 const REGISTERS: u8 = 4;
 /// For each node.
@@ -62,7 +60,7 @@ pub async fn read_the_past(shared: Arc<Shared>, compacts: bool) {
         let newest = shared.progress.lock().last_written;
         if compacts && newest > PAST && fastrand::u8(..100) == 0 {
             let request = CompactionRequest { revision: newest - PAST * 3 / 4, physical: false };
-            let _ = shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).compact(request)).await;
+            let _ = shared.call_any(request).await;
         }
         let mode = ReadMode::At((newest - fastrand::i64(0..PAST)).max(1));
         let request = Request::Read { register: fastrand::u8(..REGISTERS), mode };
@@ -77,7 +75,7 @@ pub async fn call(
     node: usize,
     request: Request,
     timeout: Duration,
-) -> Result<(Id, Answer), Status> {
+) -> Result<(Id, Answer), Failure> {
     let sent = shared.now();
     let id = {
         let calls = &mut shared.history.lock().calls;
@@ -104,11 +102,11 @@ async fn send(
     id: Id,
     request: Request,
     timeout: Duration,
-) -> Result<Answer, Status> {
-    let mut kv = KvClient::new(shared.channel(node));
+) -> Result<Answer, Failure> {
+    let pool = shared.node(node);
     let (header, wrote, pair) = match request {
         Request::Note => {
-            (shared.answer(timeout, kv.put(keys::put(Key::Ledger(id), id))).await?.header, true, None)
+            (shared.answer(timeout, pool.call(&keys::put(Key::Ledger(id), id))).await?.header, true, None)
         }
         Request::Read { register, mode } => {
             let mut range = keys::get(keys::spell(Key::Register(register)));
@@ -116,17 +114,16 @@ async fn send(
             if let ReadMode::At(revision) = mode {
                 range.revision = revision;
             }
-            let mut response = shared.answer(timeout, kv.range(range)).await?;
+            let mut response = shared.answer(timeout, pool.call(&range)).await?;
             (response.header, false, response.kvs.pop().map(|pair| (register, pair)))
         }
         Request::Write { register, guard, delete } => {
-            let response = shared.answer(timeout, kv.txn(write(id, register, guard, delete))).await?;
+            let response = shared.answer(timeout, pool.call(&write(id, register, guard, delete))).await?;
             (response.header, response.succeeded, first_read(&response).map(|pair| (register, pair.clone())))
         }
     };
     let seen = pair.map(|(register, pair)| keys::cell_of(Key::Register(register), &pair)).transpose();
-    let seen =
-        seen.inspect_err(|error| shared.complain(error)).map_err(|_| Status::internal("a bad answer"))?;
+    let seen = seen.inspect_err(|error| shared.complain(error)).map_err(|_| Failure::Garbled)?;
     Ok(Answer { revision: revision_of(header), wrote, seen })
 }
 
@@ -164,11 +161,11 @@ fn revision_of(header: Option<ResponseHeader>) -> Revision {
 }
 
 /// The second read is serializable, so that it shows this node's own copy and not the leader's.
-pub async fn read_back(shared: &Shared, node: usize, channel: &Channel) -> Result<()> {
-    let mut kv = KvClient::new(channel.clone()).max_decoding_message_size(usize::MAX);
-    let newest = revision_of(shared.answer(CALL_TIMEOUT, kv.range(keys::get(RECORDED.into()))).await?.header);
+pub async fn read_back(shared: &Shared, node: usize, pool: &Pool) -> Result<()> {
+    let newest =
+        revision_of(shared.answer(CALL_TIMEOUT, pool.call(&keys::get(RECORDED.into()))).await?.header);
     let all = RangeRequest { serializable: true, ..keys::get_all(RECORDED) };
-    let response = shared.answer(CALL_TIMEOUT, kv.range(all)).await?;
+    let response = shared.answer(CALL_TIMEOUT, pool.call(&all)).await?;
     let revision = revision_of(response.header);
     ensure!(revision >= newest, "its own state is at revision {revision}, and the cluster's at {newest}");
     let decode =

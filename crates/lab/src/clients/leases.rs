@@ -1,20 +1,16 @@
 //! The holders of leases and locks. Each works in sequence, so it can judge its own answers as they come.
 
-use super::{CALL_TIMEOUT, IMPATIENCE, Shared, insist, keys};
-use anyhow::{Context, Result, ensure};
+use super::{CALL_TIMEOUT, Shared, insist, keys};
+use crate::grpc::Pool;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use caulk_server::proto::etcdserverpb::kv_client::KvClient;
-use caulk_server::proto::etcdserverpb::lease_client::LeaseClient;
 use caulk_server::proto::etcdserverpb::{
     LeaseGrantRequest, LeaseKeepAliveRequest, LeaseRevokeRequest, PutRequest, RangeRequest,
 };
-use caulk_server::proto::v3lockpb::lock_client::LockClient;
 use caulk_server::proto::v3lockpb::{LockRequest, UnlockRequest};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
-use tonic::codegen::tokio_stream;
-use tonic::transport::Channel;
+use tokio::time::sleep;
 
 const TTL_SECONDS: i64 = 2;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
@@ -42,7 +38,7 @@ async fn hold_lease(shared: &Shared) -> Result<()> {
     let mut lease = Lease::grant(shared).await?;
     let key = Bytes::from(format!("{LEASED}{:x}", lease.id));
     let put = PutRequest { key: key.clone(), lease: lease.id, ..Default::default() };
-    shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).put(put)).await?;
+    shared.call_any(put).await?;
     let (last_renewal, revoke) = (fastrand::u32(..40), fastrand::bool());
     let mut revoked = false;
     for look in 0.. {
@@ -51,8 +47,7 @@ async fn hold_lease(shared: &Shared) -> Result<()> {
         } else if look > last_renewal && revoke && !revoked {
             revoked = lease.revoke().await.is_ok();
         }
-        let mut kv = KvClient::new(shared.any_channel());
-        match shared.answer(IMPATIENCE, kv.range(keys::get(key.clone()))).await {
+        match shared.call_any(keys::get(key.clone())).await {
             Ok(found) if found.kvs.is_empty() => break,
             Ok(_) if revoked => shared.complain(format!("the key of revoked lease {:x} is there", lease.id)),
             _ => {}
@@ -80,24 +75,22 @@ pub async fn hold_locks(shared: Arc<Shared>) {
 async fn hold_lock(lease: &Lease<'_>) -> Result<()> {
     let shared = lease.shared;
     let request = LockRequest { name: LOCK.trim_end_matches('/').into(), lease: lease.id };
-    let key = shared.answer(IMPATIENCE, LockClient::new(shared.any_channel()).lock(request)).await?.key;
-    let queue =
-        shared.answer(IMPATIENCE, KvClient::new(shared.any_channel()).range(keys::get_all(LOCK))).await?;
+    let key = shared.call_any(request).await?.key;
+    let queue = shared.call_any(keys::get_all(LOCK)).await?;
     if !queue.kvs.iter().any(|pair| pair.key == key) {
         lease.has_ended();
     } else if queue.kvs.iter().min_by_key(|pair| pair.create_revision).is_some_and(|first| first.key != key) {
         shared.complain(format!("the lock was given to {key:?} ahead of its turn: {:?}", queue.kvs));
     }
     sleep(BETWEEN_LOOKS).await;
-    shared.answer(IMPATIENCE, LockClient::new(shared.any_channel()).unlock(UnlockRequest { key })).await?;
+    shared.call_any(UnlockRequest { key }).await?;
     Ok(())
 }
 
 impl Lease<'_> {
     async fn grant(shared: &Shared) -> Result<Lease<'_>> {
         let (sent, request) = (shared.now(), LeaseGrantRequest { ttl: TTL_SECONDS, id: 0 });
-        let granted =
-            shared.answer(IMPATIENCE, LeaseClient::new(shared.any_channel()).lease_grant(request)).await?;
+        let granted = shared.call_any(request).await?;
         Ok(Lease {
             shared,
             id: granted.id,
@@ -107,10 +100,8 @@ impl Lease<'_> {
 
     /// Says whether the lease lives.
     async fn renew(&mut self) -> Result<bool> {
-        let (sent, request) = (self.shared.now(), tokio_stream::once(LeaseKeepAliveRequest { id: self.id }));
-        let mut client = LeaseClient::new(self.shared.any_channel());
-        let mut answers = self.shared.answer(IMPATIENCE, client.lease_keep_alive(request)).await?;
-        let ttl = timeout(IMPATIENCE, answers.message()).await??.context("no answer")?.ttl;
+        let sent = self.shared.now();
+        let ttl = self.shared.call_any(LeaseKeepAliveRequest { id: self.id }).await?.ttl;
         if ttl > 0 {
             self.promised_until = self.promised_until.max(sent + Duration::from_secs(ttl.try_into()?));
         } else {
@@ -121,8 +112,7 @@ impl Lease<'_> {
 
     async fn revoke(&mut self) -> Result<()> {
         self.promised_until = Duration::ZERO;
-        let mut client = LeaseClient::new(self.shared.any_channel());
-        self.shared.answer(IMPATIENCE, client.lease_revoke(LeaseRevokeRequest { id: self.id })).await?;
+        self.shared.call_any(LeaseRevokeRequest { id: self.id }).await?;
         Ok(())
     }
 
@@ -134,10 +124,10 @@ impl Lease<'_> {
 }
 
 /// No one renews any more, so no election or outage may have left a lease alive for ever.
-pub async fn expect_all_expired(shared: &Shared, channel: &Channel) {
+pub async fn expect_all_expired(shared: &Shared, pool: &Pool) {
     let expired = async || {
         let request = RangeRequest { keys_only: true, ..keys::get_all(LEASED) };
-        let left = shared.answer(CALL_TIMEOUT, KvClient::new(channel.clone()).range(request)).await?.kvs;
+        let left = shared.answer(CALL_TIMEOUT, pool.call(&request)).await?.kvs;
         ensure!(left.is_empty(), "{left:?}");
         Ok(())
     };

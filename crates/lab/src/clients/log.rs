@@ -1,14 +1,13 @@
 //! The clients of the log service: one appends, each time naming its last receipt, and one reads behind it.
 
 use super::{CALL_TIMEOUT, IMPATIENCE, Shared, keys, outcome_of};
+use crate::grpc::{Failure, Pool};
 use crate::history::{Append, Id, Outcome, Page, Receipt};
 use anyhow::{Context, Result, ensure};
 use caulk_server::proto::log::check_response::Verdict;
-use caulk_server::proto::log::log_client::LogClient;
 use caulk_server::proto::log::{self as wire, AppendRequest, CheckRequest, ReadRequest};
 use std::sync::Arc;
-use tonic::transport::Channel;
-use tonic::{Code, Status};
+use tonic::Code;
 
 pub async fn append(shared: Arc<Shared>) {
     let mut after = None;
@@ -19,20 +18,17 @@ pub async fn append(shared: Arc<Shared>) {
             appends.len() - 1
         };
         let request = AppendRequest { data: backwards(&keys::value(id)).into(), after: after.clone() };
-        let outcome = match shared
-            .answer(IMPATIENCE, LogClient::new(shared.any_channel()).append(request))
-            .await
-        {
+        let outcome = match shared.call_any(request).await {
             Ok(response) => {
                 after = response.receipt;
                 let receipt = receipt_of(after.as_ref()).map_err(|error| shared.complain(error));
                 receipt.map_or(Outcome::Unknown, |answer| Outcome::Answered { at: shared.now(), answer })
             }
-            Err(status) if status.code() == Code::FailedPrecondition => {
-                shared.complain(format!("receipt {:?} is contradicted: {}", after.take(), status.message()));
+            Err(Failure::Status { code: Code::FailedPrecondition, message }) => {
+                shared.complain(format!("receipt {:?} is contradicted: {message}", after.take()));
                 Outcome::Refused
             }
-            Err(status) => outcome_of(&status),
+            Err(failure) => outcome_of(&failure),
         };
         shared.history.lock().appends[id].outcome = outcome;
         shared.rest().await;
@@ -43,9 +39,9 @@ pub async fn follow(shared: Arc<Shared>) {
     let mut from = 0;
     loop {
         let node = shared.any_node();
-        match read_page(&shared, node, &shared.channel(node), from).await {
+        match read_page(&shared, node, &shared.node(node), from).await {
             Ok(page) => from = page.covers.end,
-            Err(status) if status.code() == Code::OutOfRange => from = 0,
+            Err(Failure::Status { code: Code::OutOfRange, .. }) => from = 0,
             Err(_) => {}
         }
         tokio::time::sleep(shared.rest * 5).await;
@@ -53,31 +49,29 @@ pub async fn follow(shared: Arc<Shared>) {
 }
 
 /// Reads all that is retained, and asks about the newest receipt, which vouches for all before it.
-pub async fn read_back(shared: &Shared, node: usize, channel: &Channel) -> Result<()> {
+pub async fn read_back(shared: &Shared, node: usize, pool: &Pool) -> Result<()> {
     let newest = shared.history.lock().appends.iter().rev().find_map(|append| match append.outcome {
         Outcome::Answered { answer, .. } => Some(answer),
         _ => None,
     });
     let Some(newest) = newest else { return Ok(()) };
     let receipt = Some(wire::Receipt { index: newest.index, hash: newest.hash.to_vec().into() });
-    let mut client = LogClient::new(channel.clone());
-    let verdict = shared.answer(CALL_TIMEOUT, client.check(CheckRequest { receipt })).await?.verdict();
+    let verdict = shared.answer(CALL_TIMEOUT, pool.call(&CheckRequest { receipt })).await?.verdict();
     if !matches!(verdict, Verdict::InHistory | Verdict::Trimmed) {
         shared.complain(format!("node {node} says {verdict:?} of {newest:?}"));
         return Ok(());
     }
     let mut from = 0;
     while from <= newest.index {
-        let next = read_page(shared, node, channel, from).await?.covers.end;
+        let next = read_page(shared, node, pool, from).await?.covers.end;
         ensure!(next > from, "its log ends at {next}, before {newest:?}");
         from = next;
     }
     Ok(())
 }
 
-async fn read_page(shared: &Shared, node: usize, channel: &Channel, from: u64) -> Result<Page, Status> {
-    let mut client = LogClient::new(channel.clone()).max_decoding_message_size(usize::MAX);
-    let response = shared.answer(IMPATIENCE * 2, client.read(ReadRequest { from, limit: 0 })).await?;
+async fn read_page(shared: &Shared, node: usize, pool: &Pool, from: u64) -> Result<Page, Failure> {
+    let response = shared.answer(IMPATIENCE * 2, pool.call(&ReadRequest { from, limit: 0 })).await?;
     let decode = |record: &wire::Record| -> Result<(Receipt, Id)> {
         Ok((receipt_of(record.receipt.as_ref())?, keys::id_of(&backwards(&record.data))?))
     };

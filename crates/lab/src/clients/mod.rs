@@ -11,6 +11,7 @@ mod watches;
 pub use keys::value;
 
 use crate::cluster::{BACKGROUND, Cluster, PROMISED_RECOVERY, poll};
+use crate::grpc::{Failure, Pool, Request as GrpcRequest};
 use crate::history::{Call, History, Outcome, Request, Revision};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -21,8 +22,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
-use tonic::transport::{Channel, Endpoint};
-use tonic::{Code, Response, Status};
+use tonic::Code;
 
 /// Longer than a node's own limit, so that its answer is heard if it gives one.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
@@ -44,7 +44,7 @@ struct Shared {
     start: Instant,
     /// How long a client rests between two calls.
     rest: Duration,
-    nodes: Mutex<Vec<Channel>>,
+    nodes: Mutex<Vec<Arc<Pool>>>,
     history: Mutex<History>,
     progress: Mutex<Progress>,
 }
@@ -73,7 +73,7 @@ impl Clients {
 
     /// The same, for a cluster that someone else runs.
     pub fn idle_at(endpoints: Vec<String>, rest: Duration) -> Result<Clients> {
-        let nodes = endpoints.into_iter().map(channel).collect::<Result<_>>()?;
+        let nodes = endpoints.into_iter().map(connect).collect::<Result<_>>()?;
         let (history, progress) = Default::default();
         let shared = Shared { start: Instant::now(), rest, nodes: Mutex::new(nodes), history, progress };
         Ok(Clients {
@@ -106,7 +106,7 @@ impl Clients {
     /// Calls one more node from now on, as well as all the earlier ones.
     pub fn add_endpoint(&mut self, endpoint: String) -> Result<()> {
         let mut nodes = self.shared.nodes.lock();
-        nodes.push(channel(endpoint)?);
+        nodes.push(connect(endpoint)?);
         self.writers.spawn_on(kv::keep_noting(self.shared.clone(), nodes.len() - 1), BACKGROUND.handle());
         Ok(())
     }
@@ -139,13 +139,13 @@ impl Clients {
     }
 
     /// Makes one write through a node, and returns its value, which is like no other.
-    pub fn write(&self, node: usize) -> Result<Vec<u8>, Status> {
+    pub fn write(&self, node: usize) -> Result<Vec<u8>, Failure> {
         let (id, _) = BACKGROUND.block_on(kv::call(&self.shared, node, Request::Note, CALL_TIMEOUT))?;
         Ok(value(id))
     }
 
     /// Makes that many writes, as fast as the cluster takes them, and returns their values.
-    pub fn write_many(&self, writes: usize) -> Result<Vec<Vec<u8>>, Status> {
+    pub fn write_many(&self, writes: usize) -> Result<Vec<Vec<u8>>, Failure> {
         let write = |_| kv::call(&self.shared, self.shared.any_node(), Request::Note, CALL_TIMEOUT);
         let answers = stream::iter(0..writes).map(write).buffered(BULK_IN_FLIGHT);
         BACKGROUND.block_on(answers.map_ok(|(id, _)| value(id)).try_collect())
@@ -176,12 +176,12 @@ impl Clients {
             watches::expect_caught_up(shared).await;
         }
         self.watchers.shutdown().await;
-        let nodes: Vec<_> = endpoints.into_iter().map(channel).collect::<Result<_>>()?;
+        let nodes: Vec<_> = endpoints.into_iter().map(connect).collect::<Result<_>>()?;
         leases::expect_all_expired(shared, &nodes[0]).await;
-        for (node, channel) in nodes.iter().enumerate() {
+        for (node, pool) in nodes.iter().enumerate() {
             let failed = || format!("reading back from node {node}");
-            insist(async || kv::read_back(shared, node, channel).await).await.with_context(failed)?;
-            insist(async || log::read_back(shared, node, channel).await).await.with_context(failed)?;
+            insist(async || kv::read_back(shared, node, pool).await).await.with_context(failed)?;
+            insist(async || log::read_back(shared, node, pool).await).await.with_context(failed)?;
         }
         Ok(())
     }
@@ -192,7 +192,7 @@ impl Shared {
         self.start.elapsed()
     }
 
-    fn channel(&self, node: usize) -> Channel {
+    fn node(&self, node: usize) -> Arc<Pool> {
         self.nodes.lock()[node].clone()
     }
 
@@ -200,8 +200,9 @@ impl Shared {
         fastrand::usize(..self.nodes.lock().len())
     }
 
-    fn any_channel(&self) -> Channel {
-        self.channel(self.any_node())
+    /// Calls any node, and gives up on it soon.
+    async fn call_any<R: GrpcRequest>(&self, request: R) -> Result<R::Response, Failure> {
+        self.answer(IMPATIENCE, self.node(self.any_node()).call(&request)).await
     }
 
     async fn rest(&self) {
@@ -216,41 +217,35 @@ impl Shared {
     async fn answer<T>(
         &self,
         timeout: Duration,
-        call: impl Future<Output = Result<Response<T>, Status>>,
-    ) -> Result<T, Status> {
-        let result = tokio::time::timeout(timeout, call).await;
+        call: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let result = tokio::time::timeout(timeout, call).await.unwrap_or(Err(Failure::TimedOut));
         let mut progress = self.progress.lock();
         match &result {
-            Ok(Ok(_)) => progress.answered += 1,
-            // Asking for what was compacted or has expired is the client's own doing, and so is impatience.
-            Ok(Err(status)) if matches!(status.code(), Code::OutOfRange | Code::NotFound) => {}
-            Err(_) if timeout < CALL_TIMEOUT => {}
-            Ok(Err(status)) => progress.count_error(status),
-            Err(_) => progress.count_error(&no_answer()),
+            Ok(_) => progress.answered += 1,
+            // Asking for what was compacted or has expired is the client's own doing, and so is giving up early.
+            Err(Failure::Status { code: Code::OutOfRange | Code::NotFound, .. }) => {}
+            Err(Failure::TimedOut) if timeout < CALL_TIMEOUT => {}
+            Err(failure) => progress.count_error(failure),
         }
-        result.unwrap_or_else(|_| Err(no_answer())).map(Response::into_inner)
+        result
     }
 }
 
 impl Progress {
-    fn count_error(&mut self, status: &Status) {
+    fn count_error(&mut self, failure: &Failure) {
         self.errors += 1;
-        self.losses_reported += u64::from(status.code() == Code::DataLoss);
-        self.last_error = format!("{:?}: {}", status.code(), status.message());
+        self.losses_reported += u64::from(failure.code() == Some(Code::DataLoss));
+        self.last_error = format!("{failure:?}");
     }
 }
 
-fn no_answer() -> Status {
-    Status::deadline_exceeded("no answer")
+fn outcome_of<T>(failure: &Failure) -> Outcome<T> {
+    if failure.leaves_doubt() { Outcome::Unknown } else { Outcome::Refused }
 }
 
-fn outcome_of<T>(error: &Status) -> Outcome<T> {
-    if crate::history::denies_effect(error.message()) { Outcome::Refused } else { Outcome::Unknown }
-}
-
-fn channel(endpoint: String) -> Result<Channel> {
-    let _context = BACKGROUND.enter();
-    Ok(Endpoint::from_shared(endpoint)?.connect_timeout(IMPATIENCE).connect_lazy())
+fn connect(endpoint: String) -> Result<Arc<Pool>> {
+    Pool::of_one(&endpoint, CALL_TIMEOUT, BACKGROUND.handle()).map(Arc::new)
 }
 
 /// Tries again for as long as service may take to resume.

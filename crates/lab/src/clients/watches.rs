@@ -3,16 +3,14 @@
 use super::keys::{self, RECORDED};
 use super::kv::PAST;
 use super::{IMPATIENCE, Shared, insist};
-use crate::history::{Event, Revision, Watch};
+use crate::grpc::{WatchChecker, WatchStream};
+use crate::history::{Event, Key, Revision, Watch};
 use anyhow::{Context, Result, ensure};
-use caulk_server::proto::etcdserverpb::watch_client::WatchClient;
-use caulk_server::proto::etcdserverpb::watch_request::RequestUnion;
-use caulk_server::proto::etcdserverpb::{WatchCreateRequest, WatchRequest};
+use caulk_server::proto::etcdserverpb::WatchCreateRequest;
 use caulk_server::proto::mvccpb::{self, event::EventType};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use tonic::codegen::tokio_stream::{self, StreamExt};
 
 const BETWEEN_REPLAYS: Duration = Duration::from_secs(1);
 
@@ -59,20 +57,19 @@ async fn watch(shared: &Shared, from: Revision, mut go_on: impl FnMut(Revision) 
         prev_kv: true,
         ..Default::default()
     };
-    let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
-    let requests = tokio_stream::once(request).chain(tokio_stream::pending());
-    let mut client = WatchClient::new(shared.channel(node)).max_decoding_message_size(usize::MAX);
-    let mut responses = shared.answer(IMPATIENCE, client.watch(requests)).await?;
+    let (pool, mut checker) = (shared.node(node), WatchChecker::after(from - 1));
+    let mut stream = shared.answer(IMPATIENCE, WatchStream::open(&pool, vec![create])).await?;
     let slot = {
         let watches = &mut shared.history.lock().watches;
         watches.push(Watch { node, from, events: Vec::new() });
         watches.len() - 1
     };
-    while let Some(response) = timeout(IMPATIENCE, responses.message()).await?? {
+    while let Some((_, response)) = timeout(IMPATIENCE, stream.next()).await?? {
         if response.canceled {
             go_on(response.compact_revision.max(from));
             break;
         }
+        checker.check(&response.events, number_of).into_iter().for_each(|wrong| shared.complain(wrong));
         let events: Result<Vec<_>> = response.events.iter().map(event_of).collect();
         let events = events.inspect_err(|error| shared.complain(error))?;
         shared.history.lock().watches[slot].events.extend(&events);
@@ -81,6 +78,13 @@ async fn watch(shared: &Shared, from: Revision, mut go_on: impl FnMut(Revision) 
         }
     }
     Ok(())
+}
+
+fn number_of(key: &[u8]) -> Option<usize> {
+    Some(match keys::key_of(key).ok()? {
+        Key::Register(register) => register.into(),
+        Key::Ledger(id) => usize::from(u8::MAX) + 1 + id,
+    })
 }
 
 fn event_of(event: &mvccpb::Event) -> Result<Event> {

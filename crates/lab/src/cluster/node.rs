@@ -1,9 +1,10 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
 use super::children::{Circuit, built, caulk, tethered};
-use super::poll;
+use super::{BACKGROUND, poll};
 use crate::disk::damage::{self, Backup, Files, Harm, Spot};
 use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power, wall_clock};
+use crate::grpc::{Failure, Pool, Request};
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::Status;
 use rustix::process::{Pid, Signal, kill_process};
@@ -18,6 +19,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Far longer than a node's own limit. It only keeps a failing test from hanging.
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 static HTTP: LazyLock<ureq::Agent> = LazyLock::new(|| {
@@ -206,6 +209,12 @@ impl Node {
         ensure!(self.process.is_some(), "down");
         ensure!(!self.paused, "paused");
         status_at(&self.endpoint())
+    }
+
+    /// One gRPC call, on a new connection. The outer error is that none could be made.
+    pub fn call<R: Request>(&self, request: &R) -> Result<Result<R::Response, Failure>> {
+        BACKGROUND
+            .block_on(async { Ok(Pool::connect(&self.endpoint(), CALL_TIMEOUT).await?.call(request).await) })
     }
 
     /// `caulk inspect`, with what it printed as the error unless the files are whole.

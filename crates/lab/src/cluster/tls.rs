@@ -1,7 +1,7 @@
 //! Mutual TLS on both ports of a cluster, with the flags that caulk and etcd have in common.
 
 use crate::cluster::Cluster;
-use crate::load::plain;
+use crate::grpc::plain;
 use anyhow::Result;
 use caulk_server::dial::DialArgs;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};

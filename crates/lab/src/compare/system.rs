@@ -2,7 +2,8 @@
 
 use super::Args;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, tls};
-use crate::load::{self, Endpoint};
+use crate::grpc::Endpoint;
+use crate::load;
 use anyhow::{Context, Result, ensure};
 use caulk_server::admin;
 use std::fs;

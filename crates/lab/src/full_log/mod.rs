@@ -8,7 +8,8 @@ mod witness;
 
 use crate::Findings;
 use crate::cluster::{Cluster, Options};
-use crate::load::{self, Checks, Endpoint, Keys, Load, Pace, Plan, Shape, State, Threads};
+use crate::grpc::{self, Endpoint};
+use crate::load::{self, Checks, Keys, Load, Pace, Plan, Shape, State, Threads};
 use crate::page::{rounded, table};
 use anyhow::{Context, Result};
 use caulk_server::units::parse_size;
@@ -147,7 +148,7 @@ impl Subject {
             parent: args.dir.clone(),
             ..Options::default()
         })?;
-        let endpoints = Endpoint::all(&load::plain(&cluster.endpoints())?)?;
+        let endpoints = Endpoint::all(&grpc::plain(&cluster.endpoints())?)?;
         let (keys, threads) = (Arc::new(Keys::new(shape)), Threads::new(Threads::usual_count())?);
         Ok(Subject { cluster, endpoints, keys, threads, log_bytes, checks: Checks::default() })
     }

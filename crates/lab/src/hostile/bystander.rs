@@ -5,9 +5,9 @@
 
 use super::target::{Target, metrics_address};
 use crate::cluster::tls;
-use crate::load::{Endpoint, Pool};
+use crate::grpc::{Endpoint, Pool};
 use anyhow::{Context, Result, ensure};
-use caulk_server::proto::etcdserverpb::{PutRequest, PutResponse, RangeRequest, RangeResponse};
+use caulk_server::proto::etcdserverpb::{PutRequest, RangeRequest, RangeResponse};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -118,12 +118,12 @@ async fn connect(endpoint: &Endpoint) -> Result<Pool> {
 
 async fn put(connection: &Pool, key: &'static str, bytes: usize) -> Result<()> {
     let request = PutRequest { key: key.into(), value: vec![7; bytes].into(), ..Default::default() };
-    connection.call::<PutResponse>("/etcdserverpb.KV/Put", &request).await.map(drop).context("writing")
+    connection.call(&request).await.map(drop).context("writing")
 }
 
 async fn read_large(endpoint: &Endpoint) -> Result<()> {
     let request = RangeRequest { key: LARGE_KEY.into(), ..Default::default() };
-    let found: RangeResponse = connect(endpoint).await?.call("/etcdserverpb.KV/Range", &request).await?;
+    let found: RangeResponse = connect(endpoint).await?.call(&request).await?;
     ensure!(found.kvs.first().is_some_and(|kv| kv.value.len() == LARGE_BYTES), "the value has gone");
     Ok(())
 }

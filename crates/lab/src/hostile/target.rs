@@ -2,7 +2,8 @@
 
 use super::attacks::{Attacker, Swarm};
 use crate::cluster::{BACKGROUND, Cluster, Node, Options, PROMISED_RECOVERY, poll, status_at, tls};
-use crate::load::{self, Endpoint};
+use crate::grpc::Endpoint;
+use crate::load;
 use anyhow::{Context, Result};
 use caulk_node::{Role, State, Status};
 use caulk_server::admin;

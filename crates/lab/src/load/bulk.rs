@@ -1,8 +1,8 @@
 //! Work on a whole store at once, before and after a load: creating its keys, filling its log, reading it back.
 
-use super::calls::{PUT, TXN, operation, outcome_of, put_request, read_keys, revision_of};
-use super::grpc::{Endpoint, Failure, Pool};
+use super::calls::{operation, outcome_of, put_request, read_keys, revision_of};
 use super::keys::{Keys, Outcome};
+use crate::grpc::{Endpoint, Failure, Pool};
 use anyhow::{Context, Result, ensure};
 use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
-const STATUS: &str = "/etcdserverpb.Maintenance/Status";
 /// Well under etcd's limit on a request, even if the values are of the longest kind.
 const BATCH_BYTES: usize = 200_000;
 /// etcd's limit on the operations of a transaction.
@@ -65,7 +64,7 @@ pub async fn leader(endpoints: &[Endpoint]) -> Result<usize> {
     let ask = || async {
         let mut leader = None;
         for (at, pool) in pools.iter().enumerate() {
-            let status: pb::StatusResponse = pool.call(STATUS, &pb::StatusRequest {}).await?;
+            let status: pb::StatusResponse = pool.call(&pb::StatusRequest {}).await?;
             if status.header.is_some_and(|header| header.member_id == status.leader) {
                 leader = Some(at);
             }
@@ -90,7 +89,7 @@ async fn put_batch(pool: &Pool, keys: &Keys, run: Range<u32>) -> Result<(), Fail
     let mut random = fastrand::Rng::new();
     let writes: Vec<_> = run.map(|key| keys.begin_write(key, &mut random)).collect();
     let success = writes.iter().map(|write| operation(Request::RequestPut(put_request(write)))).collect();
-    let answer = pool.call::<pb::TxnResponse>(TXN, &pb::TxnRequest { success, ..Default::default() }).await;
+    let answer = pool.call(&pb::TxnRequest { success, ..Default::default() }).await;
     for write in &writes {
         let outcome = match &answer {
             Ok(answer) => Outcome::Acknowledged { revision: revision_of(&answer.header), guarded: false },
@@ -109,7 +108,7 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
         fastrand::fill(&mut value);
         let request =
             pb::PutRequest { key: "/bench/ballast".into(), value: value.into(), ..Default::default() };
-        pool.call::<pb::PutResponse>(PUT, &request).await.map(drop)
+        pool.call(&request).await.map(drop)
     };
     // A small log should still be made of many entries.
     let value_bytes = (bytes / 256).clamp(1, BATCH_BYTES as u64);
@@ -124,7 +123,7 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
 pub async fn plant(endpoints: &[Endpoint], value: String) -> Result<()> {
     let request = pb::PutRequest { key: "/bench/planted".into(), value: value.into(), ..Default::default() };
     let pool = connect(endpoints).await;
-    insist(|| pool.call::<pb::PutResponse>(PUT, &request)).await.map(drop).context("could not plant a value")
+    insist(|| pool.call(&request)).await.map(drop).context("could not plant a value")
 }
 
 /// Reads every key through one endpoint. Returns how many of them lack an acknowledged write.

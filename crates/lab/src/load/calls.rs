@@ -1,9 +1,9 @@
 //! The etcd calls that a load makes, each with the check of its answer.
 
-use super::grpc::{Failure, Pool};
 use super::keys::{Keys, Outcome, Write};
 use super::meter::{Pulse, Tally};
 use super::mix::Operation;
+use crate::grpc::{Failure, Pool};
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb::compare::{CompareResult, CompareTarget, TargetUnion};
 use caulk_server::proto::etcdserverpb::{self as pb, request_op, response_op};
@@ -12,14 +12,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::runtime::Handle;
-
-const RANGE: &str = "/etcdserverpb.KV/Range";
-pub(super) const PUT: &str = "/etcdserverpb.KV/Put";
-pub(super) const TXN: &str = "/etcdserverpb.KV/Txn";
-const COMPACT: &str = "/etcdserverpb.KV/Compact";
-const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
-const KEEP_ALIVE: &str = "/etcdserverpb.Lease/LeaseKeepAlive";
-const REVOKE: &str = "/etcdserverpb.Lease/LeaseRevoke";
 
 /// Long enough that no lease rightly expires between its calls, however those time out.
 const LEASE_SECONDS: i64 = 120;
@@ -58,7 +50,7 @@ pub(super) async fn read_keys(pool: &Pool, keys: &Keys, run: Range<u32>) -> Resu
     let (least, known): (_, Vec<_>) = (keys.revision(), run.clone().map(|key| keys.known(key)).collect());
     let range_end = if run.len() > 1 { Keys::name(run.end) } else { Bytes::new() };
     let request = pb::RangeRequest { range_end, ..get_request(Keys::name(run.start)) };
-    let answer: pb::RangeResponse = pool.call(RANGE, &request).await?;
+    let answer: pb::RangeResponse = pool.call(&request).await?;
     keys.check_revision(revision_of(&answer.header), least);
 
     let (mut shown, mut lost) = (answer.kvs.iter().peekable(), 0);
@@ -97,7 +89,7 @@ impl Client {
 
     pub async fn compact(&self, revision: i64) {
         let request = pb::CompactionRequest { revision, physical: false };
-        if let Err(failure) = self.pool.call::<pb::CompactionResponse>(COMPACT, &request).await {
+        if let Err(failure) = self.pool.call(&request).await {
             self.tally.lock().fail(&failure);
         }
     }
@@ -118,7 +110,7 @@ impl Client {
 
     async fn put(&self, write: Write, due: Instant) -> Result<(), Failure> {
         let request = put_request(&write);
-        let answer = self.pool.call::<pb::PutResponse>(PUT, &request).await;
+        let answer = self.pool.call(&request).await;
         let answer = answer.inspect_err(|failure| self.keys.end_write(&write, outcome_of(failure)))?;
         let revision = revision_of(&answer.header);
         self.keys.end_write(&write, Outcome::Acknowledged { revision, guarded: false });
@@ -141,7 +133,7 @@ impl Client {
             success: vec![operation(request_op::Request::RequestPut(put))],
             failure: vec![operation(request_op::Request::RequestRange(get_request(name)))],
         };
-        let answer = self.pool.call::<pb::TxnResponse>(TXN, &request).await;
+        let answer = self.pool.call(&request).await;
         let answer = answer.inspect_err(|failure| self.keys.end_write(&write, outcome_of(failure)))?;
         if answer.succeeded {
             let revision = revision_of(&answer.header);
@@ -172,16 +164,16 @@ impl Client {
     /// Grants a lease, hangs a key on it, renews it and revokes it. The key must last exactly that long.
     async fn lease(&self, token: u64, due: Instant) -> Result<(), Failure> {
         let request = pb::LeaseGrantRequest { ttl: LEASE_SECONDS, id: 0 };
-        let lease = self.pool.call::<pb::LeaseGrantResponse>(GRANT, &request).await?.id;
+        let lease = self.pool.call(&request).await?.id;
         self.wrote(0, due);
 
         let (key, due) = (Bytes::from(format!("/bench/leased/{token:016x}")), Instant::now());
         let request = pb::PutRequest { key: key.clone(), value: key.clone(), lease, ..Default::default() };
-        self.pool.call::<pb::PutResponse>(PUT, &request).await?;
+        self.pool.call(&request).await?;
         self.wrote(2 * key.len(), due);
 
-        let mut renewals = self.pool.stream(KEEP_ALIVE, &[pb::LeaseKeepAliveRequest { id: lease }]).await?;
-        let renewal = self.pool.in_time(renewals.next::<pb::LeaseKeepAliveResponse>()).await?;
+        let mut renewals = self.pool.stream(&[pb::LeaseKeepAliveRequest { id: lease }]).await?;
+        let renewal = self.pool.in_time(renewals.next()).await?;
         let ttl = renewal.ok_or(Failure::Broken)?.ttl;
         if ttl != LEASE_SECONDS {
             self.keys.wrong(format!("renewing the live lease {lease} gave it {ttl} seconds"));
@@ -189,14 +181,14 @@ impl Client {
         self.expect_lease(&key, Some(lease)).await?;
 
         let due = Instant::now();
-        self.pool.call::<pb::LeaseRevokeResponse>(REVOKE, &pb::LeaseRevokeRequest { id: lease }).await?;
+        self.pool.call(&pb::LeaseRevokeRequest { id: lease }).await?;
         self.wrote(0, due);
         self.expect_lease(&key, None).await
     }
 
     async fn expect_lease(&self, key: &Bytes, expected: Option<i64>) -> Result<(), Failure> {
         let due = Instant::now();
-        let answer: pb::RangeResponse = self.pool.call(RANGE, &get_request(key.clone())).await?;
+        let answer: pb::RangeResponse = self.pool.call(&get_request(key.clone())).await?;
         self.tally.lock().reads.record(due.elapsed());
         let lease = answer.kvs.first().map(|kv| kv.lease);
         if lease != expected {

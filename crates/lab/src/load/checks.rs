@@ -1,6 +1,7 @@
 //! The verdict on a run of the load.
 
-use super::{Endpoint, Keys, Load, bulk};
+use super::{Keys, Load, bulk};
+use crate::grpc::Endpoint;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::fmt;

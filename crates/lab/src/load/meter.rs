@@ -1,6 +1,6 @@
 //! What a load measures: latencies and counts over a window of time, and gaps between acknowledgements.
 
-use super::grpc::Failure;
+use crate::grpc::Failure;
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,6 @@
 mod bulk;
 mod calls;
 mod checks;
-mod grpc;
 mod keys;
 mod meter;
 mod mix;
@@ -15,12 +14,12 @@ mod watch;
 
 pub use bulk::{fill_log, first_read, gather, leader, plant, populate, reachable};
 pub use checks::Checks;
-pub use grpc::{Endpoint, Pool, plain};
 pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};
 pub use mix::{Blend, Mix, State};
 pub use threads::Threads;
 
+use crate::grpc::{Endpoint, Pool};
 use calls::Client;
 use meter::{Pulse, Tally};
 use std::sync::Arc;

@@ -1,19 +1,17 @@
-//! Watchers that check what they are shown: every version of each of their keys, once and in order.
+//! The load's watchers. They share out its keys, resume when their stream breaks, and check each value shown.
 
 use super::calls::Client;
-use super::grpc::Failure;
 use super::keys::Keys;
 use super::mix::Blend;
-use caulk_server::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
-use caulk_server::proto::mvccpb::KeyValue;
+use crate::grpc::{Failure, WatchChecker, WatchStream};
+use caulk_server::proto::etcdserverpb::WatchCreateRequest;
+use caulk_server::proto::mvccpb::Event;
 use parking_lot::Mutex;
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 
-const WATCH: &str = "/etcdserverpb.Watch/Watch";
 const WATCHERS_PER_STREAM: u32 = 100;
 const RESUME_DELAY: Duration = Duration::from_millis(50);
 
@@ -21,10 +19,7 @@ struct Watcher {
     run: Range<u32>,
     /// It owes nothing at or before this revision.
     start: i64,
-    /// The revision of its last event.
-    position: i64,
-    /// For each key, the revision and version of its last event.
-    seen: Vec<Option<(i64, i64)>>,
+    checker: WatchChecker,
     /// The server no longer had the history that it needed.
     cancelled: bool,
 }
@@ -44,7 +39,7 @@ impl Stream {
         let watcher = |number: u32| {
             let (run, start) = (u64::from(number) % runs, keys.revision());
             let run = edge(run)..edge(run + 1);
-            Watcher { seen: vec![None; run.len()], run, start, position: start, cancelled: false }
+            Watcher { run, start, checker: WatchChecker::after(start), cancelled: false }
         };
         let streams = blend.watchers.div_ceil(WATCHERS_PER_STREAM).max(at_least).min(blend.watchers);
         let stream = |first: u32| {
@@ -73,39 +68,35 @@ impl Stream {
     /// No watcher needs history from before this revision.
     pub fn position(&self) -> i64 {
         let watchers = self.watchers.lock();
-        watchers.iter().filter(|one| !one.cancelled).map(|one| one.position).min().unwrap_or(i64::MAX)
+        watchers
+            .iter()
+            .filter(|one| !one.cancelled)
+            .map(|one| one.checker.position())
+            .min()
+            .unwrap_or(i64::MAX)
     }
 
     /// How many watchers have yet to be shown a version that is known.
     pub fn behind(&self) -> u64 {
         let lacks = |watcher: &Watcher| {
-            watcher.run.clone().zip(&watcher.seen).any(|(key, seen)| {
+            watcher.run.clone().enumerate().any(|(number, key)| {
                 let (revision, _) = self.client.keys.known(key);
-                revision > seen.map_or(watcher.start, |(revision, _)| revision)
+                revision > watcher.checker.last_revision(number).unwrap_or(watcher.start)
             })
         };
         self.watchers.lock().iter().filter(|watcher| watcher.cancelled || lacks(watcher)).count() as u64
     }
 
     async fn follow(&self) -> Result<(), Failure> {
-        let requests: Vec<_> = self.watchers.lock().iter().map(Watcher::request).collect();
-        let mut replies = self.client.pool.stream(WATCH, &requests).await?;
-        // Watches are confirmed in the order in which they were asked for.
-        let (mut by_id, mut confirmed) = (HashMap::new(), 0);
-        while let Some(reply) = replies.next::<pb::WatchResponse>().await? {
-            if reply.created {
-                by_id.insert(reply.watch_id, confirmed);
-                confirmed += 1;
-            }
+        let requests = self.watchers.lock().iter().map(Watcher::request).collect();
+        let (mut stream, keys) = (WatchStream::open(&self.client.pool, requests).await?, &self.client.keys);
+        while let Some((place, response)) = stream.next().await? {
             let mut watchers = self.watchers.lock();
-            let Some(watcher) = by_id.get(&reply.watch_id).and_then(|&at| watchers.get_mut(at)) else {
-                return Err(Failure::Garbled);
-            };
-            watcher.cancelled |= reply.canceled;
-            for event in &reply.events {
-                let kv = event.kv.as_ref().ok_or(Failure::Garbled)?;
-                watcher.check(kv, &self.client.keys);
-                self.client.tally.lock().events.record(self.client.keys.age(&kv.value));
+            let watcher = watchers.get_mut(place).ok_or(Failure::Garbled)?;
+            watcher.cancelled |= response.canceled;
+            watcher.check(&response.events, keys);
+            for kv in response.events.iter().flat_map(|event| &event.kv) {
+                self.client.tally.lock().events.record(keys.age(&kv.value));
             }
         }
         Ok(())
@@ -113,26 +104,26 @@ impl Stream {
 }
 
 impl Watcher {
-    fn request(&self) -> pb::WatchRequest {
-        let create = pb::WatchCreateRequest {
+    fn request(&self) -> WatchCreateRequest {
+        WatchCreateRequest {
             key: Keys::name(self.run.start),
             range_end: Keys::name(self.run.end),
-            start_revision: self.position + 1,
+            start_revision: self.checker.position() + 1,
             ..Default::default()
-        };
-        pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) }
+        }
     }
 
-    fn check(&mut self, kv: &KeyValue, keys: &Keys) {
-        let Some(key) = keys.number(&kv.key).filter(|key| self.run.contains(key)) else {
-            return keys.wrong(format!("a watch on keys {:?} was shown {:?}", self.run, kv.key));
-        };
-        // A load writes one key in each revision, so revisions must rise strictly.
-        keys.check_version(key, kv.mod_revision, &kv.value, self.position + 1);
-        self.position = self.position.max(kv.mod_revision);
-        let seen = self.seen[(key - self.run.start) as usize].replace((kv.mod_revision, kv.version));
-        if let Some((_, version)) = seen.filter(|(_, version)| kv.version != version + 1) {
-            keys.wrong(format!("a watch on key {key} went from version {version} to {}", kv.version));
+    fn check(&mut self, events: &[Event], keys: &Keys) {
+        let watched = |name: &[u8]| keys.number(name).filter(|key| self.run.contains(key));
+        let mut reached = self.checker.position();
+        let wrong = self.checker.check(events, |name| Some((watched(name)? - self.run.start) as usize));
+        wrong.into_iter().for_each(|what| keys.wrong(what));
+        for (key, kv) in
+            events.iter().flat_map(|event| &event.kv).filter_map(|kv| Some((watched(&kv.key)?, kv)))
+        {
+            // A load writes one key in each revision, so revisions must rise strictly.
+            keys.check_version(key, kv.mod_revision, &kv.value, reached + 1);
+            reached = reached.max(kv.mod_revision);
         }
     }
 }

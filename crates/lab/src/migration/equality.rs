@@ -1,17 +1,13 @@
 //! Compares etcd with caulk after the move, as a client sees them, with none of the import's code.
 
 use super::writers::{NAMESPACES, prefix};
-use crate::load::Pool;
+use crate::grpc::Pool;
 use anyhow::Result;
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb as pb;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use std::collections::BTreeMap;
-
-const RANGE: &str = "/etcdserverpb.KV/Range";
-const LEASES: &str = "/etcdserverpb.Lease/LeaseLeases";
-const TIME_TO_LIVE: &str = "/etcdserverpb.Lease/LeaseTimeToLive";
 
 /// Granted by the first write to caulk, so etcd does not have it.
 pub const PROBE_LEASE: i64 = 1 << 40;
@@ -46,7 +42,7 @@ pub async fn compare(etcd: &Pool, caulk: &Pool) -> Result<Comparison> {
         let range_end = format!("{prefix}~").into();
         let request = pb::RangeRequest { key: prefix.clone().into(), range_end, ..Default::default() };
         let (theirs, ours): (pb::RangeResponse, pb::RangeResponse) =
-            tokio::try_join!(etcd.call(RANGE, &request), caulk.call(RANGE, &request))?;
+            tokio::try_join!(etcd.call(&request), caulk.call(&request))?;
         // With their values, both revisions, versions and leases.
         if theirs.kvs != ours.kvs {
             differences.push(format!("the keys under {prefix}"));
@@ -66,16 +62,16 @@ async fn totals(cluster: &Pool) -> Result<(i64, i64)> {
     let zero = Bytes::from_static(&[0]);
     let request =
         pb::RangeRequest { key: zero.clone(), range_end: zero, count_only: true, ..Default::default() };
-    let answer: pb::RangeResponse = cluster.call(RANGE, &request).await?;
+    let answer: pb::RangeResponse = cluster.call(&request).await?;
     Ok((answer.header.map_or(0, |header| header.revision), answer.count))
 }
 
 /// For each, the time that it was granted for, and its keys.
 async fn leases(cluster: &Pool) -> Result<BTreeMap<i64, (i64, Vec<Bytes>)>> {
-    let listed: pb::LeaseLeasesResponse = cluster.call(LEASES, &pb::LeaseLeasesRequest {}).await?;
+    let listed: pb::LeaseLeasesResponse = cluster.call(&pb::LeaseLeasesRequest {}).await?;
     let describe = async |id| {
         let request = pb::LeaseTimeToLiveRequest { id, keys: true };
-        let mut lease: pb::LeaseTimeToLiveResponse = cluster.call(TIME_TO_LIVE, &request).await?;
+        let mut lease: pb::LeaseTimeToLiveResponse = cluster.call(&request).await?;
         lease.keys.sort();
         anyhow::Ok((id, (lease.granted_ttl, lease.keys)))
     };

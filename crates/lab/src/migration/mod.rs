@@ -8,7 +8,8 @@ mod writers;
 
 use crate::Findings;
 use crate::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, Program, program};
-use crate::load::{self, Endpoint, Pool};
+use crate::grpc::{self, Endpoint, Pool};
+use crate::load;
 use anyhow::{Context, Result, ensure};
 use caulk_server::proto::etcdserverpb as pb;
 use serde::Serialize;
@@ -116,7 +117,7 @@ fn start_etcd(args: &Args) -> Result<Cluster> {
         ..Options::default()
     })?;
     etcd.start(&etcd.all())?;
-    let endpoints = Endpoint::all(&load::plain(&etcd.endpoints())?)?;
+    let endpoints = Endpoint::all(&grpc::plain(&etcd.endpoints())?)?;
     BACKGROUND.block_on(async {
         load::gather(&endpoints, PROMISED_RECOVERY).await?;
         load::leader(&endpoints).await
@@ -125,7 +126,7 @@ fn start_etcd(args: &Args) -> Result<Cluster> {
 }
 
 fn connect(cluster: &Cluster) -> Result<Arc<Pool>> {
-    let endpoints = Endpoint::all(&load::plain(&cluster.endpoints())?)?;
+    let endpoints = Endpoint::all(&grpc::plain(&cluster.endpoints())?)?;
     Ok(Arc::new(Pool::new(endpoints, PROMISED_RECOVERY, BACKGROUND.handle())))
 }
 
@@ -185,7 +186,7 @@ fn restore(cluster: &Cluster, file: &Path) -> Result<()> {
 async fn first_write(caulk: &Pool) -> Result<()> {
     let (began, request) = (Instant::now(), pb::LeaseGrantRequest { ttl: 3600, id: equality::PROBE_LEASE });
     loop {
-        match caulk.call::<pb::LeaseGrantResponse>(writers::GRANT, &request).await {
+        match caulk.call(&request).await {
             Err(failure) if !failure.to_string().ends_with("lease already exists") => {
                 ensure!(began.elapsed() < PROMISED_RECOVERY, "caulk takes no write: {failure}");
                 tokio::time::sleep(Duration::from_millis(10)).await;

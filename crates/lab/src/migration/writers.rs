@@ -1,7 +1,7 @@
 //! What etcd holds before the move, and the clients that change it meanwhile.
 
 use crate::cluster::BACKGROUND;
-use crate::load::Pool;
+use crate::grpc::Pool;
 use anyhow::Result;
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request};
@@ -10,11 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::task::{JoinHandle, JoinSet};
-
-pub const GRANT: &str = "/etcdserverpb.Lease/LeaseGrant";
-const REVOKE: &str = "/etcdserverpb.Lease/LeaseRevoke";
-const TXN: &str = "/etcdserverpb.KV/Txn";
-const COMPACT: &str = "/etcdserverpb.KV/Compact";
 
 pub const NAMESPACES: u32 = 100;
 /// Kubernetes compacts every five minutes. This is often enough to meet a copy that takes seconds.
@@ -70,7 +65,7 @@ impl Shape {
             }
             1 if nth / 100 < self.leases / 2 => {
                 let request = pb::LeaseRevokeRequest { id: (1 + nth / 100).into() };
-                Ok(etcd.call::<pb::LeaseRevokeResponse>(REVOKE, &request).await.map(|_| 0)?)
+                Ok(etcd.call(&request).await.map(|_| 0)?)
             }
             2..7 => txn(etcd, vec![delete(any())]).await,
             7..12 => {
@@ -84,13 +79,13 @@ impl Shape {
 
 /// No lease expires during the drill, and neighbours differ in their time to live.
 async fn grant(etcd: &Pool, id: i64) -> Result<()> {
-    etcd.call::<pb::LeaseGrantResponse>(GRANT, &pb::LeaseGrantRequest { id, ttl: 3600 + id % 1000 }).await?;
+    etcd.call(&pb::LeaseGrantRequest { id, ttl: 3600 + id % 1000 }).await?;
     Ok(())
 }
 
 async fn txn(etcd: &Pool, requests: Vec<Request>) -> Result<i64> {
     let success = requests.into_iter().map(|request| pb::RequestOp { request: Some(request) }).collect();
-    let answer: pb::TxnResponse = etcd.call(TXN, &pb::TxnRequest { success, ..Default::default() }).await?;
+    let answer: pb::TxnResponse = etcd.call(&pb::TxnRequest { success, ..Default::default() }).await?;
     Ok(answer.header.map_or(0, |header| header.revision))
 }
 
@@ -115,7 +110,7 @@ impl Writers {
                         // What is older than about a second.
                         let request =
                             pb::CompactionRequest { revision: revision - i64::from(rate), physical: false };
-                        etcd.call::<pb::CompactionResponse>(COMPACT, &request).await?;
+                        etcd.call(&request).await?;
                     }
                     anyhow::Ok(())
                 });

@@ -4,7 +4,8 @@ use super::plan::Plan;
 use super::progress::Progress;
 use super::record::ClientRecord;
 use super::site::Site;
-use crate::load::{self, Checks, Endpoint, Keys, Load, Pace, Threads, Window};
+use crate::grpc::{self, Endpoint};
+use crate::load::{self, Checks, Keys, Load, Pace, Threads, Window};
 use anyhow::{Context, Result};
 use caulk_server::{Url, admin, dial::Dialer};
 use futures_util::future::join_all;
@@ -47,7 +48,7 @@ pub struct Clients<'a> {
 impl<'a> Clients<'a> {
     pub fn new(plan: &'a Plan, site: &Site) -> Result<Clients<'a>> {
         let client = |cluster| {
-            let (dial, keys) = (load::plain(&site.endpoints(cluster))?, Arc::new(Keys::new(plan.shape())));
+            let (dial, keys) = (grpc::plain(&site.endpoints(cluster))?, Arc::new(Keys::new(plan.shape())));
             Ok(Client {
                 cluster,
                 endpoints: Endpoint::all(&dial)?,

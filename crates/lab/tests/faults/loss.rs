@@ -2,11 +2,10 @@
 
 use crate::story::{EVENTUALLY, LONG_ENOUGH, Landmark, Story, WINDOW};
 use anyhow::{Result, ensure};
-use caulk_lab::cluster::{BACKGROUND, Link, PROMISED_RECOVERY, caulk};
+use caulk_lab::cluster::{Link, PROMISED_RECOVERY, caulk};
 use caulk_lab::disk::Remains;
 use caulk_node::{Loss, State, Status};
 use caulk_server::proto::log::AppendRequest;
-use caulk_server::proto::log::log_client::LogClient;
 use tonic::Code;
 
 fn is_lost(status: &Status, test: impl Fn(&Loss) -> bool) -> bool {
@@ -18,7 +17,10 @@ pub fn expect_lost(story: &Story, test: impl Fn(&Loss) -> bool) -> Result<()> {
     story.expect_refusal(&story.all(), "lost", |status| is_lost(status, &test))?;
     for node in story.all() {
         let answer = story.clients.write(node);
-        ensure!(answer.as_ref().is_err_and(|error| error.code() == Code::DataLoss), "a write got {answer:?}");
+        ensure!(
+            answer.as_ref().is_err_and(|error| error.code() == Some(Code::DataLoss)),
+            "a write got {answer:?}"
+        );
     }
     ensure!(!caulk(["status", "--endpoints", &story.endpoints().join(",")])?.status.success());
     Ok(())
@@ -104,8 +106,7 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
     let all @ [leader, ..] = story.cast::<5>()?;
     let append = |story: &Story, after| {
         let request = AppendRequest { data: "a record".into(), after };
-        let mut log = BACKGROUND.block_on(LogClient::connect(story[leader].endpoint()))?;
-        anyhow::Ok(BACKGROUND.block_on(log.append(request)).map(|answer| answer.into_inner().receipt))
+        anyhow::Ok(story[leader].call(&request)?.map(|answer| answer.receipt))
     };
     let old = append(&story, None)??;
     std::thread::sleep(LONG_ENOUGH);
@@ -115,7 +116,7 @@ fn only_a_receipt_reveals_a_write_that_all_five_forgot() -> Result<()> {
     story.wait_for(&all, "a leader", PROMISED_RECOVERY, |status| status.leader.is_some())?;
     append(&story, old)??;
     let answer = append(&story, forgotten)?;
-    ensure!(answer.as_ref().is_err_and(|error| error.code() == Code::FailedPrecondition), "{answer:?}");
+    ensure!(answer.as_ref().is_err_and(|error| error.code() == Some(Code::FailedPrecondition)), "{answer:?}");
     story.finish()
 }
 

@@ -6,12 +6,9 @@ use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
 use caulk_lab::disk::damage::{Files, Harm, Spot};
+use caulk_lab::grpc::{Failure, Pool, WatchStream};
 use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State};
-use caulk_server::proto::etcdserverpb::{
-    PutRequest, RangeRequest, RangeResponse, WatchCreateRequest, WatchRequest, kv_client::KvClient,
-    watch_client::WatchClient, watch_request::RequestUnion,
-};
-use futures_util::{StreamExt, stream};
+use caulk_server::proto::etcdserverpb::{PutRequest, RangeRequest, RangeResponse, WatchCreateRequest};
 use std::time::{Duration, Instant};
 use tonic::Code;
 
@@ -36,11 +33,7 @@ pub fn wait_for_state(story: &Story, nodes: &[usize], state: State) -> Result<()
 pub fn read(story: &Story, node: usize, revision: i64) -> Result<RangeResponse> {
     let (key, range_end) = (vec![0].into(), vec![0].into());
     let request = RangeRequest { key, range_end, revision, serializable: true, ..Default::default() };
-    BACKGROUND.block_on(async {
-        let mut client =
-            KvClient::connect(story[node].endpoint()).await?.max_decoding_message_size(usize::MAX);
-        Ok(client.range(request).await?.into_inner())
-    })
+    Ok(story[node].call(&request)??)
 }
 
 /// Each of these nodes has the `kept` writes and not the `gone` ones, far ahead, with nothing before.
@@ -59,8 +52,11 @@ fn expect_history(story: &Story, nodes: &[usize], kept: &[&Landmark], gone: &[&L
         ensure!(kept.iter().all(has) && !gone.iter().any(has), "node {node} has the wrong writes");
         let header = answer.header.context("no header")?;
         ensure!(header.revision > 1_000_000_000 && header.raft_term >= 100_000, "{header:?}");
-        let old = read(story, node, 2).err().and_then(|error| error.downcast::<tonic::Status>().ok());
-        ensure!(old.is_some_and(|status| status.code() == Code::OutOfRange), "old revisions can be read");
+        let old = read(story, node, 2).err().and_then(|error| error.downcast::<Failure>().ok());
+        ensure!(
+            old.is_some_and(|failure| failure.code() == Some(Code::OutOfRange)),
+            "old revisions can be read"
+        );
     }
     Ok(())
 }
@@ -114,9 +110,7 @@ fn the_keys_that_are_given_up_are_listed_and_all_their_values_are_set_aside() ->
     let value = |number: usize| format!("{number:02}").repeat(250_000);
     let put = |key: String, value: String| -> Result<()> {
         let request = PutRequest { key: key.into(), value: value.into(), ..Default::default() };
-        BACKGROUND.block_on(async {
-            Ok(KvClient::connect(story[0].endpoint()).await?.put(request).await.map(drop)?)
-        })
+        Ok(story[0].call(&request)?.map(drop)?)
     };
     put("a-key-that-stays".into(), "kept".into())?;
     let ruined = story.landmark(&all)?;
@@ -324,14 +318,12 @@ fn a_watch_that_resumes_after_a_ruling_is_told_to_start_afresh() -> Result<()> {
 /// Waits until a watch from that revision is cancelled, and returns the compaction that it is told of.
 pub fn compaction_for_a_watch_from(story: &Story, start_revision: i64) -> Result<i64> {
     let create = WatchCreateRequest { key: "k".into(), start_revision, ..Default::default() };
-    let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
     BACKGROUND.block_on(async {
-        let mut client = WatchClient::connect(story[0].endpoint()).await?;
-        let mut responses =
-            client.watch(stream::iter([request]).chain(stream::pending())).await?.into_inner();
+        let pool = Pool::connect(&story[0].endpoint(), EVENTUALLY).await?;
+        let mut stream = WatchStream::open(&pool, vec![create]).await?;
         loop {
-            let response = tokio::time::timeout(EVENTUALLY, responses.message()).await??;
-            if let Some(response) = Some(response.context("the stream ended")?).filter(|it| it.canceled) {
+            let (_, response) = pool.in_time(stream.next()).await?.context("the stream ended")?;
+            if response.canceled {
                 return anyhow::Ok(response.compact_revision);
             }
         }

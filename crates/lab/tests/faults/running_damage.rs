@@ -112,7 +112,7 @@ fn full_disks_refuse_writes_and_lose_nothing_until_there_is_room() -> Result<()>
     for restarted in [false, true] {
         for node in all {
             let refusal = "etcdserver: mvcc: database space exceeded";
-            let refused = || story.clients.write(node).err().filter(|error| error.message() == refusal);
+            let refused = || story.clients.write(node).err().filter(|error| error.to_string() == refusal);
             poll(EVENTUALLY, refused)
                 .with_context(|| format!("a write got {:?}", story.clients.write(node)))?;
         }

@@ -2,12 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
-use caulk_lab::cluster::{BACKGROUND, Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{Role, State, Status};
 use caulk_server::proto::etcdserverpb::PutRequest;
-use caulk_server::proto::etcdserverpb::kv_client::KvClient;
 use parking_lot::{Condvar, Mutex};
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut, RangeInclusive};
@@ -114,8 +113,7 @@ impl Story {
         self.crash(&others);
         let put =
             PutRequest { key: "alone".into(), value: "never acknowledged".into(), ..Default::default() };
-        let mut kv = BACKGROUND.block_on(KvClient::connect(self[leader].endpoint()))?;
-        ensure!(BACKGROUND.block_on(kv.put(put.clone())).is_err());
+        ensure!(self[leader].call(&put)?.is_err());
         self.power_loss(&all)?;
         self.flip(&[leader], &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
         self.heal();

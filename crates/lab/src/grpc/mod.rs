@@ -1,9 +1,16 @@
-//! Ordinary gRPC calls, made straight on HTTP/2.
+//! The lab's etcd client, which the load, the recorded clients and the fault tests all use.
 //!
-//! The generator shares its machine with the servers that it measures, so it leaves out the layers of a
-//! general client. Like etcd's own client, it spreads calls over all live endpoints and never retries one.
+//! It shares its machine with the servers that it measures, so it makes gRPC calls straight on HTTP/2, without the
+//! layers of a general client. Like etcd's own client, it spreads calls over all live endpoints and never retries one.
+//! Tests of how caulk looks to other people's clients use those clients instead.
 
-use anyhow::Result;
+mod methods;
+mod watch;
+
+pub use methods::Request;
+pub use watch::{WatchChecker, WatchStream};
+
+use anyhow::{Result, ensure};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
@@ -12,13 +19,18 @@ use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Uri, header};
 use parking_lot::Mutex;
 use prost::Message;
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tonic::Code;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// For a pool of one node. After a partition, TCP's own next attempt could be a minute away.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const WINDOW_BYTES: u32 = 16 << 20;
 /// A flag for compression, and the message's length.
 const PREFIX_BYTES: usize = 5;
@@ -63,10 +75,18 @@ pub enum Failure {
     #[error("the answer is not the message that was expected")]
     Garbled,
     #[error("{message}")]
-    Status { code: u8, message: String },
+    Status { code: Code, message: String },
 }
 
 impl Failure {
+    /// The server's code, if it answered.
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Failure::Status { code, .. } => Some(*code),
+            _ => None,
+        }
+    }
+
     /// False only if a write that ended so certainly did not happen.
     pub fn leaves_doubt(&self) -> bool {
         match self {
@@ -84,23 +104,40 @@ impl From<h2::Error> for Failure {
 }
 
 /// One connection, remade whenever it breaks.
-struct Link {
+struct Connection {
     endpoint: Endpoint,
+    dial_timeout: Duration,
     sender: Mutex<Option<SendRequest<Bytes>>>,
+    /// Ends the pause before the next attempt to connect.
+    hurry: Notify,
+    /// Announces the end of each attempt, whether it failed or not.
+    attempted: Notify,
 }
 
-impl Link {
-    async fn maintain(self: Arc<Link>) {
+impl Connection {
+    async fn maintain(self: Arc<Connection>) {
         loop {
-            // Whatever the cause, calls avoid this link until it is back, and those under way fail by themselves.
+            // Whatever the cause, calls avoid this connection until it is back, and those under way fail by themselves.
             let _ = self.connect().await;
-            *self.sender.lock() = None;
-            tokio::time::sleep(RECONNECT_DELAY).await;
+            if self.sender.lock().take().is_none() {
+                self.attempted.notify_waiters();
+            }
+            let _ = tokio::time::timeout(RECONNECT_DELAY, self.hurry.notified()).await;
+        }
+    }
+
+    /// Unless it is up, makes an attempt to connect now, and waits for that to end.
+    async fn dial(&self) {
+        let attempted = self.attempted.notified();
+        if self.sender.lock().is_none() {
+            self.hurry.notify_one();
+            attempted.await;
         }
     }
 
     async fn connect(&self) -> Result<()> {
-        let socket = self.endpoint.dialer.connect(&self.endpoint.url).await?;
+        let dial = self.endpoint.dialer.connect(&self.endpoint.url);
+        let socket = tokio::time::timeout(self.dial_timeout, dial).await??;
         let (sender, connection) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES)
@@ -109,13 +146,16 @@ impl Link {
             .handshake(socket)
             .await?;
         *self.sender.lock() = Some(sender);
+        self.attempted.notify_waiters();
         Ok(connection.await?)
     }
 }
 
 /// Connections to a cluster, used in turn.
 pub struct Pool {
-    links: Vec<Arc<Link>>,
+    connections: Vec<Arc<Connection>>,
+    /// Whether a call that finds no connection tries to make one. Otherwise it fails at once.
+    dials_on_demand: bool,
     turn: AtomicUsize,
     timeout: Duration,
     _maintainers: JoinSet<()>,
@@ -124,19 +164,51 @@ pub struct Pool {
 impl Pool {
     /// One connection to each of `endpoints`, driven by `thread`.
     pub fn new(endpoints: impl IntoIterator<Item = Endpoint>, timeout: Duration, thread: &Handle) -> Pool {
-        let link = |endpoint| Arc::new(Link { endpoint, sender: Mutex::new(None) });
-        let links: Vec<_> = endpoints.into_iter().map(link).collect();
-        let mut maintainers = JoinSet::new();
-        for link in &links {
-            maintainers.spawn_on(link.clone().maintain(), thread);
-        }
-        Pool { links, turn: AtomicUsize::new(0), timeout, _maintainers: maintainers }
+        Pool::dialling(endpoints, Duration::MAX, timeout, thread)
     }
 
-    /// Waits a moment for every link, so that the first calls are spread like the rest.
+    /// For calls that are meant for one node, whether it is up or not. A call finds it as soon as it listens.
+    pub fn of_one(url: &str, timeout: Duration, thread: &Handle) -> Result<Pool> {
+        let endpoint = Endpoint::all(&plain(&[url.into()])?)?;
+        Ok(Pool { dials_on_demand: true, ..Pool::dialling(endpoint, DIAL_TIMEOUT, timeout, thread) })
+    }
+
+    /// The same, but it is an error if the node does not accept a connection now.
+    pub async fn connect(url: &str, timeout: Duration) -> Result<Pool> {
+        let pool = Pool::of_one(url, timeout, &Handle::current())?;
+        pool.connections[0].dial().await;
+        ensure!(!pool.connected().is_empty(), "cannot connect to {url}");
+        Ok(pool)
+    }
+
+    fn dialling(
+        endpoints: impl IntoIterator<Item = Endpoint>,
+        dial_timeout: Duration,
+        timeout: Duration,
+        thread: &Handle,
+    ) -> Pool {
+        let connection = |endpoint| {
+            let (sender, hurry, attempted) = Default::default();
+            Arc::new(Connection { endpoint, dial_timeout, sender, hurry, attempted })
+        };
+        let connections: Vec<_> = endpoints.into_iter().map(connection).collect();
+        let mut maintainers = JoinSet::new();
+        for connection in &connections {
+            maintainers.spawn_on(connection.clone().maintain(), thread);
+        }
+        Pool {
+            connections,
+            dials_on_demand: false,
+            turn: AtomicUsize::new(0),
+            timeout,
+            _maintainers: maintainers,
+        }
+    }
+
+    /// Waits a moment for every connection, so that the first calls are spread like the rest.
     pub async fn settle(&self) {
         for _ in 0..200 {
-            if self.connected().len() == self.links.len() {
+            if self.connected().len() == self.connections.len() {
                 return;
             }
             tokio::time::sleep(Duration::from_millis(5)).await;
@@ -144,24 +216,20 @@ impl Pool {
     }
 
     pub fn connected(&self) -> Vec<Endpoint> {
-        self.links
+        self.connections
             .iter()
-            .filter(|link| link.sender.lock().is_some())
-            .map(|link| link.endpoint.clone())
+            .filter(|connection| connection.sender.lock().is_some())
+            .map(|connection| connection.endpoint.clone())
             .collect()
     }
 
-    pub async fn call<R: Message + Default>(
-        &self,
-        method: &'static str,
-        request: &impl Message,
-    ) -> Result<R, Failure> {
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
         let call = async {
-            let (response, mut body) = self.begin(method)?;
+            let (response, mut body) = self.begin(R::PATH).await?;
             body.send_data(frame(request), true)?;
             let mut replies = Replies::accept(response).await?;
             let reply = replies.next().await?.ok_or(Failure::Garbled)?;
-            replies.next::<R>().await?.map_or(Ok(reply), |_| Err(Failure::Garbled))
+            replies.next().await?.map_or(Ok(reply), |_| Err(Failure::Garbled))
         };
         self.in_time(call).await
     }
@@ -171,20 +239,23 @@ impl Pool {
     }
 
     /// Opens a stream that runs both ways, and sends `requests` on it.
-    pub async fn stream(&self, method: &'static str, requests: &[impl Message]) -> Result<Replies, Failure> {
-        let (response, mut body) = self.begin(method)?;
+    pub async fn stream<R: Request>(&self, requests: &[R]) -> Result<Replies<R::Response>, Failure> {
+        let (response, mut body) = self.begin(R::PATH).await?;
         for request in requests {
             body.send_data(frame(request), false)?;
         }
         Ok(Replies { _requests: Some(body), ..self.in_time(Replies::accept(response)).await? })
     }
 
-    fn begin(&self, method: &'static str) -> Result<(ResponseFuture, h2::SendStream<Bytes>), Failure> {
-        for _ in 0..self.links.len() {
-            let link = &self.links[self.turn.fetch_add(1, Relaxed) % self.links.len()];
+    async fn begin(&self, method: &'static str) -> Result<(ResponseFuture, h2::SendStream<Bytes>), Failure> {
+        if self.dials_on_demand {
+            self.connections[0].dial().await;
+        }
+        for _ in 0..self.connections.len() {
+            let connection = &self.connections[self.turn.fetch_add(1, Relaxed) % self.connections.len()];
             // A clone may queue behind the server's limit on streams; the original could only once.
-            let Some(mut sender) = link.sender.lock().clone() else { continue };
-            if let Ok(begun) = sender.send_request(head(&link.endpoint, method), false) {
+            let Some(mut sender) = connection.sender.lock().clone() else { continue };
+            if let Ok(begun) = sender.send_request(head(&connection.endpoint, method), false) {
                 return Ok(begun);
             }
         }
@@ -214,30 +285,31 @@ fn frame(message: &impl Message) -> Bytes {
 }
 
 /// The server's half of a call.
-pub struct Replies {
+pub struct Replies<R> {
     body: h2::RecvStream,
     unread: BytesMut,
     /// Held so that the server does not see the stream end.
     _requests: Option<h2::SendStream<Bytes>>,
+    _kind: PhantomData<R>,
 }
 
-impl Replies {
-    async fn accept(response: ResponseFuture) -> Result<Replies, Failure> {
+impl<R: Message + Default> Replies<R> {
+    async fn accept(response: ResponseFuture) -> Result<Replies<R>, Failure> {
         let (head, body) = response.await?.into_parts();
         if head.headers.contains_key("grpc-status") {
-            verdict(&head.headers)?;
+            outcome(&head.headers)?;
         }
-        Ok(Replies { body, unread: BytesMut::new(), _requests: None })
+        Ok(Replies { body, unread: BytesMut::new(), _requests: None, _kind: PhantomData })
     }
 
     /// `None` once the call has ended well.
-    pub async fn next<R: Message + Default>(&mut self) -> Result<Option<R>, Failure> {
+    pub async fn next(&mut self) -> Result<Option<R>, Failure> {
         loop {
             if let Some(message) = self.whole_message() {
                 return R::decode(message).map(Some).map_err(|_| Failure::Garbled);
             }
             let Some(chunk) = self.body.data().await.transpose()? else {
-                return verdict(&self.body.trailers().await?.ok_or(Failure::Broken)?).map(|()| None);
+                return outcome(&self.body.trailers().await?.ok_or(Failure::Broken)?).map(|()| None);
             };
             self.body.flow_control().release_capacity(chunk.len())?;
             self.unread.extend_from_slice(&chunk);
@@ -251,10 +323,11 @@ impl Replies {
     }
 }
 
-fn verdict(headers: &HeaderMap) -> Result<(), Failure> {
-    let text = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    match text("grpc-status").parse().map_err(|_| Failure::Garbled)? {
-        0 => Ok(()),
-        code => Err(Failure::Status { code, message: text("grpc-message").replace("%20", " ") }),
+/// tonic reads the status, so that its text is decoded as any client would.
+fn outcome(headers: &HeaderMap) -> Result<(), Failure> {
+    if headers.get("grpc-status").is_some_and(|code| code == "0") {
+        return Ok(());
     }
+    let status = tonic::Status::from_header_map(headers).ok_or(Failure::Garbled)?;
+    Err(Failure::Status { code: status.code(), message: status.message().into() })
 }
