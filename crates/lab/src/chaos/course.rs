@@ -37,7 +37,7 @@ fn options(rng: &mut Rng, window: Duration, dir: &Path) -> Options {
         ("--segment-bytes", pick(rng, &["64KiB", "256KiB", "256KiB"]).into()),
         ("--retain-bytes", pick(rng, &["512KiB", "2MiB", "8MiB"]).into()),
         ("--pin-bytes", pick(rng, &["2MiB", "1GiB"]).into()),
-        ("--slice-bytes", pick(rng, &["64KiB", "1MiB"]).into()),
+        ("--io-unit-bytes", pick(rng, &["64KiB", "1MiB"]).into()),
         ("--verify-on-start", pick(rng, &["tail", "budget", "full"]).into()),
     ];
     let args = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]).collect();

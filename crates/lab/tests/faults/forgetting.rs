@@ -123,7 +123,7 @@ fn nodes_with_known_damage_neither_vote_nor_stand() -> Result<()> {
 #[test]
 fn a_node_gives_no_vote_while_its_repair_lasts() -> Result<()> {
     // Slices that cross the slow link in time, so that it stays proven and only its holes keep it from voting.
-    let mut story = Story::begin_with(5, &["--slice-bytes", "16KiB"])?;
+    let mut story = Story::begin_with(5, &["--io-unit-bytes", "16KiB"])?;
     let all @ [_, _, c, d, e] = story.cast()?;
     story.write_segments(3)?;
     // It stops first, so that the others' logs are no reason to refuse them.

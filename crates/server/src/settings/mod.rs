@@ -65,7 +65,7 @@ impl ServeArgs {
         );
         ensure!(!tuning.request_timeout.is_zero(), "--request-timeout must not be zero");
         ensure!(tuning.max_request_bytes <= 256 << 20, "--max-request-bytes must be at most 256MiB");
-        for (flag, bytes) in [("segment", storage.segment_bytes), ("slice", storage.io_unit_bytes)] {
+        for (flag, bytes) in [("segment", storage.segment_bytes), ("io-unit", storage.io_unit_bytes)] {
             ensure!((16_000..=1 << 30).contains(&bytes), "--{flag}-bytes must be between 16KB and 1GiB");
         }
         let rack_fits = |rack: &String| (1..=MAX_NAME_BYTES).contains(&rack.len());
