@@ -15,7 +15,9 @@ use caulk_consensus::Members;
 impl World {
     /// Each outage strikes a cluster that has got over the one before, so each may have other victims.
     pub fn suffer_rack_outages(&mut self, outages: u32) -> Check {
-        for _ in 0..outages {
+        // A log that is never trimmed would grow until a wiped node needs 30 s just to make its tiny segments.
+        let is_trimmed = self.setup.config.retain_bytes < 1 << 20;
+        for _ in 0..if is_trimmed { outages } else { outages.min(3) } {
             self.await_normal_operation()?;
             let rack = self.rng.subset(self.setup.everyone(), 3);
             if self.rng.percent(25) {
