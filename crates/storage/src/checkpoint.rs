@@ -1,6 +1,8 @@
-//! Checkpoint files: hashed chunks, then the manifest that names them, then a pointer to the manifest.
+//! Checkpoint files: the chunks, then the manifest that lists their hashes, then a block that points to the manifest.
 //!
-//! The same state gives the same file on every node, so any piece can come from any peer.
+//! Every node writes its checkpoints at the same entries, and the same state gives the same file. So a damaged chunk
+//! can be replaced by any peer's, and one checkpoint can be assembled from several damaged copies. Chunks are
+//! numbered from 1, and the manifest counts as chunk 0.
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
@@ -18,15 +20,16 @@ pub const PREFIX: &str = "checkpoint-";
 const STEP_BYTES: u64 = 256 << 10;
 /// Chunks are loaded, or read for a peer, about this much at a time.
 const LOAD_BYTES: u64 = 1 << 20;
-/// What a chunk's hash is bound to. Its place is the manifest's business, so that it can be reused.
+/// Seeds every chunk's hash. Unlike an entry's, it does not depend on the offset, so that a chunk can be reused in a
+/// later checkpoint.
 const CHUNK_PLACE: u64 = 6;
 
-/// Any thread may use its own clone.
+/// A node's checkpoint files. Any thread may use its own clone.
 #[derive(Clone)]
 pub struct Checkpoints {
     disk: Arc<dyn Disk>,
     cluster: ClusterId,
-    /// The manifest last used, since a transfer needs it for every slice.
+    /// The manifest that was last used, since a transfer needs it for every request.
     cached: Arc<Mutex<Option<Arc<Manifest>>>>,
 }
 
@@ -87,7 +90,8 @@ impl Checkpoints {
         let mut manifest = Manifest { at, chunks: Vec::new() };
         let (mut written, mut buffer) = (0, Vec::new());
         for bytes in chunks {
-            let (offset, length) = (written + buffer.len() as u64, bytes.len() as u32);
+            let (offset, length) =
+                (written + buffer.len() as u64, bytes.len().try_into().expect("a chunk is small"));
             manifest.chunks.push(Chunk { offset, length, hash: self.cluster.hash(CHUNK_PLACE, &bytes) });
             buffer.extend_from_slice(&bytes);
             buffer.resize((offset - written + self.extent(bytes.len())) as usize, 0);
@@ -98,6 +102,11 @@ impl Checkpoints {
                 buffer.clear();
             }
         }
+        assert_eq!(
+            written + buffer.len() as u64,
+            self.chunks_end(&manifest),
+            "the pointer would miss the manifest"
+        );
         buffer.extend(self.ending(&manifest));
         spend(buffer.len() as u64);
         file.write(written, &buffer)?;
@@ -106,7 +115,8 @@ impl Checkpoints {
         sync_names(&*self.disk)
     }
 
-    /// Reads the pieces from `first` on, for about `max_bytes`. Returns the bad ones, and where to go on.
+    /// Verifies about `max_bytes` of chunks, from `first` on. Returns the bad ones, and the chunk to go on from if
+    /// any is left. Without a manifest, all are bad.
     pub fn verify(
         &self,
         at: EntryId,
@@ -137,7 +147,7 @@ impl Checkpoints {
         (bad, None)
     }
 
-    /// Reads one piece from the disk, even if it is the manifest and that is cached.
+    /// Whether one chunk is damaged. It is read from the disk, even if it is the manifest and that is cached.
     pub fn is_bad(&self, at: EntryId, number: u32) -> bool {
         match number {
             0 => self.read_manifest_of(at).is_none(),
@@ -145,7 +155,7 @@ impl Checkpoints {
         }
     }
 
-    /// The pieces in turn, each verified. One that is bad is given by its number.
+    /// These chunks in turn, each verified. In place of a bad one is its number.
     pub fn read(&self, at: EntryId, numbers: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
         let this = self.clone();
         let opened = self.manifest(at).zip(self.disk.open(&name(at)).ok());
@@ -167,14 +177,17 @@ impl Checkpoints {
         })
     }
 
-    /// Makes the file for `store`, which never does: it may run after the checkpoint has been given up.
+    /// Creates the file for `store`. That runs on another thread, perhaps after the checkpoint has been deleted, and
+    /// must not bring it back.
     pub fn reserve(&self, at: EntryId) {
         // If this fails, so does `store`.
         _ = self.disk.create(&name(at));
     }
 
-    /// Writes pieces from a peer, if they check. Returns the pieces that are thereby in place: with a
-    /// manifest, all the chunks that the file already has or that one of the `donors` does.
+    /// Writes chunks from a peer, if their hashes are right, and returns the numbers of those that are now in place.
+    ///
+    /// If `first` is 0, they are just the manifest. Every chunk that the file already has, or that one of the
+    /// `donors` has too, is then in place as well, and need not be fetched.
     pub fn store(
         &self,
         at: EntryId,
@@ -288,7 +301,8 @@ impl Checkpoints {
         &chunks[..1 + chunks[1..].iter().take_while(near).count()]
     }
 
-    /// With a read for each, a large state on a busy disk took longer to load than promise 5 allows.
+    /// Reads adjoining chunks with one call. With a call for each, a large state took too long to load from a busy
+    /// disk.
     fn read_together(&self, file: &dyn File, chunks: &[Chunk]) -> VecDeque<Option<Bytes>> {
         let start = chunks[0].offset;
         let end = chunks.iter().map(|chunk| self.end_of(chunk)).max().unwrap_or(start);
@@ -316,7 +330,7 @@ impl Checkpoints {
         (clean && self.cluster.hash(CHUNK_PLACE, &bytes) == chunk.hash).then_some(bytes)
     }
 
-    /// Each chunk has blocks of its own, so mending one cannot tear another.
+    /// Each chunk has blocks of its own, so that repairing one cannot tear another.
     fn padded(&self, bytes: &[u8]) -> Vec<u8> {
         let mut padded = bytes.to_vec();
         padded.resize(self.extent(bytes.len()) as usize, 0);

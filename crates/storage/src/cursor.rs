@@ -1,4 +1,8 @@
-//! Looking for entries in the log's bytes, forwards and backwards, without trusting any of them.
+//! Finds entries in the log's bytes without trusting any of them.
+//!
+//! Segments have no index, which would be one more thing to lose. Each entry's header is checksummed together with
+//! its offset instead, so a search can try every eighth byte, forwards or backwards, and pick up again after any
+//! damage.
 
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header};
@@ -10,13 +14,14 @@ use std::ops::Range;
 const FIRST_READ_BLOCKS: u64 = 2;
 const LONGEST_READ_BLOCKS: u64 = 64;
 
+/// A buffered view of the log. Whatever cannot be read appears as bytes that fail every check.
 pub struct Cursor<'a> {
     pub segments: &'a Segments,
-    /// The bytes from `base` on, in whole blocks.
+    /// The log's bytes from `base` on. Both ends are on block boundaries.
     window: Vec<u8>,
     base: Offset,
     read_ahead: u64,
-    /// All up to here is going to be wanted, and little beyond.
+    /// The caller expects to read up to here, and little beyond.
     wanted_to: Offset,
 }
 
@@ -32,6 +37,7 @@ impl Intact {
         EntryRange { after: self.parent, last: self.header.id }
     }
 
+    /// Whether the entry is one of `range`'s, and not another leader's at the same place.
     pub fn is_in(&self, range: &EntryRange) -> bool {
         range.contains(self.header.id) && (self.parent == range.after || range.contains(self.parent))
     }
@@ -48,7 +54,7 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    /// For reading on to about `end`: in long reads from the first, which do not overshoot it.
+    /// For reading forwards to about `end`. Its reads are long from the start, and do not go past `end`.
     pub fn towards(segments: &'a Segments, end: Offset) -> Cursor<'a> {
         Cursor { wanted_to: end, ..Cursor::new(segments) }
     }
@@ -58,6 +64,7 @@ impl<'a> Cursor<'a> {
         if span.start < loaded.start || span.end > loaded.end {
             self.load(span.clone(), loaded);
         }
+        debug_assert!(self.segments.is_aligned(&(self.base..self.base + self.window.len() as u64)));
         &self.window[(span.start - self.base) as usize..(span.end - self.base) as usize]
     }
 
@@ -83,6 +90,7 @@ impl<'a> Cursor<'a> {
         self.read_ahead = (self.read_ahead * 2).min(longest);
     }
 
+    /// The header at `start`, if its checksum is right. The payload is not checked.
     pub fn header(&mut self, start: Offset) -> Option<Header> {
         let cluster = self.segments.cluster;
         Header::read(cluster, start, self.bytes(start..start + HEADER_BYTES as u64))

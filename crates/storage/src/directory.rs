@@ -1,7 +1,7 @@
-//! The real disk.
+//! The real disk: a directory of a Linux file system.
 //!
-//! I/O is direct: a verifying read must see the device and not the page cache, and after a failed sync the
-//! cache would go on showing bytes that the device never got.
+//! I/O bypasses the page cache, for two reasons. A read that verifies must see what the device holds. And after a
+//! failed sync, the cache would go on showing bytes that the device never got.
 
 use crate::{Disk, File, Origin, aside};
 use caulk_consensus::Batch;
@@ -51,18 +51,19 @@ impl Directory {
         Ok(aside::read_aside(Box::new(RealFile { file, direct: false }), length, BLOCK_BYTES as u64))
     }
 
-    /// A disk may discard a file's blocks as they are freed, and serve no sync meanwhile. Freed at once, the
-    /// segments of one trim held up the log for tens of milliseconds.
+    /// Shrinks an unlinked file step by step. A disk may discard blocks as they are freed, and serve no sync
+    /// meanwhile: freeing the segments of one trim at once held up the log for tens of milliseconds.
     fn release_gently(&self, file: &fs::File) -> io::Result<()> {
         let metadata = file.metadata()?;
-        // It has another name, such as a backup's.
+        // The file has another hard link, such as a backup's, and must stay whole.
         if metadata.nlink() > 0 {
             return Ok(());
         }
         for steps_left in (1..metadata.len().div_ceil(RELEASE_BYTES)).rev() {
             let began = Instant::now();
             file.set_len(steps_left * RELEASE_BYTES)?;
-            // Removals that overlap are falling behind, but even so a slow disk gets most of its time for the log.
+            // If removals overlap they are falling behind, so the pause shrinks. A slow disk still gets most of its
+            // time for the log.
             let pause = RELEASE_PAUSE / self.removals.load(Relaxed).pow(2);
             std::thread::sleep((4 * began.elapsed()).clamp(pause, LONGEST_RELEASE_PAUSE));
         }
@@ -170,6 +171,7 @@ impl File for RealFile {
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+        assert!((offset as usize).is_multiple_of(BLOCK_BYTES) && blocks.len().is_multiple_of(BLOCK_BYTES));
         let mut buffer = aligned_room(blocks.len());
         let base = buffer.len();
         buffer.extend_from_slice(blocks);

@@ -1,4 +1,4 @@
-//! All that storage asks of a machine: one flat directory of files, and a scrap of memory.
+//! All that storage needs of a machine: one flat directory of files, and a little memory that outlives the process.
 
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -13,13 +13,15 @@ pub trait Disk: Send + Sync {
     }
     /// Every file's name and length, sorted by name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// Opens a file that exists, for reading and writing.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
-    /// Opens a file, first making it empty if there is none.
+    /// Opens a file, and creates it if there is none. An existing file keeps its bytes.
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Replaces `to`, if it exists.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Slow, for a large file. Whoever still has it open may find it cut short.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes every earlier creation, renaming and removal durable.
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -31,24 +33,31 @@ pub trait File: Send + Sync {
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
     /// Cuts the file, or extends it with zeros.
     fn set_len(&self, bytes: u64) -> io::Result<()>;
+    /// Makes every earlier write durable. After a failure, what the file holds is unknown.
     fn sync(&self) -> io::Result<()>;
+    /// Which file this is.
     fn origin(&self) -> io::Result<Origin>;
 }
 
-/// Tells a file from a copy of it.
+/// The identity of a file. A copy of it has another, even if its name and bytes are the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
+    /// The file's number in its file system. It may be used again once the file is removed.
     pub inode: u64,
-    /// Zero where the file system keeps no birth time.
+    /// When the file was created, or zero where the file system does not record that.
     pub born_nanos: u64,
 }
 
-/// Where the memo lives (R6): it outlasts the process and is gone after a power loss.
+/// Where the memo is kept (R6). It outlives the process, and is gone after a power loss, so a node can tell which of
+/// the two it has been through.
 pub trait Memory: Send {
-    /// Stays the same across reboots, and differs wherever another memo would be used for the same disk.
+    /// Identifies the machine, so that a node can tell that its disk has been on another. It is the same after a
+    /// reboot.
     fn machine(&self) -> u64;
-    /// What was last stored since the machine booted, possibly followed by leftovers of earlier memos.
+    /// What was last stored since the machine booted. The end of a longer, earlier memo may follow it.
     fn load(&mut self) -> Option<Vec<u8>>;
+    /// Replaces the memo.
     fn store(&mut self, memo: &[u8]) -> io::Result<()>;
+    /// Leaves no memo, as after a power loss.
     fn delete(&mut self) -> io::Result<()>;
 }

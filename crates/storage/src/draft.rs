@@ -1,4 +1,7 @@
-//! A leader lays out a batch once, for every node.
+//! Lays out a batch of entries. Only the leader does this, and followers write its bytes unchanged.
+//!
+//! So an entry lies at the same offset on every node, and any node can repair another by sending a range of its own
+//! log.
 
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
@@ -32,29 +35,33 @@ impl Draft {
         draft
     }
 
-    /// Where the next entry begins, or the seal that precedes it.
+    /// The offset at which the draft ends so far. The next entry begins there, unless it has to start a new segment.
     pub fn end(&self) -> Offset {
         self.after.end + self.bytes.len() as u64
     }
 
+    /// The draft's size so far.
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }
 
+    /// Whether it has no entry yet.
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }
 
-    /// Returns the entry's index. Its hash is known only once the draft is finished.
+    /// Adds an entry, and returns its index. Its hash is known only once the draft is finished.
     pub fn push(&mut self, payload: &[u8]) -> Index {
         self.push_within_a_segment(Kind::Data, payload)
     }
 
+    /// Adds an entry which says that the log up to and including `to` may be deleted, and returns its index.
     pub fn push_trim(&mut self, to: EntryId) -> Index {
         self.push_within_a_segment(Kind::Trim, &envelope::encode(&to))
     }
 
-    /// Pads the batch to whole blocks, so that the next one cannot tear it. An empty draft gives one seal.
+    /// Pads the batch to whole blocks, and hashes its entries. The next batch then shares no block with this one, and
+    /// cannot harm it by tearing. An empty draft becomes one seal.
     pub fn finish(mut self) -> Batch {
         if self.is_empty() {
             self.place(Kind::Seal, &[]);
@@ -66,10 +73,14 @@ impl Draft {
             header.write(self.cluster, &mut self.bytes[(header.start - self.after.end) as usize..]);
             last = header.id;
         }
-        Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into() }
+        assert!(last.end == self.end() && last.end.is_multiple_of(self.block_bytes));
+        let batch = Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into() };
+        debug_assert!(crate::entry::verify(self.cluster, &batch), "followers would refuse {batch:?}");
+        batch
     }
 
-    /// An entry that lay in two segments would be lost with either, so only one too big for any does.
+    /// An entry that lay in two segments would be lost with either. So one that does not fit goes in the next
+    /// segment, after a seal, unless it is too large for any.
     fn push_within_a_segment(&mut self, kind: Kind, payload: &[u8]) -> Index {
         let (size, boundary) = ((HEADER_BYTES + payload.len()) as u64, self.boundary());
         if self.end() + size > boundary
@@ -103,6 +114,7 @@ impl Draft {
     }
 
     fn pad_to(&mut self, end: Offset) {
+        assert!(end >= self.end(), "padding would cut an entry short");
         self.bytes.resize((end - self.after.end) as usize, 0);
         if let Some(last) = self.headers.last_mut() {
             last.id.end = end;

@@ -1,38 +1,50 @@
 //! One entry's bytes, which are the same on the wire and on every node's disk.
+//!
+//! The header has a checksum of its own, apart from the hash of the whole entry. So when the payload is damaged, the
+//! header still says which entry this was, and where the next begins. `docs/internals/format.md` has the layout.
 
 use crate::ClusterId;
 use crate::cluster::WORD;
 use bytes::Bytes;
 use caulk_consensus::{Batch, EntryId, Hash, Index, LeaderId, Offset, Term};
 
+/// The size of every entry's header.
 pub const HEADER_BYTES: usize = 64;
+/// The largest payload whose length a header can hold.
 pub const MAX_PAYLOAD_BYTES: usize = (1 << KIND_SHIFT) - 1;
 
 /// The kind shares a word with the payload's length.
 const KIND_SHIFT: u32 = 30;
-/// The header's check covers the rest of the header; the hash covers all that follows it, up to the padding.
+/// The header's checksum covers the rest of the header, from here.
 const CHECKED_FROM: usize = 4;
+/// The entry's hash covers the header from here, and the payload. It does not cover the padding.
 const HASHED_FROM: usize = 20;
 
+/// An entry that has been verified.
 #[derive(Clone, Debug)]
 pub struct Entry {
+    /// The entry before it.
     pub parent: EntryId,
+    /// This entry.
     pub id: EntryId,
+    /// What it says.
     pub content: Content,
 }
 
+/// What an entry says.
 #[derive(Clone, Debug)]
 pub enum Content {
-    /// The first entry of a reign.
+    /// A leader's first entry. Its payload names the leader of the entry before.
     Opening,
     /// Says nothing. It fills the rest of a segment, or gives a leader something to commit.
     Seal,
-    /// The log up to and including this entry is no longer owed to anyone.
+    /// The log up to and including the entry that this names may be deleted.
     Trim(EntryId),
     /// Opaque to storage.
     Data(Bytes),
 }
 
+/// Which [`Content`] an entry has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Data,
@@ -41,13 +53,18 @@ pub enum Kind {
     Trim,
 }
 
+/// An entry's header, whose checksum is right. That says nothing of the payload.
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
+    /// The offset in the log at which the entry begins.
     pub start: Offset,
+    /// What the payload is.
     pub kind: Kind,
+    /// The payload's length, without its padding.
     pub payload_bytes: usize,
-    /// Its `end` takes in the padding, so it is where the next entry begins.
+    /// The entry's id. Its `end` includes the padding, and so is where the next entry begins.
     pub id: EntryId,
+    /// The hash of the entry before, which this entry's hash covers in turn.
     pub parent_hash: Hash,
 }
 
@@ -90,6 +107,10 @@ impl Header {
 
     /// Writes this header before the payload that is already in `entry`, and gives it its hash.
     pub fn write(&mut self, cluster: ClusterId, entry: &mut [u8]) {
+        assert!(
+            self.payload_bytes <= MAX_PAYLOAD_BYTES
+                && (self.padding_from()..1 << 32).contains(&self.stride())
+        );
         let kind_and_length = (self.kind as u32) << KIND_SHIFT | self.payload_bytes as u32;
         entry[20..24].copy_from_slice(&kind_and_length.to_le_bytes());
         entry[24..28].copy_from_slice(&(self.stride() as u32).to_le_bytes());
@@ -103,21 +124,25 @@ impl Header {
         entry[..CHECKED_FROM].copy_from_slice(&check.to_le_bytes());
     }
 
+    /// The entry's whole length: header, payload and padding.
     pub fn stride(&self) -> usize {
         (self.id.end - self.start) as usize
     }
 
+    /// Where the padding begins, counted from the start of the entry.
     pub fn padding_from(&self) -> usize {
         HEADER_BYTES + self.payload_bytes
     }
 
-    /// If `entry` is intact, the entry before it. Its padding does not come into that.
+    /// Checks `entry`, which begins with this header, against its hash. If it is intact, returns the entry before it.
+    /// The padding is not checked.
     pub fn verify(&self, cluster: ClusterId, entry: &[u8]) -> Option<EntryId> {
         let hashed = entry.get(HASHED_FROM..self.padding_from())?;
         (cluster.hash(self.start, hashed) == self.id.hash).then(|| self.parent(entry))?
     }
 
-    /// Each entry names its parent in full, so one that survives alone, past a gap, can still be placed.
+    /// Every entry names its parent in full, so that one which survives alone, beyond a gap, can still be placed in a
+    /// history.
     fn parent(&self, entry: &[u8]) -> Option<EntryId> {
         let leader_id = match self.kind {
             Kind::Opening => postcard::from_bytes(self.payload(entry)).ok()?,
@@ -127,10 +152,12 @@ impl Header {
         Some(EntryId { leader_id, index, end: self.start, hash: self.parent_hash })
     }
 
+    /// The last entry that may be deleted, if `entry` is a trim.
     pub fn trim(&self, entry: &[u8]) -> Option<EntryId> {
         (self.kind == Kind::Trim).then(|| postcard::from_bytes(self.payload(entry)).ok())?
     }
 
+    /// Whether the padding of `entry` is all zeros, as it was written.
     pub fn has_clean_padding(&self, entry: &[u8]) -> bool {
         entry[self.padding_from()..self.stride()].iter().fold(0, |any, byte| any | byte) == 0
     }
@@ -140,7 +167,7 @@ impl Header {
     }
 }
 
-/// Whether a batch from a peer is, byte for byte, the run that it says it is.
+/// Whether a batch from a peer holds, byte for byte, the range of entries that it claims to.
 pub fn verify(cluster: ClusterId, batch: &Batch) -> bool {
     let (mut last, mut rest) = (batch.range.after, &batch.bytes[..]);
     while !rest.is_empty() {
@@ -156,7 +183,7 @@ pub fn verify(cluster: ClusterId, batch: &Batch) -> bool {
     batch.range.is_well_formed() && last == batch.range.last
 }
 
-/// The entries of a batch that was verified when it was read or received.
+/// The entries of a batch. This checks nothing, so the batch must have been verified when it was read or received.
 pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
     let (mut parent, mut rest) = (batch.range.after, batch.bytes.clone());
     std::iter::from_fn(move || {

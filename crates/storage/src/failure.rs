@@ -1,19 +1,22 @@
-//! A disk that would not do as it was told.
+//! Failed writes and syncs. A failed read is not among them: it counts as damage to the bytes that were being read.
 
 use crate::{Disk, File};
 use std::io;
 
-/// After either, what is on the disk must be found out again by opening it afresh.
+/// The disk did not do as it was told. What it holds is then unknown, so it must be opened and read again.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
+    /// Any call but a sync failed.
     #[error("a write failed: {0}")]
     Write(#[from] io::Error),
-    /// Never retried or trusted: like a power loss, it may have cost any write that was not yet synced.
+    /// A sync failed. It is never retried: the kernel may have dropped the writes, and a second sync would then
+    /// succeed and mean nothing. Like a power loss, it may have cost any write that was not yet synced.
     #[error("a sync failed: {0}")]
     Sync(io::Error),
 }
 
 impl Failure {
+    /// Whether freeing some space could cure it.
     pub fn is_disk_full(&self) -> bool {
         let (Failure::Write(error) | Failure::Sync(error)) = self;
         matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)

@@ -1,4 +1,4 @@
-//! `caulk inspect`: the same checks as a boot and the scrubber make, on a stopped node, changing nothing.
+//! `caulk inspect`: makes the checks of a boot and of the scrubber on a stopped node's files, and changes nothing.
 
 use crate::checkpoint::{self, Checkpoints};
 use crate::identify;
@@ -16,20 +16,28 @@ use std::sync::Arc;
 /// What a stopped node's files hold.
 #[derive(Debug, Default, Serialize)]
 pub struct Inspection {
+    /// The member that the metadata names.
     pub name: Option<String>,
+    /// The term in the metadata, if any copy can be read.
     pub term: Option<u32>,
+    /// The first entry that is intact.
     pub first_index: u64,
+    /// The end of the log: `synced_to`, or the last entry that follows it without a gap.
     pub last_index: u64,
-    /// The highest entry that the metadata says was finished.
+    /// The newest entry that the metadata records as synced.
     #[serde(skip)]
     pub synced_to: Option<EntryId>,
-    /// The head that the metadata has saved, and how many copies of it can be read.
+    /// The `acked_at_most` that a node in mid-recovery has saved.
     #[serde(skip)]
     pub saved_bound: Option<AckBound>,
+    /// How many copies of the metadata can be read.
     #[serde(skip)]
     pub metadata_copies: usize,
+    /// How many files the log has.
     pub segments: usize,
+    /// How many checkpoints there are, whole or not.
     pub checkpoints: usize,
+    /// How much was read and checked.
     pub bytes_verified: u64,
     /// Remarks that are not damage.
     pub notes: Vec<String>,
@@ -37,7 +45,7 @@ pub struct Inspection {
     pub damage: Vec<String>,
 }
 
-/// Verifies every byte that a node would rely on.
+/// Verifies every byte that a node would rely on. Fails if the files cannot be listed, or are in another format.
 pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     let files = disk.list()?;
     let mut report = Inspection::default();
@@ -131,8 +139,10 @@ impl Inspection {
             self.damage
                 .push(format!("the log is damaged after entry {}; more may have followed", end.index.0));
         } else if let Some(unfinished) = rest.first() {
-            self.damage
-                .push(format!("an unfinished write or stray bytes lie at log offset {}", unfinished.start));
+            self.damage.push(format!(
+                "an unfinished write or unexpected bytes lie at log offset {}",
+                unfinished.start
+            ));
         }
         for segment in segments.all() {
             let name = segments.name(&segment);

@@ -1,8 +1,14 @@
-//! Segments, metadata and checkpoints over a small disk trait.
+//! A node's files: the log's segments, the metadata and the checkpoints, on a disk that may damage any of them.
 //!
-//! Storage decides nothing. It carries out consensus's writes, and reports exactly which entries it can
-//! still prove and how far its log may have reached. Damage is a finding here, never an error.
-//! `docs/internals/format.md` has the byte layouts.
+//! Storage decides nothing. It carries out the writes that consensus asks for, and reports two facts: which entries
+//! it still has intact, and how far its log may have reached. Damage is part of that report, never an error, since
+//! only the cluster can say whether a damaged entry mattered.
+//!
+//! Start with [`Storage::open`], [`Storage::write`] and [`Reader`]. All I/O goes through the [`Disk`] trait, so that
+//! the simulator can stand in for the disk. `docs/internals/format.md` has the byte layouts, and explains how a torn
+//! write is told from a corrupt one.
+
+#![warn(missing_docs)]
 
 mod aside;
 mod checkpoint;

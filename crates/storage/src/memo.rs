@@ -1,4 +1,9 @@
-//! R6: the memo's wrapping, which ties it to one run on one disk.
+//! The memo's wrapper, which says which disk it is about (R6).
+//!
+//! The memo is kept in the machine's memory. A node that finds one has crashed without losing power, so its disk has
+//! forgotten nothing. But that holds only for the disk that the node last ran on, and not for an older copy of it, or
+//! another that was mounted in its place. So each start draws a random *run id*, and writes it to both the memo and
+//! the metadata.
 
 use crate::envelope::{self, Purpose};
 use crate::metadata::Copy;
@@ -12,13 +17,13 @@ pub struct StoredMemo {
     pub cluster: ClusterId,
     pub member: String,
     pub run_id: u64,
-    /// The disk's run id until the new one has been written there. A crash in between must not look like a
-    /// change of disk.
+    /// The run id that the disk had at boot, until the new one has been written there. A crash in between must not
+    /// look like a change of disk.
     pub previous_run_id: Option<u64>,
     /// The file and the sequence number of the metadata that was last written.
     pub written: (Origin, u64),
     pub kept: MemoFile,
-    /// A sync has failed. Only the head is left, and otherwise this counts as no memo.
+    /// A sync has failed. Only `acked_at_most` is left, and for every other purpose this counts as no memo.
     pub revoked: bool,
 }
 
@@ -27,12 +32,14 @@ impl StoredMemo {
         envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &StoredMemo| memo.member == member)
     }
 
-    /// No memo is always safe, and an old one never is.
+    /// If it cannot be stored, the old one is deleted. A missing memo only costs a recovery, but a stale one would be
+    /// believed.
     pub fn store(&self, memory: &mut dyn Memory) -> io::Result<()> {
         memory.store(&envelope::seal(Purpose::Memo, self, 1)).or_else(|_| memory.delete())
     }
 
-    /// Deletes the memo, but for its head: a failed sync can garble the log's end, and nothing there was acknowledged.
+    /// After a failed sync the memo cannot vouch for the disk, so this deletes all of it but `acked_at_most`. That is
+    /// still true, and useful: the failure may have garbled the log's end, where nothing was acknowledged.
     pub fn revoke(memory: &mut dyn Memory, member: &str) -> io::Result<()> {
         let file = StoredMemo::load(memory, member);
         memory.delete()?;
@@ -46,7 +53,8 @@ impl StoredMemo {
         self.kept.memo.as_ref().map(|memo| AckBound::of(memo.chain.end())).or(self.kept.head)
     }
 
-    /// Forgets the log if these very files have since recovered elsewhere, which may have cut its end for good.
+    /// Drops what the memo says of the log, if this very disk has since been on another machine and recovered there.
+    /// That recovery may rightly have cut entries that the memo still names.
     pub fn unless_superseded(mut self, copies: &[Copy], newest: Option<&Copy>) -> StoredMemo {
         let (origin, sequence) = self.written;
         let is_same_disk = copies.iter().any(|copy| !copy.copied && copy.stored.origin == origin);

@@ -1,8 +1,12 @@
-//! Term, vote, permits, the mark and what the log holds: four copies, apart from the segments.
+//! The metadata: term, vote, permits, `synced_to`, and a list of what the log holds. There are four copies, each in a
+//! file of its own.
 //!
-//! Copies are written one after another, so an honest disk tears one at most. A lying disk can tear all that
-//! were written in its last W, so one copy is always left to rest, unless it lacks a new permit. Any copy that
-//! survives therefore has every permit, which is the one thing that peers cannot give back.
+//! The copies are written one after another, so a power loss on an honest disk tears at most one. But a disk that
+//! drops syncs can tear every copy that was written in its last W. So one copy *rests* through each save, and is a
+//! little out of date.
+//!
+//! That is safe because peers can tell a recovering node its term and its log. They cannot tell it which permits it
+//! gave. So a copy may rest only if it has every permit already, and whichever copy survives has them all.
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
@@ -16,11 +20,12 @@ use std::io;
 pub const ANY_MEMBER: &str = "";
 
 pub const COPIES: usize = 4;
-/// The copy that takes every write, marks included.
+/// The copy that never rests. It alone takes the frequent updates of `synced_to`.
 const BUSY: usize = 3;
-/// No machine. A restart must not end the wait that follows a move (R6).
+/// Stands for no machine, so that a restart does not make a disk that has just been moved look at home (R6).
 const IN_TRANSIT: u64 = 0;
 
+/// What one copy holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MetadataFile {
     pub cluster: ClusterId,
@@ -32,7 +37,8 @@ pub struct MetadataFile {
     pub run_id: u64,
     /// Where the disk is at home. After a move it is [`IN_TRANSIT`] until the node is proven again.
     pub machine: u64,
-    /// The file that this was written to (R3).
+    /// The file that this was written to. If it is found in another, the directory is a copy, and may be an old one
+    /// (R3).
     pub origin: Origin,
     pub metadata: Metadata,
 }
@@ -70,11 +76,14 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     Some(Copy { number: copy, stored, copied, overlong, length: bytes.len() as u64 })
 }
 
+/// Writes the copies, and knows what each holds.
 pub struct Writer {
+    /// What was last written. Its `sequence` is at least that of every copy.
     stored: MetadataFile,
-    /// What is in each copy, if it is known to be good.
+    /// What is in each copy, if it is known to be intact and synced. After a `save`, each of these has every permit.
     copies: [Option<Summary>; COPIES],
-    /// With honest disks, term and vote are not taken from peers either, so every copy needs them.
+    /// False if the disk is trusted. A node then does not ask its peers for its term and vote, so every copy needs
+    /// them.
     rests_one: bool,
     machine: u64,
 }
@@ -84,7 +93,7 @@ struct Summary {
     sequence: u64,
     permits: Trios,
     log_start: Offset,
-    /// The file's. Its name has been synced, at boot or when it was made.
+    /// The length of the file, whose name is known to be durable.
     length: u64,
 }
 
@@ -105,7 +114,8 @@ impl Writer {
     pub fn new(mut stored: MetadataFile, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
         let (machine, mut copies) = (stored.machine, [None; COPIES]);
         if moved {
-            // No copy may rest, for the other machine's memo would take it for the disk as it left there.
+            // Every copy counts as unknown, so none will rest. One that kept its run id would let the other machine's
+            // memo vouch for this disk.
             stored.machine = IN_TRANSIT;
         } else {
             for copy in found.iter().filter(|copy| copy.is_sound()) {
@@ -115,7 +125,8 @@ impl Writer {
         Writer { stored, copies, rests_one, machine }
     }
 
-    /// Begins with the oldest and the bad, so that the newest good copy is the last at risk.
+    /// Writes every copy but the one that rests. The damaged and the oldest go first, so that the newest intact copy
+    /// is the last to be put at risk.
     pub fn save(&mut self, disk: &dyn Disk, metadata: Metadata) -> Result<(), Failure> {
         let has_permits = |copy: &usize| self.copies[*copy].is_some_and(|it| it.has_permits_of(&metadata));
         let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(has_permits);
@@ -124,10 +135,15 @@ impl Writer {
         self.oldest_first()
             .into_iter()
             .filter(|&copy| Some(copy) != resting)
-            .try_for_each(|copy| self.write(disk, copy))
+            .try_for_each(|copy| self.write(disk, copy))?;
+        let has_permits =
+            |copy: &Option<Summary>| copy.is_some_and(|it| it.has_permits_of(&self.stored.metadata));
+        assert!(self.copies.iter().all(has_permits), "a copy that survived alone would lack a permit");
+        Ok(())
     }
 
-    /// With `refresh`, the copy that has rested longest is brought up to date too.
+    /// For a change that no promise rests on, such as a newer `synced_to`: writes one copy. With `refresh`, the copy
+    /// that has rested longest is brought up to date too.
     pub fn save_lazily(&mut self, disk: &dyn Disk, metadata: Metadata, refresh: bool) -> Result<(), Failure> {
         if metadata.hard_state != self.stored.metadata.hard_state {
             return self.save(disk, metadata);
@@ -141,7 +157,7 @@ impl Writer {
         (self.stored.origin, self.stored.sequence)
     }
 
-    /// No copy names any entry before this offset.
+    /// No copy names any entry before this offset, so the log before it can be deleted whichever copy survives.
     pub fn log_start(&self) -> Offset {
         self.copies.iter().flatten().map(|copy| copy.log_start).min().unwrap_or(0)
     }
@@ -167,6 +183,10 @@ impl Writer {
         }
         self.stored.metadata = metadata;
         self.stored.sequence += 1;
+        assert!(
+            self.copies.iter().flatten().all(|copy| copy.sequence < self.stored.sequence),
+            "an old copy would win"
+        );
     }
 
     fn oldest_first(&self) -> [usize; COPIES] {
@@ -186,7 +206,7 @@ impl Writer {
         }?;
         self.stored.origin = file.origin()?;
         let sealed = |length| envelope::seal(Purpose::MetadataFile { copy }, &self.stored, length);
-        // Half a block is kept in hand, so that the record can still grow when the disk is full.
+        // The file is half a block longer than it need be, so that the metadata can still grow when the disk is full.
         let (needed, block) = (envelope::unpadded_length(&self.stored), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);
         if let Err(failure) = file.write(0, &sealed(length)).map_err(Failure::Write) {

@@ -1,4 +1,5 @@
-//! Verified reads from any thread. Damaged bytes never get past here, to a client or to a peer.
+//! Reads the log and the checkpoints from any thread, and verifies all that it reads. So damaged bytes never reach a
+//! client or a peer.
 
 use crate::checkpoint::Checkpoints;
 use crate::cursor::Cursor;
@@ -9,18 +10,27 @@ use bytes::Bytes;
 use caulk_consensus::{Batch, EntryId, EntryRange, Holdings, Offset};
 use std::ops::Range;
 
-/// Bytes that did not verify. Whoever meets one hands it to the node, which looks again and repairs: the
-/// reader may only have raced with a cut or a trim.
+/// Bytes that failed their check. They may not be damaged, since a reader can race with a cut or a trim. So whoever
+/// meets them tells the node, which reads them again on its own thread, and repairs them if need be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Suspect {
+    /// The entry that begins at, or covers, this offset.
     Log(Offset),
-    Checkpoint { at: EntryId, chunk: u32 },
+    /// One chunk of a checkpoint.
+    Checkpoint {
+        /// The entry that the checkpoint was cut at.
+        at: EntryId,
+        /// The chunk's number. The manifest is 0.
+        chunk: u32,
+    },
 }
 
+/// Why a read gave nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadError {
     /// This node does not hold it: it is trimmed, beyond the end, or a known hole.
     Absent,
+    /// The node was thought to hold it, but it failed its check.
     Suspect(Suspect),
 }
 
@@ -36,13 +46,14 @@ impl Reader {
     /// The entries that follow `after`: at least one, about `bytes` of them, and none that ends past `until`.
     pub fn batch(&self, after: EntryId, until: Offset, bytes: u64) -> Result<Batch, ReadError> {
         let range = self.holdings.after(after).ok_or(ReadError::Absent)?;
-        // Ending on a block lets a follower append the next batch without the mend journal.
+        // A batch that ends on a block boundary lets the follower append the next one without going through the
+        // repair journal.
         let (block, enough) = (self.segments.block_bytes(), after.end.saturating_add(bytes));
         let mut cursor = Cursor::towards(&self.segments, enough.min(until).min(range.last.end));
         read(&mut cursor, range, until, |end| end >= enough && end % block == 0)
     }
 
-    /// The entries that touch `span`, as far as one run has them.
+    /// The entries that touch `span`, as far as they are all held and of one leader.
     pub fn span(&self, span: Range<Offset>) -> Result<Batch, ReadError> {
         let range = self.holdings.at(span.start).ok_or(ReadError::Absent)?;
         let mut cursor = Cursor::new(&self.segments);
@@ -70,6 +81,7 @@ impl Reader {
         self.chunks(at, 1..u32::MAX)
     }
 
+    /// These chunks of a checkpoint, as far as it has them. Chunk 0 is the manifest.
     pub fn chunks(
         &self,
         at: EntryId,
@@ -118,5 +130,6 @@ fn read(
         cursor.copy_entry(&header, &mut bytes);
         last = header.id;
     }
+    assert_eq!(bytes.len() as u64, last.end - range.after.end);
     EntryRange::between(range.after, last).map(|range| Batch { range, bytes: bytes.into() }).ok_or(error)
 }

@@ -1,4 +1,8 @@
-//! Finding out which entries the segments really hold. Nothing here writes.
+//! Finds out which entries the segments really hold. Nothing here writes.
+//!
+//! The metadata lists the entries that were held when it was written, and may be wrong either way. A listed entry may
+//! have been damaged since, so [`check`] verifies it. And entries may have been written since, so [`scan`] also
+//! searches wherever nothing is listed.
 
 use crate::cluster::WORD;
 use crate::cursor::{Cursor, Intact};
@@ -7,6 +11,7 @@ use crate::tail::{self, Tail};
 use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, Metadata, Offset, Term, Unchained};
 use std::ops::Range;
 
+/// What checking some entries showed.
 #[derive(Debug, Default)]
 pub struct Findings {
     /// Entries that were thought to be held, and are not intact.
@@ -16,7 +21,7 @@ pub struct Findings {
     pub trim: EntryId,
 }
 
-/// Padding that is not zeros. Its entry is intact, so it can be mended without a peer.
+/// Padding that is not zeros. Its entry is intact, so it can be repaired without a peer.
 #[derive(Debug)]
 pub struct BadPadding {
     entry: EntryRange,
@@ -31,8 +36,9 @@ impl BadPadding {
             .then(|| BadPadding { entry: entry.range(), padding })
     }
 
-    /// A repair can put its entries where a stray has only padding, and a torn append can leave those that it
-    /// replaced showing through its own. Either may be the last copy of a commit, so neither may hide the other.
+    /// Whether another entry lies in this padding. That happens when a repair puts its entries where a replaced entry
+    /// has only padding, or when a torn append leaves the entries that it replaced showing through its own padding.
+    /// Either entry may be the last copy of a commit, so both must be found, and the padding must not be zeroed.
     fn hides_an_entry(&self, cursor: &mut Cursor) -> bool {
         cursor.starts(self.padding.clone()).any(|start| cursor.header(start).is_some())
     }
@@ -84,16 +90,21 @@ impl Depth {
     pub const FULL: Depth = Depth { newest_bytes: u64::MAX, fill_bytes: u64::MAX };
 }
 
+/// What the segments hold.
 pub struct Scan {
+    /// The intact entries, as far as they were checked.
     pub holdings: Holdings,
+    /// Intact entries that overlap others, and so cannot be among the holdings.
     pub unchained: Unchained,
     pub findings: Findings,
+    /// What lies after `synced_to`.
     pub tail: Tail,
-    /// The highest corrupt entry that the search met. Fill may lie before it, so that the tail stops short of it.
+    /// The highest corrupt entry that the search met. There may be fill before it, in which case `tail` does not
+    /// count it.
     pub corrupt: AckBound,
     /// No byte from here on was seen to be anything but fill.
     pub written_to: Offset,
-    /// Where the search first gave up on a segment, if it did.
+    /// Where the search first skipped the rest of a segment, or `Offset::MAX`. No entry before this was overlooked.
     pub searched_to: Offset,
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
@@ -101,8 +112,8 @@ pub struct Scan {
     pub unlisted: Vec<EntryRange>,
 }
 
-/// Checks part of what `metadata` lists, and searches everywhere else for entries that it does not.
-/// `term` is the node's last, if that is known.
+/// Checks part of what `metadata` lists, and searches everywhere else for entries that it does not. `term` is the
+/// node's last term, if that is known.
 pub fn scan(
     segments: &Segments,
     metadata: Option<&Metadata>,
@@ -159,19 +170,21 @@ impl Scan {
         );
         lasts.sort_by_key(|last| last.end);
         let known: Vec<EntryId> = match metadata {
-            // Nothing can raise it, and the mark may lie a whole refilled log away.
+            // The saved bound is infinite already. Reading on could not raise it, and might mean reading a whole
+            // refilled log.
             Some(Metadata { head: Some(AckBound::OPEN_ENDED), .. }) => {
                 return Tail { acked_at_most: AckBound::OPEN_ENDED, cases: Vec::new() };
             }
-            // Entries that lead on from the mark have been read once already.
+            // The search has already verified the entries that follow `synced_to` without a gap, so the tail begins
+            // after them.
             Some(metadata) => {
                 let next = |&entry: &EntryId| Some(self.holdings.after(entry)?.last);
                 std::iter::successors(Some(metadata.synced_to.end()), next).collect()
             }
-            // With no mark, any entry may have been acknowledged.
+            // With no metadata, any entry may have been acknowledged.
             None => lasts,
         };
-        // A disk that lies can keep a term's entries and forget the term.
+        // A disk that drops syncs can keep a term's entries, and yet forget the term.
         let (start, term) = known.last().map_or((0, term), |last| (last.end, term.max(last.leader_id.term)));
         let refilling = metadata.map_or(AckBound::default(), |metadata| metadata.refilling);
         let tail = tail::read(&mut Cursor::new(segments), start, term, refilling);

@@ -1,6 +1,7 @@
-//! The log's bytes as one address space, cut into files.
+//! The log's bytes as one address space, which is cut into files called segments.
 //!
-//! A segment has no header to lose: its name says which cluster and which bytes it is for.
+//! A segment has no header that could be damaged. Its name says which cluster it is of, and which of the log's bytes
+//! it holds.
 
 use crate::failure::{Failure, sync_file};
 use crate::{ClusterId, Disk, File};
@@ -14,15 +15,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 pub const UNREADABLE: u8 = 0xEE;
 /// The size of one write while a segment is filled: small enough not to hold up the log's own.
 const FILL_WRITE_BYTES: u64 = 256 << 10;
-/// Files with this prefix are unfinished or condemned, and are removed at boot.
+/// Files with this prefix are unfinished or no longer needed, and are removed at boot.
 pub const TEMPORARY: &str = "tmp-";
 
-/// Cheap to clone, so that each reader has its own.
+/// The segments that exist. It is cheap to clone, so that each reader can have its own.
 #[derive(Clone)]
 pub struct Segments {
     pub disk: Arc<dyn Disk>,
     pub cluster: ClusterId,
-    /// Each segment's end, by its start. They never overlap.
+    /// Each segment's end, by its start. No segment is empty, none overlap, and both ends are on block boundaries.
     spans: Arc<BTreeMap<Offset, Offset>>,
     bytes_read: Arc<AtomicU64>,
 }
@@ -46,12 +47,12 @@ impl Segments {
         segments
     }
 
+    /// Takes the segments from a listing of the directory. A name that would break the rules of `spans` is ignored.
     pub fn relist(&mut self, files: &[(String, u64)]) {
         self.spans = Arc::default();
-        let block = self.block_bytes();
         for (span, cluster) in files.iter().filter_map(|(name, _)| parse_name(name)) {
-            let aligned = span.start.is_multiple_of(block) && span.end.is_multiple_of(block);
-            if cluster == self.cluster && aligned && self.within(span.clone()).next().is_none() {
+            if cluster == self.cluster && self.is_aligned(&span) && self.within(span.clone()).next().is_none()
+            {
                 self.insert(span);
             }
         }
@@ -59,6 +60,10 @@ impl Segments {
 
     pub fn block_bytes(&self) -> u64 {
         self.disk.block_bytes()
+    }
+
+    pub fn is_aligned(&self, span: &Range<Offset>) -> bool {
+        span.start.is_multiple_of(self.block_bytes()) && span.end.is_multiple_of(self.block_bytes())
     }
 
     pub fn bytes_read(&self) -> u64 {
@@ -98,8 +103,10 @@ impl Segments {
         offset
     }
 
-    /// The segment to make for `offset`, which has none: of the usual size, unless its neighbours are not.
+    /// The segment to create for `offset`, which is in none. It has the usual size and place, unless a neighbour of
+    /// another size is in the way.
     pub fn gap_for(&self, offset: Offset, segment_bytes: u64) -> Range<Offset> {
+        assert_eq!(self.at(offset), None);
         let start = offset - offset % segment_bytes;
         let before = self.within(start..offset).next_back().map_or(start, |segment| segment.end);
         let after = self.within(offset..start + segment_bytes).next().map(|segment| segment.start);
@@ -107,6 +114,8 @@ impl Segments {
     }
 
     pub fn insert(&mut self, segment: Range<Offset>) {
+        assert!(!segment.is_empty() && self.is_aligned(&segment), "{segment:?} is not whole blocks");
+        assert_eq!(self.within(segment.clone()).next(), None, "{segment:?} overlaps a segment");
         Arc::make_mut(&mut self.spans).insert(segment.start, segment.end);
     }
 
@@ -114,8 +123,10 @@ impl Segments {
         Arc::make_mut(&mut self.spans).remove(&segment.start);
     }
 
-    /// Appends the bytes of `span`, which is in whole blocks. A read error is damage like any other.
+    /// Appends the bytes of `span`, which is in whole blocks. What is missing or cannot be read appears as
+    /// [`UNREADABLE`], and so is damage like any other.
     pub fn read(&self, span: Range<Offset>, into: &mut Vec<u8>) {
+        assert!(self.is_aligned(&span), "{span:?} is not whole blocks");
         let base = into.len();
         into.resize(base + (span.end - span.start) as usize, UNREADABLE);
         for segment in self.within(span.clone()) {
@@ -145,7 +156,7 @@ impl Segments {
         }
     }
 
-    /// The stretches of blocks in `span` that do not hold the fill from `span.start` on.
+    /// The parts of `span` that do not hold the fill, rounded out to the ends of their blocks.
     pub fn not_fill(&self, span: Range<Offset>) -> Vec<Range<Offset>> {
         let (block, mut found, mut bytes) = (self.block_bytes(), Vec::<Range<Offset>>::new(), Vec::new());
         for segment in self.within(span.clone()) {
@@ -173,19 +184,21 @@ impl Segments {
     }
 }
 
-/// A segment in the making, under a temporary name. Preparing it is slow, and any thread may do that.
+/// The next segment, under a temporary name. Writing its fill is slow, so that is done ahead of time, on any thread.
 #[derive(Clone)]
 pub struct Spare {
     pub(crate) segments: Segments,
     pub(crate) name: String,
     pub(crate) span: Range<Offset>,
-    /// Bytes before this are a hole that repair is about to write over, so they are left as zeros.
+    /// Bytes before this are left as zeros. They are a hole that a repair is about to write, and fill there would
+    /// claim that the log ended.
     pub(crate) fill_from: Offset,
-    /// Its segment has been made in a hurry.
+    /// Set if the log could not wait, and the segment has been made on the node's own thread.
     pub(crate) cancelled: Arc<AtomicBool>,
 }
 
 impl Spare {
+    /// Writes and syncs the file. `spend` is told of each write beforehand, and may delay it.
     pub fn prepare(self, spend: &mut dyn FnMut(u64)) -> Result<Spare, Failure> {
         // If the removal fails too, the next boot does it.
         self.write(spend).inspect_err(|_| _ = self.segments.disk.remove(&self.name))?;

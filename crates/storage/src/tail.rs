@@ -1,8 +1,13 @@
-//! Telling an unfinished write from a corrupt one, beyond the mark.
+//! Tells a torn write from a corrupt one, at the end of the log.
 //!
-//! A batch is padded to whole blocks and acknowledged only after its sync. So wherever a word of the fill
-//! shows through, that batch was never finished and nothing from there on was acknowledged. Anything else
-//! that fails its checks *may* have been, and only the cluster can say: it raises the node's head.
+//! After a power loss, a bad last entry may be unfinished, and safe to drop. Or it may have been synced, acknowledged
+//! and then damaged, and dropping it could lose a commit. Up to `synced_to` there is no doubt: the metadata says that
+//! those entries were finished. This module reads what lies beyond.
+//!
+//! Every segment is written with the fill before it is used. A batch covers whole blocks, and is acknowledged only
+//! after its sync. So wherever a word of the fill shows through, that batch was never finished, and nothing from
+//! there on was acknowledged. Anything else that fails its checks *may* have been. Only the cluster can say, so it is
+//! counted in the node's `acked_at_most`. `docs/internals/format.md` has the same cases as a table.
 
 use crate::cluster::WORD;
 use crate::cursor::Cursor;
@@ -45,15 +50,19 @@ impl Case {
     }
 }
 
+/// What was found beyond `synced_to`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Tail {
+    /// The end of all that may have been acknowledged there.
     pub acked_at_most: AckBound,
-    /// The rows met, in order, without repeats in a row.
+    /// The cases that were met, in order. Consecutive repeats are left out.
     pub cases: Vec<Case>,
 }
 
-/// Reads on from `start`, where an entry ended. `term` bounds the term of an entry whose header is gone,
-/// except within the target that the node was `refilling`.
+/// Reads on from `start`, where an entry ended.
+///
+/// An entry whose header is gone is taken to be of `term` at most. But if it lies within the target that the node was
+/// `refilling` when it stopped, it is only a gap in that target, and of its term.
 pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBound) -> Tail {
     let mut tail = Tail { acked_at_most: AckBound::default(), cases: Vec::new() };
     let mut named = AckBound::default();
@@ -79,11 +88,12 @@ pub fn read(cursor: &mut Cursor, mut start: Offset, term: Term, refilling: AckBo
             Verdict::Stop => return tail,
             Verdict::OpenEnded => return Tail { acked_at_most: AckBound::OPEN_ENDED, ..tail },
         }
+        assert!(extent.end > start, "the tail would be read for ever");
         start = extent.end;
     }
 }
 
-/// Row B.
+/// Whether the entry with this header is case B.
 pub fn is_corrupt(cursor: &mut Cursor, header: &Header) -> bool {
     classify_entry(cursor, header) == Case::Corrupt
 }

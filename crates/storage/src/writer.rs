@@ -1,8 +1,11 @@
-//! Writing to the segments, without ever putting an intact entry at risk.
+//! Writes to the segments without ever putting an intact entry at risk.
 //!
-//! An append covers whole blocks of its own. A repair or a cut may share its first and last block with
-//! other entries, so the new images of those two go through the *mend journal* first: if the write tears,
-//! the next boot does it again. A shared block that cannot be read is never written, until it is given up.
+//! A torn write can ruin every block that it touches. An append is safe, because it covers whole blocks of its own.
+//! But a repair or a cut may share its first and last block with other entries. So the new contents of those two
+//! blocks go to the *repair journal* first, and if the write tears, the next boot makes it again.
+//!
+//! A shared block that cannot be read is not written at all, since the error may pass, and the block may hold the
+//! last copy of an entry. Consensus first fetches those entries from peers, and then gives the block up.
 
 use crate::File;
 use crate::cluster::WORD;
@@ -17,40 +20,48 @@ use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub const REPAIR_JOURNAL: &str = "mend";
+/// The name of the repair journal. It is empty except during such a write.
+pub const REPAIR_JOURNAL: &str = "repair-journal";
 /// Segments may be small, and a process may open only so many files.
 const MAX_OPEN_FILES: usize = 32;
 /// How often a block that is about to be rewritten is read before it counts as unreadable.
 const READ_ATTEMPTS: usize = 3;
 
+/// What a write is of.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Content {
     Entries,
-    /// Fill or padding. It is not worth an entry, so a shared block that cannot be read is left for the scrubber.
+    /// Fill or padding. Neither is worth failing for, so a shared block that cannot be read is skipped, and left to
+    /// the scrubber.
     Blank,
 }
 
+/// Only the node's own thread has one.
 pub struct Writer {
     pub segments: Segments,
     segment_bytes: u64,
-    /// Where the log ends. From here on the segments hold fill, once `cut` has made that so.
+    /// Where the log ends. From here on the segments hold only fill, and a segment exists for the next header, so
+    /// that the fill can prove that the log ends here. At boot this is zero, until the first `cut` or `put`.
     end: Offset,
-    /// Nothing has been written from here on.
+    /// No byte from here on has been written since the fill, so a cut need not look further.
     written_to: Offset,
-    /// From here on a new segment is filled even before the log's end. Past a recovering node's head, a gap with no
-    /// fill would look like entries that it had acknowledged, if it lost power before it had fetched them.
+    /// A recovering node's `acked_at_most`. From here on a new segment gets the fill, even before the log's end.
+    /// Otherwise, if the node lost power again before it had fetched those entries, the gap would look like entries
+    /// that it had acknowledged and lost.
     pub unacknowledged_from: Offset,
-    /// Adjoining puts, gathered so that they are one write.
+    /// Adjoining puts, gathered so that they become one write. Their lengths add up to that of the span.
     pending: (Range<Offset>, Vec<Bytes>),
-    /// The files in use, by their segment's start, and whether each awaits a sync.
+    /// The open files, at most `MAX_OPEN_FILES`: each one's segment's start, and whether it awaits a sync. A file is
+    /// never closed while it does.
     open: Vec<(Offset, Box<dyn File>, bool)>,
-    /// The spare that was last asked for.
+    /// The spare that was last asked for, which another thread may still be writing.
     ordered: Option<Spare>,
     rng: Rng,
 }
 
 impl Writer {
     pub fn new(segments: Segments, segment_bytes: u64, seed: u64) -> Writer {
+        assert!(segment_bytes > 0 && segments.is_aligned(&(0..segment_bytes)));
         let (pending, open) = Default::default();
         let unacknowledged_from = Offset::MAX;
         Writer {
@@ -78,6 +89,7 @@ impl Writer {
         format!("{TEMPORARY}{:016x}", self.rng.draw())
     }
 
+    /// Writes entries at their place, which may be a hole or the log's end. They are durable after `sync`.
     pub fn put(&mut self, start: Offset, bytes: Bytes) -> Result<(), Failure> {
         let end = start + bytes.len() as u64;
         self.provide(start..if end < self.unacknowledged_from { end } else { end + HEADER_BYTES as u64 })?;
@@ -94,13 +106,14 @@ impl Writer {
         Ok(())
     }
 
-    /// The log now ends at `end`, before or after where it did.
+    /// Makes the log end at `end`, which may be before or after where it did, and restores the fill beyond.
     pub fn cut(&mut self, end: Offset) -> Result<(), Failure> {
         self.flush()?;
         self.end = end;
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;
         self.written_to = end;
+        assert!(self.room() >= HEADER_BYTES as u64, "no fill would show where the log ends");
         self.sync()
     }
 
@@ -111,6 +124,7 @@ impl Writer {
             .filter(|shared| !shared.is_empty() && !self.can_read(shared))
     }
 
+    /// Overwrites a block that still cannot be read, so that the disk can remap it. All that was in it is lost.
     pub fn give_up(&mut self, block: Range<Offset>) -> Result<(), Failure> {
         self.flush()?;
         if self.can_read(&block) {
@@ -126,7 +140,7 @@ impl Writer {
         self.read_to_rewrite(block.start, &mut vec![0; (block.end - block.start) as usize]).unwrap_or(true)
     }
 
-    /// Returns whether any of `span`, beyond the log's end, had to be rewritten.
+    /// Rewrites the fill in the part of `span` that is beyond the log's end. Returns whether any had to be.
     pub fn restore_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
         self.flush()?;
         let spoiled = self.segments.not_fill(span.start.max(self.end)..span.end);
@@ -139,7 +153,8 @@ impl Writer {
     }
 
     pub fn restore_padding(&mut self, span: Range<Offset>) -> Result<(), Failure> {
-        // Until the log's end is known, a missing segment is evidence, and a new one's fill would belie it.
+        // Until the log's end is known, a missing segment is evidence of lost entries. A new one's fill would destroy
+        // that evidence.
         if span.end > self.end && self.segments.unbroken_to(span.start) < span.end {
             return Ok(());
         }
@@ -148,7 +163,7 @@ impl Writer {
         self.write(span.start, &vec![0; (span.end - span.start) as usize], Content::Blank)
     }
 
-    /// Sees to it that the log can grow to `end`, and that the fill after that will prove where it ends.
+    /// Creates the segments for the log to grow to `end`, and for the fill after it, which will prove where it ends.
     pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
         self.provide(self.end..end.max(self.end) + HEADER_BYTES as u64)
     }
@@ -158,8 +173,8 @@ impl Writer {
         self.segments.unbroken_to(self.end) - self.end
     }
 
-    /// The next segment, if it is time to prepare it: a little before room is short, so that there is no hurry.
-    /// If it is wanted `early`, that is as soon as the last one is in use.
+    /// The next segment, if it is time to prepare it. That is a little before room runs short, or, if it is wanted
+    /// `early`, as soon as the last one is in use.
     pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
         let room = self.room();
         let short = if early { self.segment_bytes } else { self.segment_bytes * 5 / 8 };
@@ -167,19 +182,25 @@ impl Writer {
         self.ordered.clone()
     }
 
-    /// It does not if a segment had to be made in a hurry meanwhile, or the log was cut.
+    /// Whether the spare is still of use. It is not if the segment had to be made without it meanwhile, or the log
+    /// was cut.
     pub fn still_wants(&self, spare: &Spare) -> bool {
         let is_missing = self.segments.within(spare.span.clone()).next().is_none();
         is_missing && !spare.cancelled.load(Relaxed) && spare.fill_from <= self.end.max(spare.span.start)
     }
 
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
+        assert!(
+            self.still_wants(&spare),
+            "the spare would replace a segment, or lacks fill after the log's end"
+        );
         self.segments.disk.rename(&spare.name, &self.segments.name(&spare.span))?;
         self.segments.insert(spare.span);
         sync_names(&*self.segments.disk)
     }
 
-    /// Takes the segments that end by `offset` out of use. Returns their new names: removing is slow.
+    /// Takes the segments that end by `offset` out of use, by renaming them. Returns their new names, for another
+    /// thread to remove.
     pub fn retire_up_to(&mut self, offset: Offset) -> Result<Vec<String>, Failure> {
         self.sync()?;
         let old: Vec<_> = self.segments.all().take_while(|segment| segment.end <= offset).collect();
@@ -192,7 +213,8 @@ impl Writer {
         Ok(retired)
     }
 
-    /// If the file is gone or stuck, it is left for the next boot to find.
+    /// Gives a file a temporary name, and returns that. If it cannot be renamed, it is left for the next boot to
+    /// find.
     pub fn retire(&mut self, name: &str) -> Option<String> {
         let retired = self.temporary_name();
         self.segments.disk.rename(name, &retired).ok().map(|()| retired)
@@ -201,13 +223,14 @@ impl Writer {
     /// Looks again at which files there are, since an open one may have been removed or replaced.
     pub fn relist(&mut self) -> Result<(), Failure> {
         self.sync()?;
+        assert!(self.open.iter().all(|(.., unsynced)| !unsynced));
         self.open.clear();
         let files = self.segments.disk.list()?;
         self.segments.relist(&files);
         Ok(())
     }
 
-    /// What a crashed process wrote may be readable and yet not durable.
+    /// Includes these segments in the next sync. What a crashed process wrote may be readable, and yet not durable.
     pub fn distrust(&mut self, span: Range<Offset>) -> Result<(), Failure> {
         let segments: Vec<_> = self.segments.within(span).collect();
         segments.iter().try_for_each(|segment| self.file_to_write(segment).map(drop))
@@ -229,14 +252,17 @@ impl Writer {
         Ok(())
     }
 
-    /// Finishes a mend that was interrupted.
+    /// Finishes a write through the repair journal that was interrupted.
     pub fn replay_journal(&mut self) -> Result<(), Failure> {
         let disk = self.segments.disk.clone();
         let journal = disk.create(REPAIR_JOURNAL)?;
         let blocks = envelope::read(&*journal, 0, disk.block_bytes());
         let blocks: Option<Vec<(Offset, Bytes)>> =
             blocks.and_then(|bytes| envelope::open(Purpose::RepairJournal(self.segments.cluster), &bytes));
-        for (start, block) in blocks.into_iter().flatten() {
+        let size = disk.block_bytes();
+        let is_block =
+            |(start, block): &(Offset, Bytes)| start.is_multiple_of(size) && block.len() as u64 == size;
+        for (start, block) in blocks.into_iter().flatten().filter(is_block) {
             let block = self.keeping_intact_entries(start, block.into());
             self.write_blocks(start, &block)?;
         }
@@ -244,8 +270,9 @@ impl Writer {
         sync_names(&*disk)
     }
 
-    /// A disk can forget that the journal was emptied, and yet keep a later repair of the same block. So the
-    /// journal's image gives way to whatever is intact there now.
+    /// A disk can forget that the journal was emptied, and yet keep a later repair of the same block. Replaying the
+    /// journal would undo that repair, so any entry that is intact in the block now is copied into the journal's
+    /// `image`.
     fn keeping_intact_entries(&self, start: Offset, mut image: Vec<u8>) -> Vec<u8> {
         let (mut cursor, end) = (Cursor::new(&self.segments), start + image.len() as u64);
         let first = cursor
@@ -269,6 +296,7 @@ impl Writer {
         sync_file(journal)
     }
 
+    /// Creates whichever segments `span` lacks, on this thread.
     fn provide(&mut self, span: Range<Offset>) -> Result<(), Failure> {
         loop {
             let missing = self.segments.unbroken_to(span.start);
@@ -276,7 +304,8 @@ impl Writer {
                 return Ok(());
             }
             let spare = self.spare_for(missing);
-            // Two files must not have the same fill. A block of one, misplaced into the other, would unwrite an entry.
+            // A spare for the same segment has the same fill. If the disk misplaced a block of it into the real
+            // segment, an entry there would look as if it had never been written. So that spare is emptied first.
             let is_twin =
                 |late: &mut Spare| late.span.start < spare.span.end && spare.span.start < late.span.end;
             if let Some(late) = self.ordered.take_if(is_twin) {
@@ -288,7 +317,7 @@ impl Writer {
         }
     }
 
-    /// Takes the bytes out of a spare that will not be used. Removing it is slow, and is left for later.
+    /// Truncates a spare that will not be used. Removing it is slow, and is left for later.
     pub fn empty(&self, name: &str) -> Result<(), Failure> {
         let Ok(file) = self.segments.disk.open(name) else { return Ok(()) };
         file.set_len(0)?;
@@ -309,6 +338,7 @@ impl Writer {
 
     fn flush(&mut self) -> Result<(), Failure> {
         let (span, parts) = std::mem::take(&mut self.pending);
+        assert_eq!(parts.iter().map(|part| part.len() as u64).sum::<u64>(), span.end - span.start);
         match &parts[..] {
             _ if span.is_empty() => Ok(()),
             [only] => self.write(span.start, only, Content::Entries),
@@ -316,8 +346,10 @@ impl Writer {
         }
     }
 
+    /// Writes any span. If it shares a block with other bytes, that block goes through the repair journal.
     fn write(&mut self, start: Offset, bytes: &[u8], content: Content) -> Result<(), Failure> {
         let (block, end) = (self.segments.block_bytes(), start + bytes.len() as u64);
+        assert!(self.pending.0.is_empty(), "an earlier put would overtake this write");
         self.found_written_to(end);
         let mut shared: Vec<Offset> = [start, end].into_iter().filter(|edge| edge % block != 0).collect();
         if shared.is_empty() {
@@ -363,6 +395,10 @@ impl Writer {
 
     fn write_blocks(&mut self, start: Offset, blocks: &[u8]) -> Result<(), Failure> {
         let end = start + blocks.len() as u64;
+        assert!(
+            self.segments.is_aligned(&(start..end)),
+            "a write of part of a block could tear its neighbours"
+        );
         for segment in self.segments.within(start..end).collect::<Vec<_>>() {
             let (from, to) = (start.max(segment.start), end.min(segment.end));
             let part = &blocks[(from - start) as usize..(to - start) as usize];
@@ -386,6 +422,7 @@ impl Writer {
                 self.open.len() - 1
             }
         };
+        assert!(self.open.len() <= MAX_OPEN_FILES);
         self.open[position].2 = true;
         Ok(&*self.open[position].1)
     }

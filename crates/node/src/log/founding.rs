@@ -1,5 +1,8 @@
-//! R7: an empty directory never founds a cluster. It either learns that it is a wiped member of one, or
-//! waits for `caulk init`.
+//! What a node does with an empty directory (R7).
+//!
+//! An empty directory may be a new member's, or that of a member whose disk was wiped or not mounted. If such nodes
+//! could found a cluster, three of them would start an empty one and forget all its data. So a blank node either
+//! learns from its peers that it is a member of a cluster, and recovers, or waits for `caulk init`.
 
 use super::{Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
@@ -7,6 +10,7 @@ use crate::packet::Packet;
 use caulk_consensus::{Member, Members, PerMember, Time};
 use caulk_storage::ClusterId;
 
+/// What a node without data has heard from its peers.
 #[derive(Default)]
 pub struct Blank {
     /// What each peer last said its cluster is. `Some(None)` is a peer that is blank too.
@@ -21,7 +25,8 @@ impl Blank {
         heard_of_one.then(|| peers.filter(|peer| self.answers[peer].is_none()))
     }
 
-    /// One peer alone might be running on another cluster's disk, so it is believed only if nobody differs.
+    /// The cluster that two peers name. One peer alone might be running on another cluster's disk, so it is believed
+    /// only if all the others have answered and are blank.
     fn cluster(&self, peers: Members) -> Option<ClusterId> {
         let known: Vec<ClusterId> = self.answers.0.iter().flatten().flatten().copied().collect();
         let unopposed = known.len() == 1 && self.waiting_for(peers).is_some_and(Members::is_empty);
@@ -33,6 +38,8 @@ impl Blank {
 }
 
 impl Replica {
+    /// One of the two phases of `caulk init`. It first reserves every member, and founds them only if all are blank.
+    /// So it can be interrupted, and run again.
     pub fn handle_founding(&mut self, founding: Founding) -> Result<(), FoundingError> {
         let (Founding::Reserve(cluster) | Founding::Found { cluster, .. }) = founding;
         let is_reserved = self.reserved.is_some_and(|(reserved, _)| reserved == cluster);

@@ -1,4 +1,4 @@
-//! The log as the service sees it. All of this works in every state: blank, recovering, or with a failed disk.
+//! The log as the service sees it. Every method works in every state: blank, recovering, or with a failed disk.
 
 use super::{Context, Era, Life, Open, Replica};
 use crate::api::Chunks;
@@ -12,7 +12,7 @@ impl Replica {
         self.context.now()
     }
 
-    /// It changes when an operator's `recover` replaces the history: all that was applied is then void.
+    /// Which history this node is in. That changes with a forced recovery, after which all that was applied is void.
     pub fn era(&self) -> Era {
         self.consensus().map_or(self.context.era, Era::of)
     }
@@ -84,8 +84,8 @@ impl Replica {
         self.context.machine.disk.block_bytes()
     }
 
-    /// An empty batch after `end`, if this node leads and may add to the log now. It may not while it hands
-    /// over, or while too much is uncommitted. The replica itself writes each reign's opening entry.
+    /// An empty batch after `end`, if this node leads and may add to the log now. It may not while it transfers
+    /// leadership, or while too much is uncommitted. The replica itself writes a leader's first entry.
     pub fn draft(&mut self) -> Option<Draft> {
         let (open, end) = (self.opened()?, self.end());
         let leader_id = open.consensus.may_propose().filter(|&leader_id| leader_id == end.leader_id)?;
@@ -118,8 +118,8 @@ impl Replica {
         self.consensus_mut()?.request_confirmation()
     }
 
-    /// Every ticket up to this one is confirmed, and `commit` is of this reign. Zero if this node does not
-    /// lead. Each reign counts its tickets afresh.
+    /// Every request for confirmation up to this number is confirmed, and `commit` is one of this leader's own
+    /// entries. Zero if this node does not lead. Each leadership counts from the beginning.
     pub fn confirmed(&self) -> u64 {
         self.consensus().map_or(0, Consensus::confirmed)
     }
@@ -154,7 +154,8 @@ impl Replica {
         self.opened().is_some_and(|open| open.checkpointer.is_busy())
     }
 
-    /// No peer can mend this node's checkpoint: write a fresh one at whatever is applied.
+    /// Whether the service should write a checkpoint of whatever it has applied, because no peer can repair this
+    /// node's.
     pub fn wants_checkpoint(&self) -> bool {
         self.opened()
             .is_some_and(|open| open.consensus.wants_checkpoint() && open.checkpointer.is_idle(self.now()))
@@ -184,7 +185,8 @@ impl Replica {
         }
     }
 
-    /// Until a log is anchored, what it holds may be of a history that was never committed.
+    /// `None` until the node knows which history it answers for. Before that, it may hold entries that were never
+    /// committed.
     fn log(&self) -> Option<&Log> {
         self.consensus().map(Consensus::log).filter(|log| log.is_anchored())
     }

@@ -1,8 +1,11 @@
-//! The lower half of a node: its copy of the log.
+//! The lower half of a node: its copy of the log, which is called the [`Replica`].
 //!
-//! Here consensus meets storage. Its writes are carried out and synced on the node's own thread, its tasks
-//! become jobs, and whatever a read finds wrong goes back to it as damage. A disk that fails is not worked
-//! around: the replica drops all that it knew and opens the disk again, as after a crash.
+//! Consensus does no I/O, and storage decides nothing, so this module joins them. It carries out consensus's writes
+//! and syncs them on the node's own thread, turns its slow tasks into jobs, and tells it of whatever damage a read
+//! finds. `interface` is all that the upper half sees.
+//!
+//! A failed write or sync leaves the disk in an unknown state. The replica does not try to work around that: it drops
+//! all that it knew, and opens the disk again as it would after a crash.
 
 mod founding;
 mod given_up;
@@ -42,15 +45,19 @@ use work::{Checkpointer, Room};
 /// The shortest pause between two searches of the disk, while a loss is reported.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
+/// One member's copy of the log, in whatever state its disk is.
 pub struct Replica {
     context: Context,
     life: Life,
     /// The cluster that `caulk init` has reserved this node for, and when.
     reserved: Option<(ClusterId, Time)>,
+    /// Whether the connection to each peer is up, if that has been said. Consensus is told again whenever it is
+    /// booted.
     links: PerMember<Option<bool>>,
     /// Since when this node has reported a loss, and when it last searched its disk for what is missing.
     lost: Option<(Time, Time)>,
-    /// R6: between two openings of the disk, the most that this process knows it may have acknowledged.
+    /// The most that this process may have acknowledged, carried from one opening of the disk to the next (R6). What
+    /// the disk shows after a failure is a looser bound.
     known_bound: Option<AckBound>,
     /// The public id of the cluster that the disk was last seen to be of.
     last_cluster: Option<u64>,
@@ -65,16 +72,19 @@ struct Context {
     output: VecDeque<Output>,
     counters: Counters,
     loaded: bool,
-    /// The highest term so far. Clients drop a node whose term falls.
+    /// The highest term so far. etcd's clients drop a node whose term falls, as it could when the disk is opened
+    /// again.
     term: Term,
-    /// As last known, for a checker: the step that commits an entry may be the one in which the disk fails.
+    /// The commit as last known, for the simulator's checks: the step that commits an entry may be the one in which
+    /// the disk fails.
     commit: EntryId,
     /// As last known, so that a failed disk does not look like a change of history.
     era: Era,
-    /// The leader that was last reported.
+    /// The leader that was last named in the operator's log.
     followed: Option<(Term, Member)>,
 }
 
+/// The state of the disk.
 enum Life {
     /// No data, and no known cluster.
     Blank(Blank),
@@ -92,11 +102,11 @@ struct Open {
     /// Tells this opening's jobs from those of an earlier one, whose results mean nothing now.
     opening: u64,
     room: Room,
-    /// Tells the job that prepares a segment whether to hurry.
+    /// How far the log can still grow. The job that prepares the next segment reads it, to know whether to hurry.
     room_bytes: Arc<AtomicU64>,
     /// When the last such job began.
     prepared_at: Option<Time>,
-    /// Of the log, fetched since it was last whole.
+    /// How much of the log has been fetched since it was last whole.
     repaired_bytes: u64,
     checkpointer: Checkpointer,
     scrubber: Scrubber,
@@ -111,10 +121,12 @@ struct Open {
 /// Why the disk is being opened.
 enum Occasion<'a> {
     Start,
-    /// To search it thoroughly. The loss is the one reported so far.
+    /// To search it thoroughly, before or while a loss is reported. This holds the loss that has been reported so
+    /// far.
     SecondLook(Option<Loss>),
-    /// It is a member's disk that has lost everything.
+    /// It is empty, and its peers say that it is a member of this cluster.
     Wiped(ClusterId),
+    /// `caulk init` is founding this cluster, with its members at these addresses.
     Founding(ClusterId, &'a [String]),
 }
 
@@ -170,7 +182,8 @@ impl Replica {
         let now = self.now();
         self.links[peer] = Some(up);
         match &mut self.life {
-            // Also if it is no news: a dead leader's last messages may have come after the first hint.
+            // Passed on even if the link was known to be down: a dead leader's last messages may have arrived after
+            // the first hint.
             Life::Open(open) => open.consensus.handle_link(now, peer, up),
             Life::Blank(blank) if up => blank.ask_at = now,
             _ => {}
@@ -187,7 +200,8 @@ impl Replica {
         self.look_again();
     }
 
-    /// Once before a loss is reported, and then ever more rarely while it lasts.
+    /// A quick boot can overlook an entry, and a read error can pass. So the disk is searched once before a loss is
+    /// reported, and then ever more rarely while it lasts.
     fn look_again(&mut self) {
         let Some(consensus) = self.consensus() else { return };
         let (now, wanted, loss) = (self.now(), consensus.wants_second_look(), consensus.own_loss());
@@ -243,7 +257,7 @@ impl Replica {
         self.last_cluster.filter(|_| !matches!(self.life, Life::Blank(_)))
     }
 
-    /// Does something with the disk, if there is one. If that fails, there no longer is.
+    /// Does something with the disk, if it is open. If that fails, the disk is closed, and the result is `None`.
     fn with_open<T>(&mut self, act: impl FnOnce(&mut Open, &mut Context) -> Result<T, Failure>) -> Option<T> {
         let Life::Open(open) = &mut self.life else { return None };
         match act(open, &mut self.context) {

@@ -1,4 +1,6 @@
-//! The replica while its disk works: handing messages to consensus, and carrying out what that decides.
+//! The replica while its disk works: it hands messages to consensus, and carries out what that decides.
+//!
+//! Nothing may be promised before it is durable. [`Open::flush`] is the one place where that order is kept.
 
 use super::scrub::Scrubber;
 use super::work::{Checkpointer, Room};
@@ -36,6 +38,8 @@ impl Open {
         }
     }
 
+    /// Consensus never looks inside entries, and cannot refuse a write once it has asked for it. So before it sees a
+    /// message, the entries are verified, and the disk is made ready for them.
     pub(super) fn on_message(
         &mut self,
         context: &mut Context,

@@ -1,7 +1,8 @@
-//! R10: both ends of `caulk recover`, less the sockets.
+//! Both ends of `caulk recover`, apart from the sockets (R10).
 //!
-//! It asks every member what it holds and makes a [`Plan`]. If a person accepts that, it fences them, has
-//! them search their disks, and gives them the ruling. It can be interrupted anywhere, and run again.
+//! The command asks every member what it holds, and makes a [`Plan`] of what can be kept. If a person accepts that,
+//! it fences the members, so that the old history cannot go on. It has them search their disks for more, revises the
+//! plan, and tells them to apply it. It can be interrupted at any point, and run again.
 
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 /// Leaves room to count on in an `i64`, whatever an operator asks for.
 const MAX_REVISION: u64 = 1 << 62;
 
-/// The history that a node is in. It is the default until there has been a ruling.
+/// The history that a node is in. Each forced recovery begins a new one, and until the first it is the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Era {
     pub leader_id: LeaderId,
@@ -45,26 +46,32 @@ impl Era {
     }
 }
 
-/// Each step is answered with a [`RecoverReply`].
+/// One request of `caulk recover` to a member. Each is answered with a [`RecoverReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RecoverStep {
-    /// Changes nothing.
+    /// Asks what the member holds. Changes nothing.
     Ask,
     /// Asks what the member would give up, from this offset of its log on. Changes nothing.
     Preview(ForcedRecovery, Offset),
-    /// Halts the cluster until there is a ruling.
+    /// Halts the member until a recovery is applied.
     Fence {
+        /// The cluster, which a blank member joins.
         cluster: ClusterId,
+        /// The era that the recovery will begin.
         era: LeaderId,
     },
     /// Has a fenced member look for the chunks of another's damaged checkpoint.
     Search(Manifest),
+    /// Has a fenced member give up whatever this recovery leaves out, and enter its era.
     Apply(ForcedRecovery),
 }
 
+/// What a member holds, after it has taken a [`RecoverStep`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoverReply {
+    /// Who answers.
     pub member: Member,
+    /// Every member's name.
     pub members: Vec<String>,
     /// The member's wall clock, in microseconds since 1970.
     clock: Option<u64>,
@@ -95,36 +102,52 @@ enum Outlook {
     Lost,
 }
 
+/// Why `caulk recover` does not go on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum RecoverError {
+    /// A leader takes writes.
     #[error("the cluster takes writes, so there is nothing to recover from")]
     InService,
     #[error(
         "the cluster is recovering by itself, and need give up nothing; `caulk status` says how far it is"
     )]
+    /// The members can still get there without giving anything up.
     Repairing,
     #[error(
         "{needed} members must answer, not {answered}; name them all in --endpoints, and start blank nodes in \
          place of those that are gone"
     )]
-    TooFew { answered: usize, needed: usize },
+    /// The absent members could be a majority, and go on with the old history.
+    TooFew {
+        /// How many did.
+        answered: usize,
+        /// A majority.
+        needed: usize,
+    },
+    /// The endpoints are of different clusters, or two are of one member.
     #[error("these nodes are not each a different member of one cluster")]
     Mixed,
+    /// No member has any data.
     #[error("every node is blank, so there is nothing to keep; use `caulk init` or `caulk restore`")]
     AllBlank,
+    /// A member is no longer fenced for this run.
     #[error("another recover, or a restart, came in between")]
     NotFenced,
+    /// Less can be kept than the operator accepted.
     #[error("the halted members have found more damage, so that less can be kept than was foreseen")]
     Worse,
+    /// A member cannot use its disk.
     #[error("the disk is failing: {0}")]
     Disk(String),
 }
 
+/// What one run of `caulk recover` means to do. It is revised as the members report more.
 #[derive(Clone, Debug)]
 pub struct Plan {
     cluster: ClusterId,
+    /// What is kept, and what is given up.
     pub recovery: RecoveryPlan,
-    /// Whatever only they hold is given up.
+    /// The members that did not answer. Whatever only they hold is given up.
     pub absent: Members,
     /// Those that answer at another address than their seat's, and will be seated there.
     pub moved: Members,
@@ -132,7 +155,7 @@ pub struct Plan {
     foreseen: TermIndex,
     /// A revision that the operator says clients may have seen.
     min_revision: u64,
-    /// What the members must be told, or asked again, before they have offered all that they hold and can be ruled on.
+    /// The step that the members must still take before they have offered all that they hold.
     search: Option<RecoverStep>,
 }
 
@@ -153,12 +176,13 @@ impl Plan {
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
     }
 
+    /// The first step that changes anything.
     pub fn fence(&self) -> RecoverStep {
         RecoverStep::Fence { cluster: self.cluster, era: self.recovery.forced_recovery.era }
     }
 
-    /// From what the fenced members say now. Go on while the result has a [`Plan::next_step`]; if that takes
-    /// too long, do without what is only `in_memory`.
+    /// Plans again from what the fenced members say now. Repeat this while the result has a [`Plan::next_step`]. If
+    /// that takes too long, set `in_memory` to false, to do without any state that has yet to be written to a disk.
     pub fn revise(&self, replies: &[RecoverReply], in_memory: bool) -> Result<Plan, RecoverError> {
         let (era, mut replies) = (self.recovery.forced_recovery.era, replies.to_vec());
         let is_fenced = |s: &RecoverReply| s.report.as_ref().is_some_and(|(_, t)| t.fenced_for == Some(era));
@@ -188,11 +212,12 @@ impl Plan {
         self.recovery.forced_recovery.first_revision != self.recovery.forced_recovery.era.nonce
     }
 
-    /// `None` once it is time to rule.
+    /// What to ask of the members next. `None` once it is time to apply the plan.
     pub fn next_step(&self) -> Option<RecoverStep> {
         self.search.clone().or(self.recovery.awaits_checkpoint.then_some(RecoverStep::Ask))
     }
 
+    /// The last step.
     pub fn apply(&self) -> RecoverStep {
         assert!(self.next_step().is_none());
         RecoverStep::Apply(self.recovery.forced_recovery.clone())
@@ -230,7 +255,8 @@ impl Plan {
         let recovery = consensus::plan_recovery(&reports(replies), &addresses, era);
         let (absent, heard) = (everyone.except(present), Vec::from_iter(reported().map(|(_, t)| t)));
         let moved: Members = moved.map(|(member, _)| *member).collect();
-        // Two machines that miss the ruling could vouch for a member that forgot its fence (R5), and go on with it.
+        // A disk can forget its fence for W. Two machines that miss the recovery could then vouch for that member
+        // (R5), and go on with the old history.
         let must_age = absent.len() + moved.len() >= 2 && heard.iter().any(|report| report.may_forget_fence);
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
@@ -264,7 +290,7 @@ fn reports(replies: &[RecoverReply]) -> PerMember<Option<MemberReport>> {
 }
 
 impl Replica {
-    /// `applied` is where the state in memory stands.
+    /// Takes one step of `caulk recover`. `applied` is the last entry that the state in memory includes.
     pub fn handle_recover(
         &mut self,
         step: RecoverStep,

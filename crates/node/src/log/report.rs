@@ -1,4 +1,4 @@
-//! The replica in words: its status, and a line in the operator's log for each decision.
+//! Puts the replica into words: its part of `/status`, and a line in the operator's log for each decision.
 
 use super::{Context, Life, Open, Replica};
 use crate::api::{Level, Output};
@@ -127,7 +127,7 @@ impl Context {
         boot.damage.iter().for_each(|&hole| self.report(Event::Damaged(hole)));
     }
 
-    /// Damage that needed no peer, and is already mended.
+    /// Reports damage that needed no peer, and has been repaired already.
     pub(super) fn report_local_damage(&mut self, found: bool, what: &str) {
         if found {
             self.counters.damage_found += 1;

@@ -1,21 +1,24 @@
-//! `caulk restore`: the first files of a new cluster that does not start empty.
+//! `caulk restore`: writes the first files of a new cluster that does not start empty.
 
 use crate::config::{Config, Machine};
 use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Member, Metadata, Stage, Write};
 use caulk_kv::Store;
 use caulk_storage::{self as storage, ClusterId, Failure, Storage};
 
+/// Why a directory was not restored.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
+    /// It has files already.
     #[error("the data directory is not empty; nothing was changed")]
     NotEmpty,
+    /// The disk failed, and may hold part of the state.
     #[error("{0}; empty the data directory and restore again")]
     Disk(#[from] Failure),
 }
 
-/// Gives an empty disk this state, as if a log that led to it had been trimmed. Every member needs the same
-/// `cluster` and `store`. They start unproven, so the cluster serves once all of them are up.
-/// With no `member`, the disk belongs to the first that runs on it.
+/// Gives an empty disk this state, as if the log that led to it had been trimmed. Every member must be given the same
+/// `cluster` and `store`. They start unproven, so the cluster serves once all of them are up. With no `member`, the
+/// disk belongs to the first that runs on it.
 pub fn restore(
     member: Option<&str>,
     mut machine: Machine,
@@ -28,7 +31,8 @@ pub fn restore(
     let config =
         Config::new(vec![member.unwrap_or(storage::ANY_MEMBER).into()], Member::new(0), String::new());
     let chunks = store.chunks(config.chunk_bytes);
-    // A ruling finds a bound on the revision by counting entries, even if every checkpoint is gone (R10).
+    // The log begins at the index of the revision, so that a forced recovery can bound the revision by counting
+    // entries, even if every checkpoint is gone (R10).
     let index = Index(store.revision().0.cast_unsigned());
     let at = EntryId { index, end: machine.disk.block_bytes(), ..EntryId::GENESIS };
     let memory = &mut *machine.memory;

@@ -1,4 +1,7 @@
-//! Opening a node's files, whatever state they are in, and saying what was found.
+//! Opens a node's files, whatever state they are in, and reports what was found.
+//!
+//! The only writes are those that are right whatever the cluster decides: finishing an interrupted repair, zeroing
+//! padding, and syncing what a crashed process left. Nothing is cut here, not even a torn tail.
 
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
@@ -9,7 +12,7 @@ use crate::metadata::{self, COPIES, Copy, MetadataFile};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::writer::Writer;
-use crate::{ClusterId, Disk, Memory};
+use crate::{ClusterId, Disk, HEADER_BYTES, Memory};
 use caulk_consensus::{
     Checkpoint, ChunkSet, EntryRange, Found, Index, MemoMatch, Metadata, Offset, Rng, Stage,
 };
@@ -26,21 +29,27 @@ pub enum OpenError {
     Disk(#[from] Failure),
 }
 
+/// An opened directory, and what was found in it.
 pub struct Boot {
+    /// Ready for consensus's writes.
     pub storage: Storage,
+    /// What the disk holds.
     pub found: Found,
+    /// What the machine's memory holds.
     pub remembered: MemoMatch,
     /// Entries that the metadata listed, and that are not intact.
     pub damage: Vec<EntryRange>,
-    /// Copies of the metadata and stretches of padding that were bad, and need no peer to mend.
+    /// How many copies of the metadata and stretches of padding were bad. Repairing those needs no peer.
     pub local_damage: usize,
+    /// How much of the log was read.
     pub bytes_read: u64,
     /// Every entry that is held from here on was read.
     pub checked_from: Offset,
 }
 
 impl Storage {
-    /// Returns `None` if neither the disk nor the memo knows of a cluster, and none is given to `join`.
+    /// Opens a directory. Returns `None`, and changes nothing, if neither the disk nor the memo knows of a cluster
+    /// and none is given to `join`.
     pub fn open(
         disk: Arc<dyn Disk>,
         memory: &mut dyn Memory,
@@ -48,6 +57,7 @@ impl Storage {
         seed: u64,
         join: Option<ClusterId>,
     ) -> Result<Option<Boot>, OpenError> {
+        assert!(disk.block_bytes().is_power_of_two() && disk.block_bytes() >= HEADER_BYTES as u64);
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
         let files = disk.list().map_err(Failure::Write)?;
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
@@ -192,7 +202,8 @@ impl Storage {
         }
     }
 
-    /// One that an earlier start left has the same fill as a segment to come. Misplaced there, it would unwrite an entry.
+    /// A spare that an earlier run left has the same fill as a segment to come. If the disk misplaced a block of it
+    /// there, an entry would look as if it had never been written.
     fn empty_old_spares(&self, files: &[(String, u64)]) -> Result<(), Failure> {
         let sizes = 1..=self.settings.segment_bytes;
         let mut spares =
@@ -213,7 +224,8 @@ impl Storage {
         let io_unit = self.settings.io_unit_bytes;
         let quick = Depth { newest_bytes: 8 * io_unit, fill_bytes: io_unit };
         let depth = match self.settings.effort {
-            // With no mark the tail begins after the last entry found, and what it shows is saved for good.
+            // With no metadata, the tail begins after the last entry that is found, and what it shows is saved for
+            // good. So the search must miss nothing.
             Effort::Quick if metadata.is_some() => quick,
             Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
             Effort::Full => Depth::FULL,
@@ -228,7 +240,8 @@ impl Storage {
         Ok(scan)
     }
 
-    /// A second look lengthens short ones too, now that their damage is known: what was cut off may have been zeros.
+    /// Truncates segments that are too long. A second look also extends those that are too short, now that their
+    /// damage is known: what was cut off may have been zeros, and an entry may then be whole again.
     fn restore_lengths(&mut self, files: &[(String, u64)]) -> Result<(), Failure> {
         let (segments, lengthen) = (&self.log.segments, self.settings.effort == Effort::SecondLook);
         for segment in segments.all() {
@@ -270,6 +283,7 @@ impl Storage {
         (found, unnamed)
     }
 
+    /// On a second look, reads again the chunks that the metadata lists as bad. A read error may have passed.
     fn reconsider(&self, known: &Checkpoint) -> Checkpoint {
         let Some(lacking) = known.lacking().filter(|_| self.settings.effort != Effort::Quick) else {
             return known.clone();

@@ -1,4 +1,7 @@
-//! Looking again at what the scrubber or a reader suspects, and mending what needs no peer.
+//! Decides whether what the scrubber or a reader suspects is really damaged, and repairs what needs no peer.
+//!
+//! Those run on other threads, and can race with a write. This runs on the node's own thread, where none is under
+//! way.
 
 use super::Storage;
 use crate::failure::Failure;
@@ -7,8 +10,8 @@ use caulk_consensus::{EntryRange, Holdings, Offset, Unchained};
 use std::ops::Range;
 
 impl Storage {
-    /// Looks again at a suspect part of the log, with no write under way. Mends its padding, and returns the
-    /// entries that need a peer, and whether any padding was bad.
+    /// Checks the held entries that touch `span`, and repairs their padding. Returns the damaged entries, which need
+    /// a peer, and whether any padding was bad.
     pub fn examine(
         &mut self,
         holdings: &Holdings,
@@ -21,7 +24,8 @@ impl Storage {
         Ok((findings.holes, !findings.bad_padding.is_empty()))
     }
 
-    /// As `examine`, but what lies in a leftover's padding is another entry, and stays.
+    /// Returns the damaged ones among the unchained entries that touch `span`. Their padding is left alone, since
+    /// another entry may lie in it.
     pub fn examine_unchained(&self, unchained: &Unchained, span: Range<Offset>) -> Vec<EntryRange> {
         self.check(unchained.ranges(), span).holes
     }

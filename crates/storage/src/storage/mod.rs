@@ -1,4 +1,5 @@
-//! One node's files: this carries out consensus's writes to them, `boot` opens them, and `examine` checks them.
+//! One node's files. This module carries out the writes of consensus, `boot` opens the files, and `examine` checks
+//! them while the node runs.
 
 mod boot;
 mod examine;
@@ -19,55 +20,71 @@ use std::ops::Range;
 /// Of entries that a later leader replaces, this many I/O units are set aside. The node waits for the copy.
 const UNITS_KEPT_OF_A_CUT: u64 = 8;
 
+/// What storage is told when it is opened.
 #[derive(Clone, Debug)]
 pub struct Settings {
+    /// The name of the member that is to use the directory.
     pub member: String,
-    /// Every member's name, since quorums and permits mean nothing under another list. A restore gives none.
+    /// Every member's name. Quorums and permits would mean nothing under another list, so a directory that has
+    /// another is refused. It is empty for a restore.
     pub members: Vec<String>,
+    /// The size of new segments. It is rounded up to whole blocks.
     pub segment_bytes: u64,
-    /// The newest eight slices are verified at boot.
+    /// The unit of bulk work. A boot verifies the newest eight units of the log.
     pub io_unit_bytes: u64,
-    /// The disk may forget its last writes.
+    /// Whether the disk may lose writes that it has reported as synced: `--fsync-window` is not zero.
     pub may_lie: bool,
+    /// How much a boot reads.
     pub effort: Effort,
 }
 
-/// How hard a boot looks.
+/// How much a boot reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
+    /// The metadata and the newest entries. It searches where nothing is listed, but gives up on a segment after a
+    /// stretch of fill.
     Quick,
-    /// Also everywhere that an entry thought missing could be, and at every piece thought bad.
+    /// Also every place where a missing entry could be, and every chunk that was thought to be bad. This comes before
+    /// any report of a loss.
     SecondLook,
-    /// Also at the whole log.
+    /// Also the whole log.
     Full,
 }
 
+/// An open data directory. After any [`Failure`] it must be closed, and opened again.
+///
+/// It keeps two orders. Entries are synced before any metadata or memo that names them is written. And a segment is
+/// deleted only after every copy of the metadata has ceased to name it.
 pub struct Storage {
     settings: Settings,
     log: Writer,
     metadata: metadata::Writer,
     checkpoints: Checkpoints,
     memo_file: StoredMemo,
+    /// Consensus no longer needs the log before this offset.
     deletable_to: Offset,
-    /// Files that are out of use, for someone with time to remove.
+    /// Files that are out of use. Removing them is slow, and is left to another thread.
     retired: Vec<String>,
     bytes_set_aside: u64,
 }
 
 impl Storage {
+    /// The cluster that these files are of.
     pub fn cluster(&self) -> ClusterId {
         self.log.segments.cluster
     }
 
-    /// By what was last left in the machine's memory. Nothing past it has been acknowledged.
+    /// The most that this node may have acknowledged, according to the memo that it last wrote.
     pub fn remembered_bound(&self) -> Option<AckBound> {
         self.memo_file.acked_at_most()
     }
 
+    /// How many bytes of entries have been set aside since the directory was opened.
     pub fn bytes_set_aside(&self) -> u64 {
         self.bytes_set_aside
     }
 
+    /// Begins a batch of this leader's that follows `after`.
     pub fn draft(&self, after: EntryId, leader_id: LeaderId) -> Draft {
         Draft::new(
             self.cluster(),
@@ -78,19 +95,23 @@ impl Storage {
         )
     }
 
+    /// A reader of these entries, and of the checkpoints, for any thread.
     pub fn reader(&self, holdings: &Holdings) -> Reader {
         let (segments, checkpoints) = (self.log.segments.clone(), self.checkpoints.clone());
         Reader { segments, checkpoints, holdings: holdings.clone() }
     }
 
+    /// The checkpoint files.
     pub fn checkpoints(&self) -> &Checkpoints {
         &self.checkpoints
     }
 
+    /// Whether there is a file for this checkpoint, whole or not.
     pub fn has_checkpoint_file(&self, at: EntryId) -> bool {
         self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
     }
 
+    /// A name for a new file, which the next boot removes unless it has been renamed.
     pub fn temporary_name(&mut self) -> String {
         self.log.temporary_name()
     }
@@ -110,14 +131,18 @@ impl Storage {
         self.log.end()..self.log.segments.end()
     }
 
+    /// The next segment, if it is time to prepare it: a little before room runs short, or with `early`, as soon as
+    /// the last one is in use.
     pub fn spare_wanted(&mut self, early: bool) -> Option<Spare> {
         self.log.spare_wanted(early)
     }
 
+    /// How far the log can grow in the segments that exist.
     pub fn room(&self) -> u64 {
         self.log.room()
     }
 
+    /// Puts a prepared segment to use, or discards it if it is no longer wanted.
     pub fn install(&mut self, spare: Spare) -> Result<(), Failure> {
         if self.log.still_wants(&spare) {
             return self.log.install(spare);
@@ -131,11 +156,13 @@ impl Storage {
         self.log.segments.unbroken_to(span.start) >= span.end + HEADER_BYTES as u64
     }
 
-    /// Call this before taking entries on: a full disk then refuses them, and nothing is half done.
+    /// Creates the segments for the log to grow to `end`. Call this before consensus is given the entries, so that a
+    /// full disk refuses them while nothing is half done.
     pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
         self.log.make_room(end)
     }
 
+    /// Carries out one of consensus's writes. Entries are durable only after the next [`Storage::sync`].
     pub fn write(&mut self, write: Write, memory: &mut dyn Memory) -> Result<(), Failure> {
         let disk = self.log.segments.disk.clone();
         match write {
@@ -223,7 +250,8 @@ impl Storage {
         self.memo_file.store(memory)
     }
 
-    /// Only a boot looks for checkpoints that consensus has forgotten, so one that is stuck fails the disk.
+    /// Consensus has forgotten the checkpoint, and only a boot would find it again. So a file that can be neither
+    /// renamed nor removed counts as a failure of the disk.
     fn delete_checkpoint(&mut self, name: &str) -> Result<(), Failure> {
         match self.log.retire(name) {
             Some(retired) => self.retired.push(retired),
@@ -235,17 +263,19 @@ impl Storage {
         Ok(())
     }
 
-    /// If an older copy of the metadata were all that survived, what it names must not look lost.
+    /// Retires the segments that no copy of the metadata names. An older copy may be the only one to survive, and
+    /// what it names must not look lost.
     fn delete_log(&mut self) -> Result<(), Failure> {
         self.retired.extend(self.log.retire_up_to(self.deletable_to.min(self.metadata.log_start()))?);
         Ok(())
     }
 
+    /// Makes every entry that has been written durable.
     pub fn sync(&mut self) -> Result<(), Failure> {
         self.log.sync()
     }
 
-    /// The disk has failed, and this is the last use of it until it is opened again.
+    /// Ends the use of a disk that has failed, and gives the failure back.
     pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
         forget_on_failed_sync(failure, memory, &self.settings.member)
     }

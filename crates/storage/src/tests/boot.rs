@@ -10,7 +10,7 @@ use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::sync::Arc;
 
-/// A log of so many segments, with its mark at its end.
+/// A log of so many segments, whose `synced_to` is at its end.
 fn filled(segments: u64) -> Node {
     let mut node = Node::new();
     while node.append(&[900]).range.last.end < segments * SEGMENT {}

@@ -1,4 +1,4 @@
-//! No bit can change unnoticed, and a change costs no more than the entry or piece that it is in.
+//! No bit can change unnoticed, and a change costs no more than the entry or chunk that it is in.
 
 use super::{BLOCK, CLUSTER, Node, each, reopen};
 use crate::entry::Header;
@@ -51,7 +51,7 @@ fn a_flipped_bit_on_disk_costs_just_its_entry_and_in_padding_nothing() {
         disk.change(&node.segment(0), |file| file[..flipped.len()].copy_from_slice(&flipped));
         let boot = reopen(&disk);
         assert_eq!(boot.found.holdings, node.holdings_without(&holes), "byte {byte}");
-        assert_eq!(disk.state().files == node.disk.state().files, holes.is_empty(), "padding is mended");
+        assert_eq!(disk.state().files == node.disk.state().files, holes.is_empty(), "padding is repaired");
     }
 }
 

@@ -82,7 +82,7 @@ impl<D> Node<D> {
         batch
     }
 
-    /// Brings the mark up to the log's end.
+    /// Brings `synced_to` up to the log's end.
     fn save(&mut self) {
         self.write(Write::Save(Box::new(self.metadata.clone()))).unwrap();
     }
@@ -135,7 +135,7 @@ impl Node {
     }
 }
 
-/// Each entry of a batch, as a run of its own.
+/// Each entry of a batch, as a range of its own.
 fn each(batch: &Batch) -> Vec<EntryRange> {
     entries(batch).map(|entry| EntryRange { after: entry.parent, last: entry.id }).collect()
 }

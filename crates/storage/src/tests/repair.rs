@@ -6,7 +6,7 @@ use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
 use caulk_consensus::{AckBound, EntryId, EntryRange, LeaderId, Term, Write};
 
-/// A log with a hole that shares both its first and its last block, and the write that mends it.
+/// A log with a hole that shares both its first and its last block, and the write that repairs it.
 fn holed() -> (Node, EntryRange, Write) {
     let mut node = Node::new();
     let batch = node.append(&[30, 300, 10]);
@@ -32,8 +32,8 @@ fn tear_everywhere(setup: impl Fn() -> (Node, EntryRange, Write)) {
 
 #[test]
 fn a_repair_fills_the_hole_and_empties_the_journal() {
-    let (mut node, _, mend) = holed();
-    node.write(mend).unwrap();
+    let (mut node, _, repair) = holed();
+    node.write(repair).unwrap();
     assert!(node.disk.state().files[crate::writer::REPAIR_JOURNAL].is_empty());
     assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
 }
@@ -54,18 +54,18 @@ fn a_torn_cut_harms_no_entry_before_it() {
 
 #[test]
 fn a_read_error_that_passes_does_not_cost_the_neighbours() {
-    let (mut node, _, mend) = holed();
+    let (mut node, _, repair) = holed();
     node.disk.state().read_errors = 1;
-    node.write(mend).unwrap();
+    node.write(repair).unwrap();
     assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
 }
 
 #[test]
 fn a_repair_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read() {
-    let (mut node, hole, mend) = holed();
+    let (mut node, hole, repair) = holed();
     node.disk.state().read_errors = usize::MAX;
     assert!(node.storage.unreadable_at(hole.after.end).is_some());
-    node.write(mend).unwrap_err();
+    node.write(repair).unwrap_err();
     node.disk.state().read_errors = 0;
     assert_eq!(reopen(&node.disk).found.holdings, node.holdings_without(&[hole]));
 }
@@ -79,11 +79,11 @@ fn a_block_that_is_given_up_is_spared_if_it_can_be_read_after_all() {
 
 #[test]
 fn a_journal_that_comes_back_does_not_undo_a_later_repair() {
-    let (mut node, hole, mend) = holed();
+    let (mut node, hole, repair) = holed();
     let start = hole.after.end / BLOCK * BLOCK;
     let mut block = vec![0; BLOCK as usize];
     node.disk.open(&node.segment(0)).unwrap().read(start, &mut block).unwrap();
-    node.write(mend).unwrap();
+    node.write(repair).unwrap();
 
     let stale = envelope::seal(Purpose::RepairJournal(CLUSTER), &vec![(start, Bytes::from(block))], BLOCK);
     node.disk.open(crate::writer::REPAIR_JOURNAL).unwrap().write(0, &stale).unwrap();
@@ -156,7 +156,7 @@ fn the_padding_of_a_discarded_entry_is_not_restored_over_what_a_repair_put_there
     let discarded = discarded.finish();
     node.write(Write::Put(discarded.clone())).unwrap();
 
-    // The target's later entries arrive first, and begin where the stray has only padding.
+    // The target's later entries arrive first, and begin where the replaced entry has only padding.
     let target = source.append(&[8, 300]);
     let later = each(&target)[2];
     assert!(each(&discarded)[1].span().contains(&later.after.end));

@@ -1,4 +1,4 @@
-//! The table that tells an unfinished write from a corrupt one, row by row.
+//! The table that tells an unfinished write from a corrupt one, case by case.
 
 use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, each, reopen};
 use crate::cursor::Cursor;
@@ -8,7 +8,7 @@ use caulk_consensus::{AckBound, EntryRange, Offset, Term};
 
 const HEADER: u64 = HEADER_BYTES as u64;
 
-/// A log whose last batch lies beyond the mark, and that batch's two entries of a few blocks each.
+/// A log whose last batch lies beyond `synced_to`, and that batch's two entries of a few blocks each.
 fn log() -> (Node, [EntryRange; 2]) {
     let mut node = Node::new();
     node.append(&[10]);
@@ -17,7 +17,7 @@ fn log() -> (Node, [EntryRange; 2]) {
     (node, each(&batch).try_into().unwrap())
 }
 
-/// Checks the rows met after `synced_to`, and the head that a boot then finds.
+/// Checks the cases met after `synced_to`, and the `acked_at_most` that a boot then finds.
 #[track_caller]
 fn assert_tail(node: &Node, synced_to: Offset, cases: &[Case], acked_at_most: AckBound) {
     assert_eq!(

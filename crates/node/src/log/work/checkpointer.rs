@@ -1,4 +1,5 @@
-//! Writing the checkpoints that the service asks for, and reading each back.
+//! Writes the checkpoints that the service asks for. Each is read back before it counts, since the log is trimmed on
+//! the strength of it.
 
 use super::{Outcome, pay};
 use crate::api::Chunks;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// Writes one checkpoint at a time.
 #[derive(Default)]
 pub struct Checkpointer {
-    /// With about how many bytes it will have.
+    /// The one to write next, and about how many bytes it will have. A newer request replaces it.
     next: Option<(EntryId, Chunks, u64)>,
     writing: bool,
     /// After a failure, none is asked for until then.
@@ -47,7 +48,8 @@ impl Open {
         };
         let log = self.consensus.log();
         let had = log.checkpoints().iter().any(|held| held.at == at && held.lacking().is_none());
-        // What was applied is committed, so a ruling may keep it though this node can no longer name the way there.
+        // What was applied is committed. So a forced recovery may keep this state, even if the node's chain no longer
+        // leads to it.
         let is_wanted =
             log.is_anchored() && log.chain().contains(at) || self.consensus.fenced_for().is_some();
         if had || at == EntryId::GENESIS || !is_wanted {

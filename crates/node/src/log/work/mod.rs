@@ -1,4 +1,5 @@
-//! The replica's slow work, as jobs: how one is started, and what is done with its outcome.
+//! The replica's slow work. The node's own thread must stay free to write the log, so anything else that reads or
+//! writes much becomes a job. This module starts those, and acts on their outcomes.
 
 mod checkpointer;
 mod room;
@@ -66,8 +67,8 @@ impl Open {
         if self.consensus.log().is_whole() { Priority::Checkpoint } else { self.repair_priority() }
     }
 
-    /// A repair keeps the rank that it began with. If it rose as it went, equals would finish one after another, and
-    /// the clients of the first would take the disk from the last.
+    /// A repair keeps the rank that it began with. If it rose as the repair went on, equal repairs would finish one
+    /// after another, and the clients of the first would take the disk from the last.
     fn repair_priority(&self) -> Priority {
         match self.consensus.leader() {
             Some(_) => Priority::Repair,
@@ -143,7 +144,8 @@ impl Open {
     }
 }
 
-/// The node's thread blocks on the log, so whatever delays one write of it delays a request many times over.
+/// Waits for the budget. Unless the work is urgent, it first pauses, to keep the disk free for the log: the node's
+/// thread blocks on each write of that, so a delay there holds up every request.
 fn pay(pace: &mut dyn Pace, bytes: u64, is_urgent: bool) {
     if !is_urgent {
         pace.make_way();

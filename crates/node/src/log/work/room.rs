@@ -1,4 +1,6 @@
-//! Keeping a spare segment in hand, so that the log never waits for one, and noticing a full disk.
+//! Prepares the next segment ahead of time. Writing a segment's fill takes too long for the log to wait for it.
+//!
+//! This is also how a full disk is noticed early, while the log still has room for the entries that free some.
 
 use super::{Outcome, pay};
 use crate::api::Level;

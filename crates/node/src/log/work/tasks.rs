@@ -1,4 +1,4 @@
-//! Each of consensus's tasks as a job: reading for a peer, and storing or checking a checkpoint.
+//! Runs each of consensus's tasks as a job: reading for a peer, and storing or verifying a checkpoint.
 
 use super::{Outcome, size_of_batches, size_of_response};
 use crate::job::{Pace, Priority};
@@ -7,7 +7,8 @@ use bytes::Bytes;
 use caulk_consensus::{Batch, EntryId, FetchRequest, FetchResponse, Member, Offset, Task};
 use caulk_storage::{ReadError, Reader};
 
-/// The most reigns that follow the one which a peer has asked for.
+/// A peer that fetches one leader's entries is also sent those of the leaders that follow, up to this many, to save
+/// round trips.
 const MAX_SEQUELS: usize = 64;
 
 impl Open {
@@ -120,13 +121,13 @@ fn priority_for_peer(urgent: bool) -> Priority {
     if urgent { Priority::Quorum { lacking_bytes: 0 } } else { Priority::Repair }
 }
 
-/// A long stride waits for the budget slice by slice, so that more urgent work can come in between.
+/// A large fetch waits for the budget one I/O unit at a time, so that more urgent work can come in between.
 fn spend_by_units(pace: &mut dyn Pace, bytes: u64, io_unit: u64) {
     let draws = (bytes / io_unit).max(1);
     (0..draws).for_each(|_| pace.spend(bytes.div_ceil(draws)));
 }
 
-/// Damage after the first piece only ends the goods early.
+/// Damage after the first entry or chunk only ends the response early.
 fn read_response(reader: &Reader, request: FetchRequest) -> Result<FetchResponse, ReadError> {
     match request {
         FetchRequest::Entries { span, .. } => reader.span(span).map(FetchResponse::Entries),
@@ -143,7 +144,8 @@ fn read_response(reader: &Reader, request: FetchRequest) -> Result<FetchResponse
     }
 }
 
-/// Damage only ends them early: it is met again when it is asked for by name.
+/// Reads the entries of later leaders. Damage only ends them early: it is reported when the peer asks for that entry
+/// itself.
 fn read_sequels(reader: &Reader, after: EntryId, until: Offset) -> Vec<Batch> {
     let read = |after: EntryId| (after.end < until).then(|| reader.batch(after, until, u64::MAX).ok())?;
     std::iter::successors(read(after), |batch| read(batch.range.last)).take(MAX_SEQUELS).collect()
