@@ -55,6 +55,8 @@ pub struct Status {
     /// Clients need permission, by the state that this node has. False while it has none.
     pub auth_enabled: bool,
     pub pending_requests: u64,
+    /// Why the node has lately turned clients away for lack of room, if it has.
+    pub overloads: Vec<Overload>,
     pub counters: Counters,
 }
 
@@ -146,6 +148,28 @@ pub enum LossCause {
     TwoHistories,
     /// `caulk recover` has halted the cluster, and has not finished.
     ForcedRecovery,
+}
+
+/// One way in which a node is short of room.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overload {
+    pub cause: OverloadCause,
+    /// The address that last wanted more than its share, if one is to blame.
+    pub source: Option<String>,
+}
+
+/// What a node has too much of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OverloadCause {
+    /// Connections to one of its ports.
+    Connections,
+    /// Requests and streams that are open, or their bytes.
+    Requests,
+    /// Answers that their clients have not read.
+    UnreadAnswers,
+    /// Its thread has been busy for seconds, and not because of the disk.
+    Work,
 }
 
 /// Totals since the process started.

@@ -7,10 +7,10 @@ use crate::settings::Roster;
 use crate::{Handle, ServeArgs, api};
 use bytes::Bytes;
 use clap::{Args, FromArgMatches};
+use futures_util::FutureExt;
 use http_body_util::{BodyExt, Full};
 use std::pin::pin;
 use std::sync::LazyLock;
-use std::task::{Context, Waker};
 
 static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
     let matches = ServeArgs::augment_args(clap::Command::new("serve")).get_matches_from(["serve"]);
@@ -28,7 +28,7 @@ pub fn port(input: &[u8]) {
         (1, _) => grpc().body([&[0], &(body.len() as u32).to_be_bytes()[..], body].concat()),
         _ => grpc().body(body.to_vec()),
     };
-    let service = api::service(Handle::new(&ROSTER), api::Settings::default());
+    let service = api::Service::alone(Handle::new(&ROSTER), api::Settings::default());
     until_it_waits(async {
         let response =
             service.call(request.expect("a valid request").map(|body| Full::new(Bytes::from(body)))).await;
@@ -51,8 +51,16 @@ pub fn backup(input: &[u8]) {
 /// There is no node, so whatever gets as far as asking it goes no further.
 fn until_it_waits(work: impl Future<Output = ()>) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().expect("a runtime");
-    let _inside = runtime.enter();
-    _ = pin!(work).poll(&mut Context::from_waker(Waker::noop()));
+    runtime.block_on(async {
+        // A stream's requests are read by a task of their own, which needs a few turns.
+        let mut work = pin!(work);
+        for _ in 0..4 {
+            if work.as_mut().now_or_never().is_some() {
+                return;
+            }
+            tokio::task::yield_now().await;
+        }
+    });
 }
 
 #[test]

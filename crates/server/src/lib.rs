@@ -7,9 +7,12 @@
 //! - `api` is the client port: connections, gRPC and JSON, probes and metrics. It passes `/admin/` on to [`admin`].
 //! - `peer` is the links between members.
 //!
+//! `admission` shares out the connections and the memory that the last two take.
+//!
 //! [`dial`] is the other end of the client port, for programs.
 
 pub mod admin;
+mod admission;
 mod api;
 mod auto_compaction;
 pub mod backup;

@@ -1,8 +1,11 @@
 //! What the server counts around the node, for `/metrics`.
 
 use caulk_node::Priority;
+use parking_lot::Mutex;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
 
 /// Totals since the process started.
 #[derive(Default)]
@@ -15,6 +18,9 @@ pub struct Metrics {
     pub peers: [PeerMetrics; 5],
     /// Connections that were turned away: strangers, failed handshakes, and those past the limit.
     pub connections_refused: Counter,
+    /// Connections, requests and answers that were refused or held back for lack of room.
+    pub shed: Counter,
+    pub disk_wait: DiskWait,
     /// What jobs drew from the machine's budget, in the order of [`PRIORITY_NAMES`].
     pub job_bytes: [Counter; 5],
     /// How long they waited for it, likewise.
@@ -52,6 +58,38 @@ impl Counter {
 
     pub fn get(&self) -> u64 {
         self.0.load(Relaxed)
+    }
+}
+
+/// For how long the node's own thread has waited for the disk. It tells a step that hangs there from one that is busy.
+#[derive(Default)]
+pub struct DiskWait {
+    thread: OnceLock<ThreadId>,
+    /// The calls that have returned, and the start of one that has not.
+    waits: Mutex<(Duration, Option<Instant>)>,
+}
+
+impl DiskWait {
+    pub fn watch_this_thread(&self) {
+        self.thread.set(thread::current().id()).expect("a node has one thread");
+    }
+
+    /// Makes a call of the disk. On a job's thread it is not counted, since the node goes on meanwhile.
+    pub fn during<T>(&self, call: impl FnOnce() -> T) -> T {
+        if self.thread.get() != Some(&thread::current().id()) {
+            return call();
+        }
+        let began = Instant::now();
+        self.waits.lock().1 = Some(began);
+        let result = call();
+        let mut waits = self.waits.lock();
+        *waits = (waits.0 + began.elapsed(), None);
+        result
+    }
+
+    pub fn total(&self) -> Duration {
+        let (returned, since) = *self.waits.lock();
+        returned + since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 

@@ -1,10 +1,12 @@
 //! Sockets, as both ports use them.
 
+use crate::admission::{Allowance, Slot};
 use crate::settings::Url;
 use anyhow::{Context, Result, ensure};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -34,12 +36,20 @@ impl Port {
         Ok(Port { tls: url.tls, socket })
     }
 
-    /// Calls `serve` for each connection, for ever.
-    pub async fn accept(self, mut serve: impl FnMut(TcpStream, SocketAddr)) {
+    /// Calls `serve` for each connection that `allowance` admits, for ever.
+    pub async fn accept(
+        self,
+        allowance: &Arc<Allowance>,
+        mut serve: impl FnMut(TcpStream, SocketAddr, Slot),
+    ) {
         let listener = TcpListener::from_std(self.socket).expect("a runtime can watch one more socket");
         loop {
             match listener.accept().await {
-                Ok((stream, from)) => serve(stream, from),
+                Ok((stream, from)) => {
+                    if let Some(slot) = allowance.admit(from).await {
+                        serve(stream, from, slot);
+                    }
+                }
                 // Out of descriptors or memory, most likely. Others will close theirs.
                 Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
             }

@@ -2,6 +2,8 @@
 //!
 //! One thread drives the node, its links and its clients. The calling thread is its understudy, and jobs come and go.
 
+use crate::admission::ConnectionLimits;
+use crate::api;
 use crate::api::listener::{Listener, Routes};
 use crate::handle::{Handle, Input};
 use crate::host::process::{self, StopSignals};
@@ -31,15 +33,16 @@ const TASKS_PER_POLL: u32 = 256;
 /// It takes over the process: the logger, the signals, the umask, and what a panic does.
 pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
     process::abort_on_panic();
-    process::raise_file_limit();
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     crate::logging::start(&args.logging);
     args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
 
+    let limits = connection_limits(&args)?;
     let (config, roster) = (args.config()?, args.roster()?);
     let auto_compaction = AutoCompaction::of(&args.storage)?;
     let (client_tls, peer_tls) = (Tls::for_client_port(&args.security)?, Tls::for_peer_port(&args.security)?);
+    let (client_tls, peer_tls) = (client_tls.map(Arc::new), peer_tls.map(Arc::new));
     crate::tls::warn_of_missing_suites(&args.security);
     check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let data_dir = args.data_dir();
@@ -70,11 +73,13 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         args.name,
         data_dir.display()
     );
+    let settings = api_settings(&args, client_tls.iter().chain(&peer_tls).cloned().collect());
     let handshaker =
         Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
-    let node_thread = NodeThread { config, machine, budget, handshaker, ports, handle: handle.clone() };
+    let node_thread =
+        NodeThread { config, machine, budget, handshaker, ports, limits, handle: handle.clone() };
 
-    let listener = Arc::new(Listener::new(&args, client_tls, handle));
+    let listener = Arc::new(Listener::new(&args, settings, limits, client_tls, handle));
     let ports_and_routes = [(client_ports, Routes::Everything), (monitoring_ports, Routes::Monitoring)];
     let runtime = Arc::new(runtime(args.tuning.client_threads.into())?);
     for (ports, routes) in ports_and_routes {
@@ -118,6 +123,30 @@ fn holds_only_etcds_data(path: &Path) -> bool {
         && !files.any(|file| is_ours(&file.file_name().to_string_lossy()))
 }
 
+fn connection_limits(args: &ServeArgs) -> Result<ConnectionLimits> {
+    let (files, wanted) = (process::raise_file_limit(), args.tuning.max_client_connections);
+    let limits = ConnectionLimits::within(files, wanted)?;
+    if limits.clients < wanted as usize {
+        tracing::warn!(
+            "this process may open only {files} files, so it will take {} client connections, and not the {wanted} of \
+             --max-client-connections",
+            limits.clients
+        );
+    }
+    Ok(limits)
+}
+
+fn api_settings(args: &ServeArgs, tls: Vec<Arc<Tls>>) -> api::Settings {
+    api::Settings {
+        max_request_bytes: args.tuning.max_request_bytes as usize,
+        election_timeout: args.tuning.election_timeout,
+        request_timeout: args.tuning.request_timeout,
+        slow_after: args.logging.warning_unary_request_duration,
+        tls,
+        ..Default::default()
+    }
+}
+
 fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: bool) -> Result<()> {
     let addresses = &args.addresses;
     for url in addresses.client_listeners().iter().chain(&addresses.listen_metrics_urls) {
@@ -148,6 +177,7 @@ fn run(node_thread: NodeThread, listener: Arc<Listener>, runtime: &Arc<Runtime>)
     let (handle, standby) = (node_thread.handle.clone(), Arc::new(StandbyThread::new()));
     let signals = runtime.block_on(async { StopSignals::catch() })?;
     runtime.spawn(handle.clone().deliver());
+    runtime.spawn(handle.clone().log_stalls());
     let (finish, finished) = oneshot::channel();
     let shared = (runtime.clone(), standby.clone());
     std::thread::Builder::new()

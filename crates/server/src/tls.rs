@@ -157,6 +157,25 @@ impl Tls {
         verified.map(drop).map_err(io::Error::other)
     }
 
+    /// Each certificate that is in use, the authorities' included: its file, its subject, and the Unix time of its end.
+    pub fn expiries(&self) -> Vec<(PathBuf, String, i64)> {
+        let loaded = self.current();
+        let [own, _, authorities, _] = &loaded.contents;
+        let mut found = Vec::new();
+        for (path, pem) in [(&self.files.certificate, own), (&self.files.authorities, authorities)] {
+            let (Some(path), Some(pem)) = (path, pem) else { continue };
+            for der in certificates(pem).unwrap_or_default() {
+                let Ok((_, parsed)) = x509_parser::parse_x509_certificate(&der) else { continue };
+                found.push((
+                    path.clone(),
+                    parsed.subject().to_string(),
+                    parsed.validity().not_after.timestamp(),
+                ));
+            }
+        }
+        found
+    }
+
     fn client(&self) -> io::Result<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)> {
         self.current()
             .client

@@ -4,6 +4,7 @@
 //! some, give it a variant and its words here, and choose it in `diagnosis`.
 
 use super::list;
+use caulk_node::OverloadCause;
 use serde::Serialize;
 use std::fmt;
 
@@ -43,6 +44,12 @@ pub enum Advice {
     FixAddress {
         member: String,
         words: String,
+    },
+    /// `sources` are the addresses that wanted more than their share, if any did.
+    ReduceLoad {
+        cause: OverloadCause,
+        members: Vec<String>,
+        sources: Vec<String>,
     },
     FindOldDisks,
     ChooseHistory,
@@ -89,6 +96,21 @@ impl fmt::Display for Advice {
                 list(members)
             ),
             Advice::FixAddress { words, .. } => f.write_str(words),
+            Advice::ReduceLoad { members, sources, .. } if sources.is_empty() => {
+                write!(
+                    f,
+                    "Look in the log of {} for slow and refused requests, and their callers.",
+                    list(members)
+                )
+            }
+            Advice::ReduceLoad { cause, sources, .. } => {
+                let problem = match cause {
+                    OverloadCause::Connections => "keeps so many connections",
+                    OverloadCause::Requests | OverloadCause::Work => "has so many requests open",
+                    OverloadCause::UnreadAnswers => "leaves its answers unread",
+                };
+                write!(f, "Find the program at {} that {problem}.", list(sources))
+            }
             Advice::FindOldDisks => write!(
                 f,
                 "Delete nothing. If a member's old disk can be found, put it back. Otherwise `caulk recover` \

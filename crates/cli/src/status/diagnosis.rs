@@ -3,7 +3,7 @@
 use super::advice::Advice;
 use super::warning::{Warning, warnings};
 use super::{Answer, list};
-use caulk_node::{Damage, Loss, LossCause, Role, State, Status};
+use caulk_node::{Damage, Loss, LossCause, OverloadCause, Role, State, Status};
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -24,6 +24,8 @@ pub enum Condition {
     Blank,
     /// It takes writes, but a member is absent or being repaired.
     Degraded,
+    /// It takes writes, but has lately turned clients away for lack of room.
+    Overloaded,
     Healthy,
 }
 
@@ -79,7 +81,8 @@ impl Finding {
 
 pub(super) fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
     let heard = Heard(answers.iter().filter_map(|answer| answer.status.as_ref().ok()).collect());
-    let Finding { condition, sentences, advice } = heard.with_misplaced(heard.finding());
+    let Finding { condition, sentences, advice } =
+        heard.with_overloads(heard.with_misplaced(heard.finding()));
     let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0));
     let words: Vec<_> = advice.iter().map(Advice::to_string).collect();
     let node = |Answer { endpoint, status }| NodeReport {
@@ -137,6 +140,27 @@ impl Heard<'_> {
             Some(Advice::FixAddress { member: node.name.clone(), words: node.misplaced.clone()? })
         };
         finding.advice.splice(..0, self.0.iter().filter_map(advice));
+        finding
+    }
+
+    fn with_overloads(&self, mut finding: Finding) -> Finding {
+        let overloads = || self.0.iter().flat_map(|node| &node.overloads);
+        for cause in BTreeSet::from_iter(overloads().map(|overload| overload.cause)) {
+            let members = self.names(|node| node.overloads.iter().any(|overload| overload.cause == cause));
+            let sources =
+                overloads().filter(|overload| overload.cause == cause).flat_map(|it| it.source.clone());
+            let sources = Vec::from_iter(BTreeSet::from_iter(sources));
+            let what = match cause {
+                OverloadCause::Connections => "too many connections",
+                OverloadCause::Requests => "too many requests",
+                OverloadCause::UnreadAnswers => "answers that are not read",
+                OverloadCause::Work => "work that has taken seconds",
+            };
+            let from = if sources.is_empty() { String::new() } else { format!(", from {}", list(&sources)) };
+            finding.condition = finding.condition.min(Condition::Overloaded);
+            finding.sentences.push(format!("There is overload on {}: {what}{from}.", list(&members)));
+            finding.advice.push(Advice::ReduceLoad { cause, members, sources });
+        }
         finding
     }
 
@@ -275,6 +299,25 @@ mod tests {
             report(5, |nodes| (nodes[2].state, nodes[2].lacking_bytes) = (State::Repairing, 48_000_000));
         assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));
         assert!(report.summary.ends_with("n3 is repairing its damage, with 48.0 MB left to fetch."));
+    }
+
+    #[test]
+    fn overload_is_named_with_its_source_whether_or_not_writes_go_on() {
+        let overload = |cause, source: Option<&str>| {
+            vec![caulk_node::Overload { cause, source: source.map(Into::into) }]
+        };
+        let crowded =
+            report(5, |nodes| nodes[1].overloads = overload(OverloadCause::Connections, Some("10.0.0.7")));
+        assert_eq!((crowded.condition, crowded.takes_writes), (Condition::Overloaded, true));
+        assert!(crowded.summary.ends_with("There is overload on n2: too many connections, from 10.0.0.7."));
+
+        let busy = report(5, |nodes| {
+            (nodes[0].takes_writes, nodes[0].overloads) = (false, overload(OverloadCause::Work, None))
+        });
+        assert!(
+            !busy.takes_writes
+                && matches!(busy.advice[..], [Advice::ReduceLoad { cause: OverloadCause::Work, .. }])
+        );
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 pub mod attacks;
 mod bystander;
+pub mod ports;
 pub mod rows;
 mod target;
 mod trial;

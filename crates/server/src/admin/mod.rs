@@ -26,6 +26,7 @@ const RECOVER: &str = "/admin/recover";
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 /// A fenced member answers with the manifests of all its damaged checkpoints.
 const MAX_ANSWER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 type Refusal = (StatusCode, String);
 
@@ -37,12 +38,9 @@ struct Forbidden(String);
 /// Whoever holds a connection may make these requests, or is told this.
 pub(crate) type AdminAccess = Result<(), &'static str>;
 
-pub(crate) async fn answer(
-    handle: &Handle,
-    access: AdminAccess,
-    request: Request<Incoming>,
-) -> Response<Bytes> {
-    let (status, body) = match route(handle, access, request).await {
+/// For a connection that has [`AdminAccess`].
+pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>) -> Response<Bytes> {
+    let (status, body) = match route(handle, request).await {
         Ok(json) => (StatusCode::OK, json),
         Err(refusal) => refusal,
     };
@@ -51,8 +49,7 @@ pub(crate) async fn answer(
     response
 }
 
-async fn route(handle: &Handle, access: AdminAccess, request: Request<Incoming>) -> Result<String, Refusal> {
-    access.map_err(|reason| (StatusCode::FORBIDDEN, reason.into()))?;
+async fn route(handle: &Handle, request: Request<Incoming>) -> Result<String, Refusal> {
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
         (&Method::POST, RECOVER) => {
@@ -69,7 +66,10 @@ async fn decode<T: DeserializeOwned>(request: Request<Incoming>) -> Result<T, Re
     if request.headers().get(header::CONTENT_TYPE).is_none_or(|kind| kind != "application/json") {
         return Err(bad("expected application/json".into()));
     }
-    let body = Limited::new(request.into_body(), MAX_REQUEST_BYTES).collect().await;
+    let body = Limited::new(request.into_body(), MAX_REQUEST_BYTES).collect();
+    let late =
+        |_| (StatusCode::REQUEST_TIMEOUT, format!("the request did not arrive within {BODY_TIMEOUT:?}"));
+    let body = tokio::time::timeout(BODY_TIMEOUT, body).await.map_err(late)?;
     let body = body.map_err(|error| bad(error.to_string()))?.to_bytes();
     serde_json::from_slice(&body).map_err(|error| bad(error.to_string()))
 }

@@ -16,13 +16,13 @@ pub fn all() -> Vec<Call> {
 
         Call::unary("etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant),
         Call::unary("etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke),
-        Call::duplex("etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], lease::keep_alive),
+        Call::duplex("etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], lease::keep_alive).urgent(),
         Call::unary("etcdserverpb.Lease/LeaseTimeToLive", &["lease/timetolive", "kv/lease/timetolive"], lease::time_to_live),
         Call::unary("etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list),
 
-        Call::unary("v3lockpb.Lock/Lock", &["lock/lock"], election::lock),
+        Call::unary("v3lockpb.Lock/Lock", &["lock/lock"], election::lock).blocking(),
         Call::unary("v3lockpb.Lock/Unlock", &["lock/unlock"], election::unlock),
-        Call::unary("v3electionpb.Election/Campaign", &["election/campaign"], election::campaign),
+        Call::unary("v3electionpb.Election/Campaign", &["election/campaign"], election::campaign).blocking(),
         Call::unary("v3electionpb.Election/Proclaim", &["election/proclaim"], election::proclaim),
         Call::unary("v3electionpb.Election/Leader", &["election/leader"], election::leader),
         Call::stream("v3electionpb.Election/Observe", &["election/observe"], election::observe),

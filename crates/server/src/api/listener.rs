@@ -1,16 +1,19 @@
 //! Takes clients' connections, decides what each may do, and passes its requests to the services.
 
+use super::browsers::{self, BrowserPolicy, Rejection};
+use super::deadlines::{Activity, Counted, Deadlines};
+use super::services::{Caller, ClientCertificate};
+use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
+use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
-use crate::api::{self, ClientCertificate};
+use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
 use crate::handle::Handle;
-use crate::logging::Throttle;
 use crate::net::{self, Port, Stream};
 use crate::runtime::time_slicer::TimeSlicer;
 use crate::settings::ServeArgs;
 use crate::tls::Tls;
-use bytes::Bytes;
 use hyper::body::Incoming;
-use hyper::{Request, Response, StatusCode};
+use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
 use std::convert::Infallible;
@@ -18,12 +21,19 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
-/// For a TLS handshake, and for a client's machine that has gone silent.
-const TIMEOUT: Duration = Duration::from_secs(20);
+/// For how long a client's machine may leave sent bytes unacknowledged, or its socket full.
+const TCP_TIMEOUT: Duration = Duration::from_secs(20);
+/// Within this time of connecting, a client is not displaced by another at its own address.
+const CLIENT_GRACE: Duration = Duration::from_secs(1);
+/// Of a request's head. It is buffered before anything is known of the request, on any number of connections.
+const MAX_HEAD_BYTES: usize = 16 << 10;
+/// On one connection to a metrics port, which anybody may reach.
+const MAX_PROBE_STREAMS: u32 = 8;
 const MONITORING_PATHS: [&str; 6] = ["/metrics", "/status", "/health", "/livez", "/readyz", "/version"];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,67 +44,100 @@ pub(crate) enum Routes {
 
 pub(crate) struct Listener {
     handle: Handle,
-    service: api::Service,
+    settings: Arc<Settings>,
+    calls: Arc<[Call]>,
     slicer: TimeSlicer,
-    http: auto::Builder<TimeSlicer>,
-    tls: Option<Tls>,
+    /// By [`Routes`]. They share nothing, so that clients cannot crowd out probes, nor strangers clients.
+    ports: [PortLimits; 2],
+    tls: Option<Arc<Tls>>,
+    browsers: BrowserPolicy,
     allow_plain_text: bool,
     administrators: Vec<String>,
     /// Whether a certificate's common name is taken for a user.
     client_cert_auth: bool,
-    connections: Arc<Semaphore>,
+    /// Each connection's caller starts as a copy of this, and so shares its tokens and its hasher.
+    anonymous: Caller,
+    pub(super) deadlines: Deadlines,
     closing: watch::Sender<bool>,
-    throttle: Throttle,
+}
+
+struct PortLimits {
+    connections: Arc<Allowance>,
+    pools: Arc<Pools>,
+    http: auto::Builder<TimeSlicer>,
+}
+
+/// What all the requests of one connection share.
+struct Connection {
+    routes: Routes,
+    tls: bool,
+    admin_access: AdminAccess,
+    client: Arc<Client>,
+    service: Service,
 }
 
 impl Listener {
-    pub fn new(args: &ServeArgs, tls: Option<Tls>, handle: Handle) -> Listener {
-        let settings = api::Settings {
-            max_request_bytes: args.tuning.max_request_bytes as usize,
-            election_timeout: args.tuning.election_timeout,
-            auth: args.auth.clone(),
-            ..Default::default()
+    pub fn new(
+        args: &ServeArgs,
+        settings: Settings,
+        limits: ConnectionLimits,
+        tls: Option<Arc<Tls>>,
+        handle: Handle,
+    ) -> Listener {
+        let (slicer, refusals) = (TimeSlicer::default(), handle.refusals());
+        let port = |name, connections, grace, streams: u32, window: u32| {
+            let mut http = auto::Builder::new(slicer.clone());
+            http.http1().max_buf_size(MAX_HEAD_BYTES);
+            http.http2()
+                .max_concurrent_streams(streams)
+                // A client whose deadlines all pass at once cancels that many streams, and means no harm.
+                .max_pending_accept_reset_streams(streams as usize)
+                .max_header_list_size(MAX_HEAD_BYTES as u32)
+                .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
+                .initial_connection_window_size(window)
+                .auto_date_header(false);
+            let connections = Allowance::new(name, connections, grace, refusals.clone());
+            PortLimits { connections, pools: Pools::new(refusals.clone()), http }
         };
-        let slicer = TimeSlicer::default();
-        let mut http = auto::Builder::new(slicer.clone());
-        http.http2()
-            .max_concurrent_streams(args.tuning.max_concurrent_streams)
-            // A client whose deadlines all pass at once cancels that many streams, and means no harm.
-            .max_pending_accept_reset_streams(args.tuning.max_concurrent_streams as usize)
-            .initial_connection_window_size(4 << 20)
-            .auto_date_header(false);
+        let ports = [
+            port(
+                "the client port",
+                limits.clients,
+                CLIENT_GRACE,
+                args.tuning.max_concurrent_streams,
+                4 << 20,
+            ),
+            port("the metrics port", limits.probes, Duration::ZERO, MAX_PROBE_STREAMS, 64 << 10),
+        ];
         Listener {
-            service: api::service(handle.clone(), settings),
             handle,
+            settings: Arc::new(settings),
+            calls: calls::all().into(),
             slicer,
-            http,
+            ports,
             tls,
+            browsers: BrowserPolicy::new(args),
             allow_plain_text: args.security.allow_plain_text,
             administrators: args.security.admin_cert_allowed_cn.clone(),
             client_cert_auth: args.security.client_cert_auth,
-            connections: Arc::new(Semaphore::new(args.tuning.max_client_connections as usize)),
+            anonymous: Caller::anonymous(&args.auth),
+            deadlines: Deadlines::default(),
             closing: watch::Sender::new(false),
-            throttle: Throttle::default(),
         }
     }
 
     pub async fn listen(self: Arc<Self>, port: Port, routes: Routes) {
-        let tls = port.tls;
-        let accepting = port.accept(|stream, from| {
-            let Ok(permit) = self.connections.clone().try_acquire_owned() else {
-                return self.refuse("limit", from, "there are --max-client-connections already");
-            };
-            let listener = self.clone();
+        let tls = self.tls.clone().filter(|_| port.tls);
+        let accepting = port.accept(&self.ports[routes as usize].connections, |stream, from, slot| {
+            let (listener, tls) = (self.clone(), tls.clone());
             self.slicer.spawn(async move {
-                match listener.admit(stream, from, tls).await {
-                    Ok((stream, access, shown)) => {
-                        listener.serve_connection(stream, access, shown, routes).await
-                    }
+                if let Some(Err(error)) = slot.until_evicted(listener.serve(stream, from, tls, routes, &slot)).await
                     // Load balancers connect and leave all the time.
-                    Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
-                    Err(error) => listener.refuse("handshake", from, error),
+                    && error.kind() != io::ErrorKind::UnexpectedEof
+                {
+                    let kind = if error.kind() == io::ErrorKind::TimedOut { "deadline" } else { "handshake" };
+                    listener.handle.refusals().connection(kind, format_args!("refused a client at {from}: {error}"));
                 }
-                drop(permit);
             });
         });
         tokio::select! {
@@ -112,76 +155,129 @@ impl Listener {
         let _ = self.closing.subscribe().wait_for(|&closing| closing).await;
     }
 
-    fn refuse(&self, kind: &'static str, from: SocketAddr, reason: impl std::fmt::Display) {
-        self.handle.metrics().connections_refused.add(1);
-        self.throttle.warn(kind, format_args!("refused a client at {from}: {reason}"));
-    }
-
-    async fn admit(
-        &self,
+    /// One connection, from its handshake to its end. An error is a reason for which the node ended it.
+    async fn serve(
+        self: &Arc<Self>,
         stream: TcpStream,
         from: SocketAddr,
-        tls: bool,
-    ) -> io::Result<(Box<dyn Stream>, AdminAccess, ClientCertificate)> {
-        net::tune(&stream, TIMEOUT)?;
-        let Some(tls) = self.tls.as_ref().filter(|_| tls) else {
-            let trusted = self.allow_plain_text || net::is_loopback(from);
-            let access = trusted.then_some(()).ok_or("in plain text, only loopback may administer this node");
-            return Ok((Box::new(stream), access, ClientCertificate::default()));
+        tls: Option<Arc<Tls>>,
+        routes: Routes,
+        slot: &Slot,
+    ) -> io::Result<()> {
+        net::tune(&stream, TCP_TIMEOUT)?;
+        let (stream, common_name): (Box<dyn Stream>, _) = match &tls {
+            Some(tls) => {
+                let (stream, shown) =
+                    Box::pin(net::within(self.deadlines.greeting, tls.accept(stream))).await?;
+                (stream, shown.common_name().filter(|name| !name.is_empty()))
+            }
+            None => (Box::new(stream), None),
         };
-        let (stream, shown) = net::within(TIMEOUT, tls.accept(stream)).await?;
-        let name = shown.common_name().filter(|name| !name.is_empty());
-        let trusted = name.as_ref().is_some_and(|name| self.administrators.contains(name));
-        let user = name.filter(|_| self.client_cert_auth).map(Into::into);
-        let reason = "this needs an administrator's certificate, one named in --admin-cert-allowed-cn";
-        Ok((
-            stream,
-            trusted.then_some(()).ok_or(reason),
-            ClientCertificate { user, is_administrator: trusted },
-        ))
+        let is_administrator = common_name.as_ref().is_some_and(|name| self.administrators.contains(name));
+        let user = common_name.clone().filter(|_| self.client_cert_auth).map(Into::into);
+        let mut caller = self.anonymous.clone();
+        caller.show(ClientCertificate { user, is_administrator });
+        let client = Client::new(from, common_name, self.ports[routes as usize].pools.account(from.into()));
+        let service = Service::new(
+            self.handle.clone(),
+            self.settings.clone(),
+            self.calls.clone(),
+            client.clone(),
+            caller,
+        );
+        let admin_access = self.admin_access(from, tls.is_some(), is_administrator);
+        let connection = Connection { routes, tls: tls.is_some(), admin_access, client, service };
+        self.serve_http(stream, Arc::new(connection), slot).await
     }
 
-    async fn serve_connection(
+    fn admin_access(&self, from: SocketAddr, tls: bool, is_administrator: bool) -> AdminAccess {
+        if tls {
+            let reason = "this needs an administrator's certificate, one named in --admin-cert-allowed-cn";
+            is_administrator.then_some(()).ok_or(reason)
+        } else if self.allow_plain_text || net::is_loopback(from) {
+            Ok(())
+        } else {
+            Err("in plain text, only loopback may administer this node")
+        }
+    }
+
+    async fn serve_http(
         self: &Arc<Self>,
         stream: Box<dyn Stream>,
-        access: AdminAccess,
-        shown: ClientCertificate,
-        routes: Routes,
-    ) {
-        let calls = self.service.for_connection().with_certificate(shown);
+        connection: Arc<Connection>,
+        slot: &Slot,
+    ) -> io::Result<()> {
+        let activity = Arc::<Activity>::default();
         let service = hyper::service::service_fn(|request| {
-            let (listener, calls) = (self.clone(), calls.clone());
-            async move { Ok::<_, Infallible>(listener.answer(request, &calls, access, routes).await) }
-        });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
-        // How a client leaves is its own business.
-        tokio::select! {
-            biased;
-            _ = connection.as_mut() => {}
-            () = self.closed() => {
-                connection.as_mut().graceful_shutdown();
-                let _ = connection.await;
+            // Anybody can make a request of a metrics port, so that earns a connection no standing.
+            if activity.requests.fetch_add(1, Relaxed) == 0 && connection.routes == Routes::Everything {
+                slot.establish();
             }
+            let (listener, connection) = (self.clone(), connection.clone());
+            async move { Ok::<_, Infallible>(listener.answer(&connection, request).await) }
+        });
+        let stream = TokioIo::new(Counted(stream, activity.clone()));
+        let mut http = pin!(self.ports[connection.routes as usize].http.serve_connection(stream, service));
+        let mut missed = pin!(self.deadlines.missed(&activity, &connection.client));
+        let mut asked_to_leave = false;
+        loop {
+            tokio::select! {
+                biased;
+                // How a client leaves is its own business.
+                _ = http.as_mut() => return Ok(()),
+                reason = &mut missed => return Err(io::Error::new(io::ErrorKind::TimedOut, reason)),
+                () = self.deadlines.idle(&activity, &connection.client) => if asked_to_leave { return Ok(()) },
+                () = self.closed(), if !asked_to_leave => {}
+            }
+            // A call that crosses this on its way is still answered, and the client makes its next on a new connection.
+            http.as_mut().graceful_shutdown();
+            asked_to_leave = true;
         }
     }
 
-    async fn answer(
-        &self,
-        request: Request<Incoming>,
-        calls: &api::Service,
-        access: AdminAccess,
-        routes: Routes,
-    ) -> Response<api::Body> {
-        let path = request.uri().path();
-        if routes == Routes::Monitoring && !MONITORING_PATHS.contains(&path) {
-            let mut response = Response::new(Bytes::new().into());
-            *response.status_mut() = StatusCode::NOT_FOUND;
-            response
-        } else if path.starts_with(admin::PREFIX) {
-            let access = access.and_then(|()| calls.may_administer());
-            Box::pin(admin::answer(&self.handle, access, request)).await.map(Into::into)
+    async fn answer(&self, connection: &Connection, request: Request<Incoming>) -> Response<Body> {
+        let Connection { client, tls, .. } = connection;
+        // The refusal of a gRPC call has no body. Any other would, and a client could leave thousands of them unread.
+        let _open = match grpc::is_grpc(&request) {
+            true => None,
+            false => match client.open(Resource::Calls) {
+                Ok(open) => Some(open),
+                Err(_) => {
+                    return self
+                        .reject(client, StatusCode::TOO_MANY_REQUESTS, "too many requests")
+                        .map(|_| Body::default());
+                }
+            },
+        };
+        let origin = match self.browsers.check(&request, *tls) {
+            Ok(origin) => origin,
+            Err(Rejection { status, reason }) => return self.reject(client, status, &reason),
+        };
+        let mut response = match origin.is_some() && request.method() == Method::OPTIONS {
+            true => Response::default(),
+            false => self.route(connection, request).await,
+        };
+        origin.into_iter().for_each(|origin| browsers::allow(origin, response.headers_mut()));
+        response
+    }
+
+    async fn route(&self, connection: &Connection, request: Request<Incoming>) -> Response<Body> {
+        let (path, client) = (request.uri().path(), &connection.client);
+        if connection.routes == Routes::Monitoring && !MONITORING_PATHS.contains(&path) {
+            text(StatusCode::NOT_FOUND, "").map(|_| Body::default())
+        } else if !path.starts_with(admin::PREFIX) {
+            connection.service.call(request).await
+        } else if let Err(reason) = connection.admin_access.and_then(|()| connection.service.may_administer())
+        {
+            self.reject(client, StatusCode::FORBIDDEN, reason)
         } else {
-            calls.call(request).await
+            Box::pin(admin::answer(&self.handle, request)).await.map(|body| client.carry(body).into())
         }
+    }
+
+    fn reject(&self, client: &Arc<Client>, status: StatusCode, reason: &str) -> Response<Body> {
+        let kind = status.canonical_reason().unwrap_or_default();
+        self.handle.refusals().log(kind, format_args!("refused a request from {client}: {reason:.300}"));
+        text(status, client.carry(format!("{reason:.300}").into()))
     }
 }

@@ -7,8 +7,11 @@ use super::services::ETCD_VERSION;
 use super::transport::{Call, Transports};
 use crate::MemberInfo;
 use crate::metrics::{Counter, Histogram, Metrics, PRIORITY_NAMES, PeerMetrics};
+use crate::tls::Tls;
 use caulk_node::{Role, State, Status};
+use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
+use std::sync::Arc;
 use tonic::Code;
 
 pub async fn render(transports: &Transports) -> String {
@@ -21,6 +24,7 @@ pub async fn render(transports: &Transports) -> String {
     machine(&mut page, handle.metrics());
     peers(&mut page, handle.metrics(), &handle.members(), &status.name);
     calls(&mut page, &transports.calls);
+    certificates(&mut page, &transports.settings.tls);
     process(&mut page);
     page.text
 }
@@ -60,6 +64,7 @@ fn condition(page: &mut Page, status: &Status) {
     page.flag("caulk_verified", "Whether every byte has been checked since the start.", status.verified);
     page.flag("caulk_loaded", "Whether the key-value state is in memory.", status.loaded);
     page.flag("caulk_disk_full", "Whether the disk has no room for writes.", status.disk_full);
+    page.flag("caulk_overloaded", "Whether clients were lately turned away for lack of room.", !status.overloads.is_empty());
     page.flag("caulk_loss", "Whether a loss is proven or cannot be ruled out.", status.loss.is_some());
     page.flag("caulk_loss_certain", "Whether it is proven.", status.loss.as_ref().is_some_and(|loss| loss.certain));
     page.one("caulk_damage", "Stretches of known, unrepaired damage.", status.damage.len());
@@ -98,6 +103,8 @@ fn machine(page: &mut Page, metrics: &Metrics) {
     page.one("caulk_disk_read_bytes_total", "Read from the disk.", metrics.disk_read_bytes.get());
     page.one("caulk_disk_written_bytes_total", "Written to the disk.", metrics.disk_written_bytes.get());
     page.one("caulk_connections_refused_total", "Connections turned away.", metrics.connections_refused.get());
+    page.one("caulk_shed_total", "Connections, requests and answers that found no room.", metrics.shed.get());
+    page.one("caulk_disk_wait_seconds_total", "How long the node's thread waited for the disk.", metrics.disk_wait.total().as_secs_f64());
     page.family("caulk_budget_bytes_total", "What jobs drew from the machine's budget.");
     for (priority, bytes) in PRIORITY_NAMES.iter().zip(&metrics.job_bytes) {
         page.sample(&format!(r#"priority="{priority}""#), bytes.get());
@@ -156,6 +163,21 @@ fn code_name(code: Code) -> String {
         Code::Cancelled => "Canceled".to_owned(),
         other => format!("{other:?}"),
     }
+}
+
+fn certificates(page: &mut Page, tls: &[Arc<Tls>]) {
+    // Both ports may use one file. And an authority that is renewed keeps its subject: then the later end counts.
+    let mut ends = BTreeMap::new();
+    for (path, subject, end) in tls.iter().flat_map(|tls| tls.expiries()) {
+        let labels = format!(r#"file="{}",subject="{}""#, escape(&path.to_string_lossy()), escape(&subject));
+        ends.entry(labels).and_modify(|other: &mut i64| *other = end.max(*other)).or_insert(end);
+    }
+    page.family("caulk_certificate_expiry_timestamp_seconds", "When a certificate that is in use expires.");
+    ends.iter().for_each(|(labels, end)| page.sample(labels, end));
+}
+
+fn escape(label: &str) -> String {
+    label.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n")
 }
 
 fn process(page: &mut Page) {

@@ -1,13 +1,18 @@
 //! What the port does by itself, in front of a node that never answers and knows no leader.
 
 use super::*;
+use crate::Handle;
+use crate::admission::Resource;
 use crate::proto::etcdserverpb as pb;
+use bytes::Bytes;
+use http::{Method, Request};
 use http_body_util::{BodyExt, Full};
 use prost::Message;
+use std::time::Duration;
 use tonic::{Code, Status};
 
 fn port(settings: Settings) -> Service {
-    service(Handle::new(&crate::settings::tests::parse("").roster().unwrap()), settings)
+    Service::alone(Handle::new(&crate::settings::tests::parse("").roster().unwrap()), settings)
 }
 
 fn framed(message: impl Message) -> Vec<u8> {
@@ -62,7 +67,12 @@ async fn malformed_messages_are_refused_before_the_node_sees_them() {
 
 #[tokio::test]
 async fn requests_and_streams_past_their_bounds_are_shed_until_there_is_room_again() {
-    let service = port(Settings { max_held_bytes: 1500, max_streams: 1, ..Settings::default() });
+    let service = std::sync::Arc::new(port(Settings::default()));
+    let account = &service.0.client.account;
+    let _nearly_all = (
+        account.charge(Resource::RequestBytes, (128 << 20) - 500),
+        account.charge(Resource::Streams, 32_767),
+    );
     let shed = (Code::ResourceExhausted, "etcdserver: too many requests".to_owned());
 
     let waiting = service.clone();

@@ -3,14 +3,15 @@
 //! They may run on another thread than the node, which blocks in every sync. What is asked of it goes through a
 //! mailbox; what it says about itself is published after each step, and so can be read while it is stuck.
 
+use crate::admission::Refusals;
 use crate::metrics::Metrics;
 pub(crate) mod mailbox;
 
 use crate::settings::{Roster, Url};
 use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
 use caulk_node::{
-    Done, Error, Founding, FoundingError, RecoverError, RecoverReply, RecoverStep, Reply, Request, State,
-    Status, StreamId,
+    Done, Error, Founding, FoundingError, Overload, OverloadCause, RecoverError, RecoverReply, RecoverStep,
+    Reply, Request, State, Status, StreamId,
 };
 use mailbox::Mailbox;
 use parking_lot::Mutex;
@@ -24,8 +25,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
 const MAX_WAITING: usize = 32_768;
-/// An idle node steps every second or so. One that has been silent this long is stuck in its disk.
+/// An idle node steps every second or so. One that has been silent this long is stuck, in its disk or in its work.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
+/// A step that has waited this long for the disk is logged. It is half of the default election timeout.
+const LONG_DISK_WAIT: Duration = Duration::from_millis(500);
 /// Less than this of a stream's window is given back without waking the node.
 const QUIET_WEIGHT: u64 = 32 << 10;
 
@@ -36,6 +39,7 @@ pub(crate) struct Shared {
     pub inbox: Mailbox<Input>,
     pub outbox: Mailbox<Delivery>,
     pub metrics: Arc<Metrics>,
+    refusals: Arc<Refusals>,
     pub members: Mutex<Vec<MemberInfo>>,
     published: Mutex<Published>,
     member_id: u64,
@@ -47,10 +51,27 @@ struct Published {
     status: Status,
     header_info: HeaderInfo,
     at: Instant,
+    /// The total of the node's waits for the disk, at that time.
+    disk_wait: Duration,
     /// When the node last went from having a leader to having none.
     lost_leader_at: Option<Instant>,
     /// Until then the status is the server's, and a long silence is no sign of trouble.
     opened: bool,
+}
+
+/// The node has not finished a step for long.
+struct Stall {
+    lasted: Duration,
+    in_disk: bool,
+}
+
+impl std::fmt::Display for Stall {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match (self.in_disk, self.lasted.as_secs()) {
+            (true, seconds) => write!(f, "The node has waited {seconds} s for its disk."),
+            (false, seconds) => write!(f, "The node has been busy for {seconds} s, and not with its disk."),
+        }
+    }
 }
 
 /// What every response's header needs.
@@ -123,15 +144,18 @@ impl Handle {
             ..Status::default()
         };
         let header_info = HeaderInfo { member_id, ..HeaderInfo::default() };
+        let metrics = Arc::<Metrics>::default();
         Handle(Arc::new(Shared {
             inbox: Mailbox::default(),
             outbox: Mailbox::default(),
-            metrics: Arc::default(),
+            refusals: Arc::new(Refusals::new(metrics.clone())),
+            metrics,
             members: Mutex::new(members),
             published: Mutex::new(Published {
                 status,
                 header_info,
                 at: Instant::now(),
+                disk_wait: Duration::ZERO,
                 lost_leader_at: None,
                 opened: false,
             }),
@@ -146,10 +170,16 @@ impl Handle {
         if self.is_stuck() {
             return Err(Error::NoLeader);
         }
-        let permit = self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded)?;
+        let shed = |error: &Error| {
+            if *error == Error::Overloaded {
+                self.0.refusals.shed(OverloadCause::Requests, None);
+            }
+        };
+        let permit =
+            self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded).inspect_err(shed)?;
         let (reply_to, answer) = oneshot::channel();
         self.0.inbox.post(Input::Request(credential, request, reply_to, permit));
-        answer.await.unwrap_or(Err(Error::TimedOut))
+        answer.await.unwrap_or(Err(Error::TimedOut)).inspect_err(shed)
     }
 
     /// A stream of watches. It lasts until the receiver is dropped, or has yielded an error.
@@ -164,16 +194,14 @@ impl Handle {
 
     /// Answers in every state, also while the node is opening or its disk hangs.
     pub async fn status(&self) -> Status {
-        let published = self.0.published.lock();
-        let mut status = published.status.clone();
-        let silence = published.at.elapsed();
-        if published.opened && silence > STUCK_AFTER {
+        let mut status = self.0.published.lock().status.clone();
+        status.overloads = self.0.refusals.overloads();
+        if let Some(stall) = self.stall() {
             status.takes_writes = false;
-            status.detail = format!(
-                "The node has waited {} s for its disk. Before that: {}",
-                silence.as_secs(),
-                status.detail
-            );
+            status.detail = format!("{stall} Before that: {}", status.detail);
+            if !stall.in_disk {
+                status.overloads.push(Overload { cause: OverloadCause::Work, source: None });
+            }
             if status.state == State::Serving {
                 status.state = State::Waiting;
             }
@@ -192,6 +220,10 @@ impl Handle {
 
     pub fn metrics(&self) -> &Metrics {
         &self.0.metrics
+    }
+
+    pub(crate) fn refusals(&self) -> &Arc<Refusals> {
+        &self.0.refusals
     }
 
     pub(crate) async fn found(&self, founding: Founding) -> Result<(), FoundingError> {
@@ -227,7 +259,32 @@ impl Handle {
         };
         published.status = status;
         published.at = now;
-        published.opened = true;
+        let total = self.0.metrics.disk_wait.total();
+        let waited = total - std::mem::replace(&mut published.disk_wait, total);
+        let was_open = std::mem::replace(&mut published.opened, true);
+        drop(published);
+        if was_open && waited > LONG_DISK_WAIT {
+            self.0
+                .refusals
+                .log("disk", format_args!("slow disk: one step of the node waited {waited:.1?} for it"));
+        }
+    }
+
+    /// A step that never ends cannot log that itself.
+    pub(crate) async fn log_stalls(self) {
+        loop {
+            tokio::time::sleep(STUCK_AFTER).await;
+            if let Some(stall) = self.stall() {
+                self.0.refusals.log("stall", format_args!("{stall}"));
+            }
+        }
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        let published = self.0.published.lock();
+        let (lasted, waited) =
+            (published.at.elapsed(), self.0.metrics.disk_wait.total() - published.disk_wait);
+        (published.opened && lasted > STUCK_AFTER).then_some(Stall { lasted, in_disk: waited > lasted / 2 })
     }
 
     /// Runs among the clients' tasks, so that a batch of answers costs at most one wake-up across threads.

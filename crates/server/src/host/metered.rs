@@ -1,4 +1,4 @@
-//! A disk that counts its bytes, tells the budget of them, and times its syncs.
+//! A disk that counts its bytes, tells the budget of them, and times its calls.
 
 use super::Budget;
 use crate::metrics::Metrics;
@@ -27,7 +27,7 @@ impl MeteredDisk {
 
 fn timed(metrics: &Metrics, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let began = Instant::now();
-    let result = sync();
+    let result = metrics.disk_wait.during(sync);
     metrics.fsync.observe(began.elapsed());
     result
 }
@@ -42,23 +42,23 @@ impl Disk for MeteredDisk {
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.disk.list()
+        self.metrics.disk_wait.during(|| self.disk.list())
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(self.disk.open(name)?))
+        Ok(self.wrap(self.metrics.disk_wait.during(|| self.disk.open(name))?))
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.wrap(self.disk.create(name)?))
+        Ok(self.wrap(self.metrics.disk_wait.during(|| self.disk.create(name))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.disk.rename(from, to)
+        self.metrics.disk_wait.during(|| self.disk.rename(from, to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.disk.remove(name)
+        self.metrics.disk_wait.during(|| self.disk.remove(name))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -69,16 +69,22 @@ impl Disk for MeteredDisk {
 impl File for MeteredFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         self.budget.note_read(into.len());
-        self.file.read(offset, into).inspect(|&bytes| self.metrics.disk_read_bytes.add(bytes as u64))
+        self.metrics
+            .disk_wait
+            .during(|| self.file.read(offset, into))
+            .inspect(|&bytes| self.metrics.disk_read_bytes.add(bytes as u64))
     }
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         self.budget.note_moved(blocks.len());
-        self.file.write(offset, blocks).inspect(|()| self.metrics.disk_written_bytes.add(blocks.len() as u64))
+        self.metrics
+            .disk_wait
+            .during(|| self.file.write(offset, blocks))
+            .inspect(|()| self.metrics.disk_written_bytes.add(blocks.len() as u64))
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {
-        self.file.set_len(bytes)
+        self.metrics.disk_wait.during(|| self.file.set_len(bytes))
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_128;
@@ -63,7 +64,7 @@ type Refusal = (&'static str, String);
 pub(crate) struct Handshaker {
     pub(super) roster: Roster,
     pub(super) handle: Handle,
-    tls: Option<Tls>,
+    tls: Option<Arc<Tls>>,
     allowed_names: Vec<String>,
     /// Tells this process from earlier ones of the same member.
     process: u64,
@@ -71,7 +72,12 @@ pub(crate) struct Handshaker {
 }
 
 impl Handshaker {
-    pub fn new(roster: Roster, handle: Handle, tls: Option<Tls>, allowed_names: Vec<String>) -> Handshaker {
+    pub fn new(
+        roster: Roster,
+        handle: Handle,
+        tls: Option<Arc<Tls>>,
+        allowed_names: Vec<String>,
+    ) -> Handshaker {
         Handshaker {
             roster,
             handle,

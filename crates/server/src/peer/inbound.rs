@@ -1,59 +1,72 @@
 //! Connections that peers dial, and that this node only reads.
+//!
+//! Anybody can connect to the peer port, certificate or not. So a connection counts as a stranger's until it has passed
+//! the handshake, and then moves to an allowance that only members can enter. Neither allowance ever refuses a newcomer
+//! in favour of an older connection from its own address: the newest is the likeliest to be a member that has restarted.
 
 use super::handshake::{Caller, Lane};
 use super::{Event, Links, PATIENCE, frame};
+use crate::admission::{Allowance, ConnectionLimits, Slot};
 use crate::net::{self, Port, Stream};
 use caulk_node::Member;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
 
-/// Four peers need eight. The rest is for strangers, who get [`PATIENCE`] to greet.
-const MAX_CONNECTIONS: usize = 256;
 const BUFFER_BYTES: usize = 32 << 10;
 /// After this much, a reader lets the node catch up.
 const TURN_BYTES: usize = 1 << 20;
 
-pub(super) async fn listen(links: Rc<Links>, port: Port) {
-    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    port.accept(|stream, from| {
-        let links = links.clone();
-        let Ok(permit) = room.clone().try_acquire_owned() else {
-            return links.handle.metrics().connections_refused.add(1);
-        };
-        tokio::task::spawn_local(async move {
-            if let Err(error) = serve(&links, stream, from).await
+pub(super) fn listen(links: &Rc<Links>, ports: Vec<Port>, limits: ConnectionLimits) {
+    let allowance =
+        |name, limit| Allowance::new(name, limit, Duration::ZERO, links.handle.refusals().clone());
+    let strangers = allowance("the peer port's handshake", limits.strangers);
+    let members = allowance("the peer port", limits.members);
+    for port in ports {
+        spawn_local(accept(links.clone(), port, strangers.clone(), members.clone()));
+    }
+}
+
+async fn accept(links: Rc<Links>, port: Port, strangers: Arc<Allowance>, members: Arc<Allowance>) {
+    port.accept(&strangers, |stream, from, slot| {
+        let (links, members) = (links.clone(), members.clone());
+        spawn_local(async move {
+            if let Err(error) = serve(&links, stream, from, slot, &members).await
                 && error.kind() == io::ErrorKind::InvalidData
             {
-                links.handle.metrics().connections_refused.add(1);
-                let complaints = &links.handshaker.complaints;
-                complaints.warn(
-                    "garbage",
-                    format_args!("closed a connection from {from} to the peer port: {error}"),
-                );
+                let line = format_args!("closed a connection from {from} to the peer port: {error}");
+                links.handle.refusals().connection("garbage", line);
             }
-            drop(permit);
         });
     })
     .await
 }
 
-async fn serve(links: &Links, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
+async fn serve(
+    links: &Links,
+    stream: TcpStream,
+    from: SocketAddr,
+    as_stranger: Slot,
+    members: &Arc<Allowance>,
+) -> io::Result<()> {
     net::tune(&stream, PATIENCE)?;
     let address_of = |member| links.peer(member).address.borrow().to_string();
-    let Some((stream, caller)) =
-        net::within(PATIENCE, links.handshaker.answer(stream, from, address_of)).await?
-    else {
+    let handshake = net::within(PATIENCE, links.handshaker.answer(stream, from, address_of));
+    let Some(answered) = as_stranger.until_evicted(handshake).await else { return Ok(()) };
+    let Some((stream, Caller { member, lane, process })) = answered? else {
         links.handle.metrics().connections_refused.add(1);
         return Ok(());
     };
-    let Caller { member, lane, process } = caller;
+    let Some(slot) = members.admit(from).await else { return Ok(()) };
+    drop(as_stranger);
+    let relaying = async { slot.until_evicted(relay(links, member, stream)).await.unwrap_or(Ok(())) };
     if lane == Lane::Bulk {
-        return relay(links, member, stream).await;
+        return relaying.await;
     }
     let peer = links.peer(member);
     peer.prompt.heard_from(process);
@@ -61,7 +74,7 @@ async fn serve(links: &Links, stream: TcpStream, from: SocketAddr) -> io::Result
     peer.heard_on.update(|count| count + 1);
     links.review(member);
 
-    let result = relay(links, member, stream).await;
+    let result = relaying.await;
 
     peer.heard_on.update(|count| count - 1);
     // If the other direction broke first, the peer's last messages came after the hint, and may have undone it.

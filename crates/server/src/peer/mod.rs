@@ -14,6 +14,7 @@ mod tests;
 
 pub(crate) use handshake::Handshaker;
 
+use crate::admission::ConnectionLimits;
 use crate::handle::Handle;
 use crate::handle::mailbox::Mailbox;
 use crate::metrics::PeerMetrics;
@@ -70,7 +71,7 @@ impl Peer {
 
 impl Links {
     /// Spawns tasks on the current thread.
-    pub fn start(handshaker: Handshaker, ports: Vec<Port>) -> Rc<Links> {
+    pub fn start(handshaker: Handshaker, ports: Vec<Port>, limits: ConnectionLimits) -> Rc<Links> {
         let handle = handshaker.handle.clone();
         let peers = handshaker.roster.members.iter().map(|(_, url)| Peer {
             address: RefCell::new(url.clone()),
@@ -82,9 +83,7 @@ impl Links {
             unanswered_since: Cell::new(None),
         });
         let links = Rc::new(Links { events: Mailbox::default(), peers: peers.collect(), handshaker, handle });
-        for port in ports {
-            spawn_local(inbound::listen(links.clone(), port));
-        }
+        inbound::listen(&links, ports, limits);
         for member in links.handshaker.roster.peers() {
             for lane in [Lane::Prompt, Lane::Bulk] {
                 spawn_local(outbound::maintain(links.clone(), member, lane));

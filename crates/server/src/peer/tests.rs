@@ -31,7 +31,9 @@ impl Network {
         let roster = parse(&line).roster().unwrap();
         let runtime = Builder::new_current_thread().enable_all().build_local(Default::default()).unwrap();
         let handshaker = Handshaker::new(roster.clone(), Handle::new(&roster), None, Vec::new());
-        let links = runtime.block_on(async { Links::start(handshaker, vec![self.0[member].share()]) });
+        let limits = ConnectionLimits::within(1024, 1).unwrap();
+        let links =
+            runtime.block_on(async { Links::start(handshaker, vec![self.0[member].share()], limits) });
         Process { runtime, links, events: VecDeque::new() }
     }
 }

@@ -3,6 +3,7 @@
 //! A step blocks while the log syncs. Meanwhile requests and messages gather in the sockets, and
 //! they share the next sync. That is all the batching there is on this side of the node.
 
+use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
 use crate::host::{Budget, Jobs, Monotonic, Timer};
 use crate::net::Port;
@@ -34,20 +35,22 @@ pub(crate) struct NodeThread {
     pub budget: Budget,
     pub handshaker: Handshaker,
     pub ports: Vec<Port>,
+    pub limits: ConnectionLimits,
     pub handle: Handle,
 }
 
 impl NodeThread {
     /// Opens the node and drives it on the calling thread, until it is told to stop.
     pub fn run(self, runtime: &Runtime, standby: &StandbyThread) -> Result<()> {
-        let NodeThread { config, machine, budget, handshaker, ports, handle } = self;
+        let NodeThread { config, machine, budget, handshaker, ports, limits, handle } = self;
+        handle.metrics().disk_wait.watch_this_thread();
         let node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
         // These stay on this thread, whichever drives the runtime.
         let mut link_tasks = LocalSet::new();
         let _context = (runtime.enter(), link_tasks.enter());
         let mut driver = Driver {
             node,
-            links: Links::start(handshaker, ports),
+            links: Links::start(handshaker, ports, limits),
             jobs: Jobs::new(budget),
             timer: Timer::new()?,
             handle,

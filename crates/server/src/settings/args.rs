@@ -152,7 +152,7 @@ pub struct TuningArgs {
     /// The most requests and streams that one client connection may have open
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "4096")]
     pub max_concurrent_streams: u32,
-    /// Client connections beyond this many are closed at once
+    /// The most client connections. Past it, the address with the most loses one
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), default_value = "10000")]
     pub max_client_connections: u32,
     /// Threads that serve clients. With one, the node's own does that until it has too much work
@@ -166,6 +166,13 @@ pub struct SecurityArgs {
     /// Allow http:// on addresses other than loopback. Whoever can reach one is then an administrator
     #[arg(long)]
     pub allow_plain_text: bool,
+    /// The origins of the web pages that may use the JSON gateway, or * for any [default: none]
+    #[arg(long, value_name = "ORIGIN", value_delimiter = ',')]
+    pub cors: Vec<String>,
+    /// The names by which plain-text HTTP may address this node, besides IP addresses and its own URLs, or * for any
+    /// [default: those that cannot be in the public DNS]
+    #[arg(long, value_name = "HOST", value_delimiter = ',')]
+    pub host_whitelist: Vec<String>,
     /// The certificate shown to clients. This and the other files are read afresh for each connection
     #[arg(long, value_name = "FILE", requires = "key_file")]
     pub cert_file: Option<PathBuf>,
@@ -229,6 +236,9 @@ pub struct LoggingArgs {
     /// Lines for people, or for programs
     #[arg(long, value_name = "FORMAT", value_parser = ["console", "json"], default_value = "console")]
     pub log_format: String,
+    /// A request that takes longer is logged, with its caller
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "300ms")]
+    pub warning_unary_request_duration: Duration,
 }
 
 /// Any flag can be given as `CAULK_FLAG_NAME`, and a switch as `--switch=false`.

@@ -28,7 +28,7 @@ const TABLE: &[(&str, Treatment)] = &[
          cert-file key-file trusted-ca-file client-cert-auth client-crl-file client-cert-allowed-hostname \
          peer-cert-file peer-key-file peer-trusted-ca-file peer-client-cert-auth peer-crl-file \
          peer-cert-allowed-cn peer-cert-allowed-hostname cipher-suites tls-min-version tls-max-version \
-         auth-token auth-token-ttl bcrypt-cost log-level log-format",
+         auth-token auth-token-ttl bcrypt-cost cors host-whitelist log-level log-format warning-unary-request-duration",
         Honoured,
     ),
     (
@@ -83,7 +83,7 @@ const TABLE: &[(&str, Treatment)] = &[
         Ignored("log lines always go to standard error"),
     ),
     (
-        "metrics enable-pprof? warning-apply-duration warning-unary-request-duration enable-distributed-tracing? \
+        "metrics enable-pprof? warning-apply-duration enable-distributed-tracing? \
          distributed-tracing-address distributed-tracing-service-name distributed-tracing-instance-id \
          distributed-tracing-sampling-rate",
         Ignored("/metrics always has the histograms of latency, and there is no profiler or tracing"),
@@ -95,10 +95,6 @@ const TABLE: &[(&str, Treatment)] = &[
          discovery-insecure-transport? discovery-insecure-skip-tls-verify? discovery-cert discovery-key \
          discovery-cacert discovery-user discovery-password",
         Ignored("it only tunes a feature that caulk does not have"),
-    ),
-    (
-        "cors host-whitelist",
-        Refused { unless: Some("*"), advice: "origins and hosts are not checked; use client certificates" },
     ),
     (
         "discovery discovery-srv discovery-token discovery-endpoints",

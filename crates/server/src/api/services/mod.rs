@@ -19,9 +19,11 @@ pub mod watch;
 pub use caller::{Caller, ClientCertificate};
 
 use crate::Handle;
+use crate::admission::Account;
 use crate::proto::etcdserverpb::ResponseHeader;
 use caulk_node::kv::{Command, Response, Revision};
 use caulk_node::{Reply, Request};
+use std::sync::Arc;
 
 /// The release of etcd whose API this is. Kubernetes and others choose what to use by it.
 pub const ETCD_VERSION: &str = "3.6.9";
@@ -34,6 +36,8 @@ pub type Answer<T> = Result<T, tonic::Status>;
 #[derive(Clone)]
 pub struct Backend {
     pub handle: Handle,
+    /// What the caller's source holds. A call that makes the node keep something claims it here.
+    pub account: Arc<Account>,
     /// Watch responses larger than this are split, for those who ask.
     pub max_message_bytes: usize,
     pub caller: Caller,

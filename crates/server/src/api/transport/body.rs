@@ -1,5 +1,6 @@
 //! The body of every response of the port.
 
+use super::Client;
 use bytes::Bytes;
 use futures_util::stream::{BoxStream, StreamExt};
 use http::header::CONTENT_TYPE;
@@ -7,6 +8,7 @@ use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use http_body::{Frame, SizeHint};
 use std::convert::Infallible;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 #[derive(Default)]
@@ -14,6 +16,13 @@ pub struct Body {
     pub(super) data: Option<Bytes>,
     pub(super) stream: Option<BoxStream<'static, Frame<Bytes>>>,
     pub(super) trailers: Option<HeaderMap>,
+}
+
+impl Body {
+    /// Counts a body that is not a stream as unread, until it has gone to the socket.
+    pub fn charged_to(self, client: &Arc<Client>) -> Body {
+        Body { data: self.data.map(|data| client.carry(data)), ..self }
+    }
 }
 
 impl From<Bytes> for Body {

@@ -1,16 +1,16 @@
 //! A call: its names, its function with the message types hidden, and its counters.
 
-use super::unread::Unread;
+use super::client::Client;
+use super::record::CallMetrics;
+use crate::admission::Resource;
 use crate::api::services::{Answer, Backend};
-use crate::metrics::{Counter, Histogram};
 use bytes::{BufMut, Bytes};
 use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use prost::Message;
 use std::sync::Arc;
-use std::time::Instant;
 use tokio::sync::Semaphore;
-use tonic::{Code, Status};
+use tonic::Status;
 
 /// gRPC puts a flag and a length before each message. Responses are encoded behind one, to save a copy.
 pub const PREFIX_BYTES: usize = 5;
@@ -20,7 +20,7 @@ static OFFLOAD_THREADS: Semaphore = Semaphore::const_new(4);
 
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
 pub type UnaryFn =
-    Box<dyn Fn(Arc<Backend>, Unread, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
+    Box<dyn Fn(Arc<Backend>, Arc<Client>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
 pub type StreamFn = Box<dyn Fn(Arc<Backend>, Messages) -> Messages + Send + Sync>;
 
 pub struct Call {
@@ -29,6 +29,10 @@ pub struct Call {
     /// Below `/v3/`.
     pub paths: &'static [&'static str],
     pub(super) function: Function,
+    /// It may rightly take any time. So it is never logged as slow, and holds no room in the node meanwhile.
+    pub(super) waits_for_others: bool,
+    /// The pool that a stream's unread messages are charged to.
+    pub(super) streams_from: Resource,
     pub metrics: Arc<CallMetrics>,
 }
 
@@ -40,6 +44,11 @@ pub(super) enum Function {
 }
 
 impl Call {
+    fn new(name: &'static str, paths: &'static [&'static str], function: Function) -> Call {
+        let (waits_for_others, metrics) = (!matches!(function, Function::Unary(_)), CallMetrics::new(name));
+        Call { name, paths, function, waits_for_others, streams_from: Resource::StreamedBytes, metrics }
+    }
+
     pub fn unary<Q, A, F>(
         name: &'static str,
         paths: &'static [&'static str],
@@ -50,13 +59,13 @@ impl Call {
         A: Message + 'static,
         F: Future<Output = Answer<A>> + Send + 'static,
     {
-        let function = Function::Unary(Box::new(move |backend, unread, request| match decode(request) {
+        let function = Function::Unary(Box::new(move |backend, client, request| match decode(request) {
             Ok(request) => {
-                function(backend, request).and_then(|response| encode_offloaded(response, unread)).boxed()
+                function(backend, request).and_then(|response| encode_offloaded(response, client)).boxed()
             }
             Err(error) => future::err(error).boxed(),
         }));
-        Call { name, paths, function, metrics: Arc::default() }
+        Call::new(name, paths, function)
     }
 
     pub fn stream<Q, A, S>(
@@ -76,7 +85,7 @@ impl Call {
             };
             requests.take(1).flat_map(start).boxed()
         }));
-        Call { name, paths, function, metrics: Arc::default() }
+        Call::new(name, paths, function)
     }
 
     pub fn duplex<Q, A, S>(
@@ -93,7 +102,17 @@ impl Call {
             let requests = requests.map(|request| decode(request?)).boxed();
             function(backend, requests).map(|response| encode(response?)).boxed()
         }));
-        Call { name, paths, function, metrics: Arc::default() }
+        Call::new(name, paths, function)
+    }
+
+    /// For a unary call that is answered only when another client lets go, as a lock is.
+    pub fn blocking(self) -> Call {
+        Call { waits_for_others: true, ..self }
+    }
+
+    /// For a stream of tiny messages that must not wait for the unread watch events of other programs at its address.
+    pub fn urgent(self) -> Call {
+        Call { streams_from: Resource::Calls, ..self }
     }
 
     /// As gRPC's metrics name it.
@@ -107,11 +126,6 @@ impl Call {
 
     pub fn service_and_method(&self) -> (&'static str, &'static str) {
         self.name.split_once('/').expect("a call is named service/method")
-    }
-
-    pub(super) fn start(&self) -> CallRecord {
-        self.metrics.started.add(1);
-        CallRecord { metrics: self.metrics.clone(), began: Instant::now(), code: Code::Cancelled }
     }
 }
 
@@ -134,9 +148,9 @@ pub(super) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
     done.await.expect("a panic ends the process")
 }
 
-async fn encode_offloaded(response: impl Message + 'static, unread: Unread) -> Answer<Bytes> {
+async fn encode_offloaded(response: impl Message + 'static, client: Arc<Client>) -> Answer<Bytes> {
     let length = response.encoded_len();
-    let charge = unread.admit(length)?;
+    let charge = client.admit(length)?;
     offload(length, move || Ok(charge.carry(frame(response, length)?))).await
 }
 
@@ -153,51 +167,4 @@ fn frame(response: impl Message, length: usize) -> Answer<Bytes> {
     framed.put_i32(prefix);
     response.encode_raw(&mut framed);
     Ok(framed.into())
-}
-
-#[derive(Default)]
-pub struct CallMetrics {
-    pub started: Counter,
-    /// By gRPC's status code.
-    pub handled: [Counter; 17],
-    pub took: Histogram,
-    pub received_bytes: Counter,
-    pub sent_bytes: Counter,
-}
-
-/// Counts one call as it ends. One that is dropped unfinished was cancelled by its client.
-pub struct CallRecord {
-    metrics: Arc<CallMetrics>,
-    began: Instant,
-    code: Code,
-}
-
-impl CallRecord {
-    pub fn received(&self, request: &Bytes) {
-        self.metrics.received_bytes.add(request.len() as u64);
-    }
-
-    pub fn received_all(&self, requests: Messages) -> Messages {
-        let metrics = self.metrics.clone();
-        let count = move |request: &Answer<Bytes>| {
-            metrics.received_bytes.add(request.as_ref().map_or(0, Bytes::len) as u64);
-        };
-        requests.inspect(count).boxed()
-    }
-
-    pub fn sent(&self, response: &Bytes) {
-        self.metrics.sent_bytes.add(response.len() as u64);
-    }
-
-    pub fn finish(mut self, last: &Answer<Bytes>) {
-        self.code =
-            last.as_ref().inspect(|response| self.sent(response)).map_or_else(Status::code, |_| Code::Ok);
-    }
-}
-
-impl Drop for CallRecord {
-    fn drop(&mut self) {
-        self.metrics.handled[self.code as usize].add(1);
-        self.metrics.took.observe(self.began.elapsed());
-    }
 }

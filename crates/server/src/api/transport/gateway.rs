@@ -5,13 +5,13 @@
 
 use super::body::{self, respond};
 use super::call::{Call, Function, Messages, PREFIX_BYTES, offload};
-use super::limits::{Claim, Reader};
-use super::unread::Unread;
+use super::reader::Reader;
 use super::{Body, Transports};
+use crate::admission::Claim;
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use http::{Method, Request, Response, StatusCode};
+use http::{HeaderName, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use prost::Message;
 use prost_reflect::{
@@ -22,6 +22,7 @@ use serde_json::json;
 use std::sync::LazyLock;
 use tonic::{Code, Status};
 
+static HAS_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader");
 const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
 /// An unfinished object is parsed again whenever more of it arrives, so it must stay short.
 const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
@@ -54,20 +55,18 @@ where
     B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
 {
     let call = route(&transports.calls, &request)?;
-    let (method, unread) = (descriptor(call), transports.limits.unread.clone());
-    let needs_leader = request.headers().get("grpc-metadata-hasleader").is_some_and(|value| value == "true");
-    let backend = transports.backend.for_request(request.headers());
+    let method = descriptor(call);
+    let head = transports.head(request.headers(), &HAS_LEADER);
     // Base64 makes a message a third longer.
-    let (reader, limit) =
-        (transports.limits.reader(request.into_body()), 2 * transports.limits.message_bytes);
+    let (reader, limit) = (transports.reader(request.into_body()), 2 * transports.max_message_bytes());
     let (function, requests) = match &call.function {
         Function::Unary(function) => {
-            let request = only_object(reader, method.input(), limit).await;
-            let response = transports.unary(function, backend, call.start(), needs_leader, request).await?;
+            let request = only_object(reader, method.input(), limit);
+            let response = transports.unary(call, function, head, request).await?;
             let json =
                 offload(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
                     .await?;
-            return Ok(respond(StatusCode::OK, "application/json", unread.carry(json).into()));
+            return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {
             let (request, _) = only_object(reader, method.input(), MAX_STREAMED_OBJECT_BYTES).await?;
@@ -75,12 +74,8 @@ where
         }
         Function::Duplex(function) => (function, objects(reader, method.input())),
     };
-    streamed(
-        transports.stream(function, backend, call.start(), needs_leader, requests),
-        method.output(),
-        unread,
-    )
-    .await
+    let line = move |response| to_json(method.output(), response, [r#"{"result":"#, "}\n"]);
+    streamed(transports.stream(call, function, head, requests, line)).await
 }
 
 fn route<'a, B>(calls: &'a [Call], request: &Request<B>) -> Answer<&'a Call> {
@@ -130,10 +125,15 @@ where
                     return Ok(Some((from_json(kind.clone(), &json)?, (reader, kind))));
                 }
                 Some(Err(error)) if !error.is_eof() => return Err(malformed(error)),
-                unfinished => unfinished.and_then(Result::err),
+                Some(Err(unfinished)) => Some(unfinished),
+                // White space between two objects is not the start of one, and must not start its deadline.
+                None => {
+                    reader.take(reader.buffer.len());
+                    None
+                }
             };
             check_length(&reader.buffer, MAX_STREAMED_OBJECT_BYTES)?;
-            if !reader.fill().await? {
+            if !reader.fill_stream().await? {
                 return unfinished.map_or(Ok(None), |error| Err(malformed(error)));
             }
         }
@@ -142,15 +142,10 @@ where
 }
 
 /// Waits for the first response, so that a call that fails at once gets an HTTP status that says so.
-async fn streamed(
-    mut responses: Messages,
-    kind: MessageDescriptor,
-    unread: Unread,
-) -> Answer<Response<Body>> {
-    let first = responses.next().await.transpose()?;
-    let lines = stream::iter(first.map(Ok)).chain(responses.fuse()).map(move |response| {
-        let line = response.and_then(|response| to_json(kind.clone(), response, [r#"{"result":"#, "}\n"]));
-        Frame::data(line.map(|line| unread.carry(line)).unwrap_or_else(|error| {
+async fn streamed(mut lines: Messages) -> Answer<Response<Body>> {
+    let first = lines.next().await.transpose()?;
+    let lines = stream::iter(first.map(Ok)).chain(lines).map(|line| {
+        Frame::data(line.unwrap_or_else(|error| {
             let (code, http) = (error.code() as i32, http_status(&error).as_u16());
             let error =
                 json!({"code": code, "grpc_code": code, "http_code": http, "message": error.message()});
@@ -198,7 +193,7 @@ fn http_status(error: &Status) -> StatusCode {
         Code::Unauthenticated => StatusCode::UNAUTHORIZED,
         Code::PermissionDenied => StatusCode::FORBIDDEN,
         Code::NotFound => StatusCode::NOT_FOUND,
-        Code::Cancelled => StatusCode::REQUEST_TIMEOUT,
+        Code::Cancelled | Code::DeadlineExceeded => StatusCode::REQUEST_TIMEOUT,
         Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
         Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
         Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,

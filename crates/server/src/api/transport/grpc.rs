@@ -2,8 +2,9 @@
 
 use super::body::respond;
 use super::call::{Function, Messages, PREFIX_BYTES};
-use super::limits::{Claim, Reader};
+use super::reader::Reader;
 use super::{Body, Transports};
+use crate::admission::Claim;
 use crate::api::services::Answer;
 use bytes::{Buf, Bytes};
 use futures_util::{StreamExt, stream};
@@ -28,22 +29,17 @@ where
         // Kubernetes falls back from RangeStream on this code, and on no other.
         return Status::unimplemented(format!("caulk: {name} is not implemented")).into_http();
     };
-    let needs_leader = request.headers().get(&HAS_LEADER).is_some_and(|value| value == "true");
-    let backend = transports.backend.for_request(request.headers());
-    let (reader, limit) = (transports.limits.reader(request.into_body()), transports.limits.message_bytes);
-    let record = call.start();
+    let head = transports.head(request.headers(), &HAS_LEADER);
+    let (reader, limit) = (transports.reader(request.into_body()), transports.max_message_bytes());
     let body = match &call.function {
         Function::Unary(function) => {
-            match transports
-                .unary(function, backend, record, needs_leader, only_message(reader, limit).await)
-                .await
-            {
+            match transports.unary(call, function, head, only_message(reader, limit)).await {
                 Ok(response) => Body { trailers: Some(trailers(None)), ..response.into() },
                 Err(error) => return error.into_http(),
             }
         }
         Function::Stream(function) | Function::Duplex(function) => {
-            streamed(transports.stream(function, backend, record, needs_leader, messages(reader, limit)))
+            streamed(transports.stream(call, function, head, messages(reader, limit), Ok))
         }
     };
     respond(StatusCode::OK, GRPC, body)
@@ -77,7 +73,7 @@ where
             if let Some(length) = length.filter(|&length| length <= reader.buffer.len()) {
                 return Ok(Some((reader.take(length).slice(PREFIX_BYTES..), reader)));
             }
-            match reader.fill().await? {
+            match reader.fill_stream().await? {
                 true => {}
                 false if reader.buffer.is_empty() => return Ok(None),
                 false => return Err(Status::internal("grpc: the stream ended inside a message")),

@@ -5,93 +5,160 @@
 
 mod body;
 mod call;
+mod client;
 pub mod gateway;
 pub mod grpc;
-mod limits;
-mod unread;
+mod reader;
+mod record;
 
 pub use body::{Body, json, text};
 pub use call::Call;
-pub use limits::Limits;
+pub use client::Client;
+pub use reader::STREAM_WINDOW_BYTES;
 
 use super::services::{Answer, Backend, errors};
+use crate::admission::{Claim, Resource};
+use crate::tls::Tls;
 use bytes::Bytes;
-use call::{CallRecord, Messages, StreamFn, UnaryFn};
+use call::{Messages, StreamFn, UnaryFn};
 use caulk_node::Error;
+use client::too_many_requests;
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream};
-use limits::Claim;
+use http::{HeaderMap, HeaderName};
+use reader::Reader;
+use record::CallRecord;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::Code;
 
 /// etcd's rule for streams that require a leader.
 const LEADERLESS_TIMEOUTS: u32 = 3;
+/// As in etcd, a request that is only a little too large is still read, and refused in etcd's words.
+const OVERHEAD_BYTES: usize = 512 << 10;
 
-#[derive(Clone)]
+pub struct Settings {
+    pub max_request_bytes: usize,
+    /// A stream that requires a leader is cut after three of these without one.
+    pub election_timeout: Duration,
+    /// How long a request may queue behind others of its source.
+    pub request_timeout: Duration,
+    /// How long one request, or one message of a stream, may take to arrive.
+    pub body_timeout: Duration,
+    /// A unary call that takes longer is logged.
+    pub slow_after: Duration,
+    /// For the metric of when their certificates expire.
+    pub tls: Vec<Arc<Tls>>,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            max_request_bytes: 3 << 19,
+            election_timeout: Duration::from_secs(1),
+            request_timeout: Duration::from_secs(7),
+            body_timeout: Duration::from_secs(20),
+            slow_after: Duration::from_millis(300),
+            tls: Vec::new(),
+        }
+    }
+}
+
+/// Serves the calls of one connection.
 pub struct Transports {
     pub backend: Arc<Backend>,
     /// Searched in order. There are few, the busiest are first, and most differ in length.
     pub calls: Arc<[Call]>,
-    limits: Limits,
+    pub settings: Arc<Settings>,
+    pub client: Arc<Client>,
+}
+
+/// What a request's headers say.
+struct Head {
+    /// With the credential that came in them.
+    backend: Arc<Backend>,
+    needs_leader: bool,
 }
 
 impl Transports {
-    pub fn new(backend: Arc<Backend>, calls: Vec<Call>, limits: Limits) -> Transports {
-        Transports { backend, calls: calls.into(), limits }
+    /// gRPC and the gateway have different names for the header that demands a leader.
+    fn head(&self, headers: &HeaderMap, has_leader: &HeaderName) -> Head {
+        let needs_leader = headers.get(has_leader).is_some_and(|value| value == "true");
+        Head { backend: self.backend.for_request(headers), needs_leader }
     }
 
-    pub fn for_connection(&self) -> Transports {
-        let mut transports = self.clone();
-        transports.limits.unread = self.limits.unread.for_another_connection();
-        transports
+    /// Nothing larger is even read.
+    fn max_message_bytes(&self) -> usize {
+        self.settings.max_request_bytes + OVERHEAD_BYTES
+    }
+
+    fn reader<B: http_body::Body<Data = Bytes> + Unpin>(&self, body: B) -> Reader<B> {
+        Reader::new(body, &self.backend.account, self.settings.body_timeout)
+    }
+
+    fn record(&self, call: &Call) -> CallRecord {
+        let slow_after = Some(self.settings.slow_after).filter(|_| !call.waits_for_others);
+        CallRecord::start(call.metrics.clone(), self.client.clone(), slow_after)
     }
 
     /// Returns a framed message.
     async fn unary(
         &self,
+        call: &Call,
         function: &UnaryFn,
-        backend: Arc<Backend>,
-        record: CallRecord,
-        needs_leader: bool,
-        request: Answer<(Bytes, Claim)>,
+        Head { backend, needs_leader }: Head,
+        request: impl Future<Output = Answer<(Bytes, Claim)>>,
     ) -> Answer<Bytes> {
+        let record = self.record(call);
         let result = async {
-            let (request, _claim) = request?;
+            let _open = self.client.open(Resource::Calls)?;
+            let (request, _claim) = request.await?;
             self.check_leader(needs_leader)?;
-            if request.len() > self.limits.request_bytes {
+            if request.len() > self.settings.max_request_bytes {
                 return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
             }
             record.received(&request);
-            function(backend, self.limits.unread.clone(), request).await
+            if call.waits_for_others {
+                return function(backend, self.client.clone(), request).await;
+            }
+            let room = self.backend.account.enter_node(request.len(), self.settings.request_timeout).await;
+            let room = room.ok_or_else(too_many_requests)?;
+            InNode(Some((function(backend, self.client.clone(), request), room))).answer().await
         }
         .await;
         record.finish(&result);
         result
     }
 
-    /// Yields framed messages, and nothing after an error.
+    /// Yields what `translate` makes of each framed message, and nothing after an error.
     fn stream(
         &self,
+        call: &Call,
         function: &StreamFn,
-        backend: Arc<Backend>,
-        record: CallRecord,
-        needs_leader: bool,
+        Head { backend, needs_leader }: Head,
         requests: Messages,
+        translate: impl Fn(Bytes) -> Answer<Bytes> + Send + 'static,
     ) -> Messages {
-        let (responses, claim) = match self.check_leader(needs_leader).and_then(|()| self.limits.stream()) {
-            Ok(claim) => (function(backend, record.received_all(requests)), Some(claim)),
-            Err(error) => (stream::once(async { Err(error) }).boxed(), None),
-        };
+        let (record, client, pool) = (self.record(call), self.client.clone(), call.streams_from);
+        let (responses, open) =
+            match self.check_leader(needs_leader).and_then(|()| client.open(Resource::Streams)) {
+                Ok(open) => {
+                    let requests = reader::read_ahead(client.account.clone(), record.received_all(requests));
+                    (function(backend, requests), Some(open))
+                }
+                Err(error) => (stream::once(async { Err(error) }).boxed(), None),
+            };
         let responses = if needs_leader { self.while_led(responses) } else { responses };
-        let unread = self.limits.unread.clone();
-        let responses = responses.map(move |response| {
-            response.and_then(|response| Ok(unread.admit(response.len())?.carry(response)))
-        });
-        stream::unfold(Some((responses, record, claim)), |state| async {
-            let (mut responses, record, claim) = state?;
-            match responses.next().await {
+        let responses = responses.map(move |response| translate(response?)).boxed();
+        stream::unfold(Some((responses, client, record, open)), move |state| async move {
+            let (mut responses, client, record, open) = state?;
+            match next_with_room(&mut responses, &client, pool).await {
                 Some(Ok(response)) => {
                     record.sent(&response);
-                    Some((Ok(response), Some((responses, record, claim))))
+                    Some((Ok(response), Some((responses, client, record, open))))
                 }
                 end => {
                     record.finish(end.as_ref().unwrap_or(&Ok(Bytes::new())));
@@ -106,7 +173,7 @@ impl Transports {
     /// etcd's clients give a watch up for good at this error. Those of a leader that has died arrive during the
     /// election, which etcd would not yet have begun. So they are let in for as long as etcd would take to notice.
     fn check_leader(&self, needs_leader: bool) -> Answer<()> {
-        match needs_leader && !self.backend.handle.was_led_within(self.limits.election_timeout) {
+        match needs_leader && !self.backend.handle.was_led_within(self.settings.election_timeout) {
             true => Err(errors::status(Error::NoLeader)),
             false => Ok(()),
         }
@@ -114,7 +181,7 @@ impl Transports {
 
     /// Cuts a stream on a node that stays without a leader, so that its client moves on to one with news.
     fn while_led(&self, responses: Messages) -> Messages {
-        let (handle, timeout) = (self.backend.handle.clone(), self.limits.election_timeout);
+        let (handle, timeout) = (self.backend.handle.clone(), self.settings.election_timeout);
         let leaderless = Box::pin(async move {
             let mut timeouts = 0;
             while timeouts < LEADERLESS_TIMEOUTS {
@@ -129,5 +196,46 @@ impl Transports {
             })
         })
         .boxed()
+    }
+}
+
+/// A stream's next message, charged to the client. Unlike an answer, it can wait in the node until there is room.
+async fn next_with_room(
+    responses: &mut Messages,
+    client: &Arc<Client>,
+    pool: Resource,
+) -> Option<Answer<Bytes>> {
+    loop {
+        client.wait_for_room(pool).await;
+        // One write may wake thousands of watches, which all had room when they began to wait for it.
+        let next = poll_fn(|context| match client.has_room(pool, 0) {
+            true => responses.poll_next_unpin(context).map(Some),
+            false => Poll::Ready(None),
+        });
+        if let Some(next) = next.await {
+            return Some(next?.map(|message| client.charge(pool, message.len()).carry(message)));
+        }
+    }
+}
+
+/// A call with the room that it takes in the node.
+///
+/// A client cannot withdraw a request from the node. If cancelling gave the room back, a client that cancels each call
+/// at once could fill the node. So a call that is dropped runs to its end in a task of its own.
+struct InNode(Option<(BoxFuture<'static, Answer<Bytes>>, OwnedSemaphorePermit)>);
+
+impl InNode {
+    async fn answer(mut self) -> Answer<Bytes> {
+        let answer = (&mut self.0.as_mut().expect("it is answered once").0).await;
+        self.0 = None;
+        answer
+    }
+}
+
+impl Drop for InNode {
+    fn drop(&mut self) {
+        if let Some((call, room)) = self.0.take() {
+            tokio::spawn(async move { drop((call.await, room)) });
+        }
     }
 }

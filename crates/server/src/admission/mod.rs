@@ -1,0 +1,23 @@
+//! Who gets how much of a node, so that one bad client cannot hurt the others.
+//!
+//! Everything that a client can make a node hold is limited, and shared between [`Source`]s. A limit alone would
+//! protect the node but not its clients, since the first to arrive could take it all.
+//!
+//! - `files` divides the limit on open files between storage, peers, probes and clients.
+//! - `connections` shares each of those allowances between sources.
+//! - `pools` does the same for the memory that requests and answers take.
+//! - `refusals` tells the operator who was turned away, and why.
+//!
+//! docs/operating/threat-model.md lists the limits, and journal/fair-shares.md the alternatives.
+
+mod connections;
+mod files;
+mod pools;
+mod refusals;
+mod source;
+
+pub(crate) use connections::{Allowance, Slot};
+pub(crate) use files::ConnectionLimits;
+pub(crate) use pools::{Account, Claim, Pools, Resource};
+pub(crate) use refusals::Refusals;
+pub(crate) use source::Source;

@@ -1,0 +1,283 @@
+//! Limits on the memory that clients make a node hold, shared fairly between their sources.
+//!
+//! Fixed shares would be too small for an honest client that is alone, such as a Kubernetes API server. So each
+//! [`Resource`] has one pool, which is shared as a switch shares its buffer: **a source may take more while it holds
+//! less than is still free.** One greedy source gets half, a second gets half of the rest, and so on.
+//!
+//! A dozen of them would still leave nothing. So **a source may always have a quarter of an equal share**, even of a
+//! pool that is full. With `n` sources, that overdraws it by at most a quarter of ln `n`.
+
+use super::{Refusals, Source};
+use caulk_node::OverloadCause;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+/// How much one source may have inside the node at once, and the least that a request counts for.
+///
+/// The node cannot tell sources apart, and refuses everybody once it holds 64 MiB or 32,768 requests. A leader holds
+/// those of all five members, so a source that floods them all must stay under a fifth of both on each.
+const IN_NODE_BYTES: usize = 12 << 20;
+const LEAST_REQUEST_BYTES: usize = 2 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resource {
+    /// Of requests, from their first byte until they are answered.
+    RequestBytes,
+    /// Unary calls that are open, and small answers that have not been read.
+    Calls,
+    /// Streaming calls that are open.
+    Streams,
+    /// Of unary answers that have not been read.
+    AnswerBytes,
+    /// The same for lists. They have a pool of their own, so that a client's list does not crowd out its other answers.
+    LargeAnswerBytes,
+    /// Of streams' messages that have not been read.
+    StreamedBytes,
+}
+
+impl Resource {
+    const COUNT: usize = Resource::StreamedBytes as usize + 1;
+
+    /// The size of the pool. One source can take half of it.
+    fn limit(self) -> usize {
+        match self {
+            Resource::RequestBytes => 256 << 20,
+            Resource::Calls | Resource::Streams => 65_536,
+            Resource::AnswerBytes => 256 << 20,
+            Resource::LargeAnswerBytes => 512 << 20,
+            Resource::StreamedBytes => 128 << 20,
+        }
+    }
+
+    fn cause(self) -> OverloadCause {
+        match self {
+            Resource::RequestBytes | Resource::Calls | Resource::Streams => OverloadCause::Requests,
+            Resource::AnswerBytes | Resource::LargeAnswerBytes | Resource::StreamedBytes => {
+                OverloadCause::UnreadAnswers
+            }
+        }
+    }
+}
+
+pub(crate) struct Pools {
+    pools: [Pool; Resource::COUNT],
+    accounts: Mutex<HashMap<Source, Weak<Account>>>,
+    refusals: Arc<Refusals>,
+}
+
+#[derive(Default)]
+struct Pool {
+    used: AtomicUsize,
+    /// The sources that hold any of it.
+    holders: AtomicUsize,
+}
+
+/// What one source holds. It lasts as long as any of its connections or claims, so reconnecting does not clear it.
+pub(crate) struct Account {
+    source: Source,
+    pools: Arc<Pools>,
+    held: [AtomicUsize; Resource::COUNT],
+    released: [Notify; Resource::COUNT],
+    in_node: Arc<Semaphore>,
+}
+
+/// An amount of one resource, which is given back when this is dropped.
+pub(crate) struct Claim {
+    account: Arc<Account>,
+    resource: Resource,
+    amount: usize,
+}
+
+impl Pools {
+    pub fn new(refusals: Arc<Refusals>) -> Arc<Pools> {
+        Arc::new(Pools { pools: Default::default(), accounts: Mutex::default(), refusals })
+    }
+
+    pub fn account(self: &Arc<Self>, source: Source) -> Arc<Account> {
+        let mut accounts = self.accounts.lock();
+        accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let (held, released) = Default::default();
+            let in_node = Arc::new(Semaphore::new(IN_NODE_BYTES));
+            let account = Arc::new(Account { source, pools: self.clone(), held, released, in_node });
+            accounts.insert(source, Arc::downgrade(&account));
+            account
+        })
+    }
+}
+
+impl Account {
+    pub fn refusals(&self) -> &Refusals {
+        &self.pools.refusals
+    }
+
+    /// The two rules in the module's header. `amount` plays no part in the first, so that nothing is too large ever to
+    /// be sent. Threads may race between this and the charge, and overdraw the pool by one claim each.
+    pub fn has_room(&self, resource: Resource, amount: usize) -> bool {
+        let (limit, pool) = (resource.limit(), &self.pools.pools[resource as usize]);
+        let own = self.held[resource as usize].load(Relaxed);
+        let sources = pool.holders.load(Relaxed).max(1).saturating_add(usize::from(own == 0));
+        own + pool.used.load(Relaxed) < limit || own + amount <= limit / sources / 4
+    }
+
+    /// Whether a claim that deserves it may go beyond the source's share: up to three quarters of a pool that has room.
+    pub fn may_overdraw(&self, resource: Resource) -> bool {
+        let (limit, index) = (resource.limit(), resource as usize);
+        self.held[index].load(Relaxed) < limit / 4 * 3 && self.pools.pools[index].used.load(Relaxed) < limit
+    }
+
+    pub fn report_shortage(&self, resource: Resource) {
+        self.pools.refusals.shed(resource.cause(), Some(self.source));
+    }
+
+    /// `None` if the source has had its share. That is reported as overload.
+    pub fn claim(self: &Arc<Self>, resource: Resource, amount: usize) -> Option<Claim> {
+        let mut claim = self.charge(resource, 0);
+        claim.resize(amount).then_some(claim)
+    }
+
+    /// For what cannot be refused any more. It still counts against the source's later claims.
+    pub fn charge(self: &Arc<Self>, resource: Resource, amount: usize) -> Claim {
+        let mut claim = Claim { account: self.clone(), resource, amount: 0 };
+        claim.set(amount);
+        claim
+    }
+
+    /// Those who wait go on one after another, each waking the next.
+    pub async fn wait_for_room(&self, resource: Resource) {
+        let released = &self.released[resource as usize];
+        while !self.has_room(resource, 0) {
+            self.report_shortage(resource);
+            released.notified().await;
+        }
+        released.notify_one();
+    }
+
+    /// Waits until the source's earlier requests leave room in the node for one of this size. So a flood queues here,
+    /// and not in front of other sources' requests. `None` if that takes longer than `timeout`.
+    pub async fn enter_node(&self, bytes: usize, timeout: Duration) -> Option<OwnedSemaphorePermit> {
+        let cost = bytes.clamp(LEAST_REQUEST_BYTES, IN_NODE_BYTES) as u32;
+        if let Ok(permit) = self.in_node.clone().try_acquire_many_owned(cost) {
+            return Some(permit);
+        }
+        // Boxed, so that the future of an ordinary call stays small.
+        let waited =
+            Box::pin(tokio::time::timeout(timeout, self.in_node.clone().acquire_many_owned(cost))).await;
+        if waited.is_err() {
+            self.pools.refusals.shed(OverloadCause::Requests, Some(self.source));
+        }
+        waited.ok()?.ok()
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        let mut accounts = self.pools.accounts.lock();
+        // The source may have come back meanwhile, and have a new account.
+        if accounts.get(&self.source).is_some_and(|account| account.strong_count() == 0) {
+            accounts.remove(&self.source);
+        }
+    }
+}
+
+impl Claim {
+    /// Returns false, and changes nothing, if the source has no room for the increase. That is reported as overload.
+    #[must_use]
+    pub fn resize(&mut self, amount: usize) -> bool {
+        let Claim { account, resource, .. } = self;
+        if amount > self.amount && !account.has_room(*resource, amount - self.amount) {
+            account.report_shortage(*resource);
+            return false;
+        }
+        self.set(amount);
+        true
+    }
+
+    fn set(&mut self, amount: usize) {
+        let (account, index) = (&self.account, self.resource as usize);
+        let (pool, own) = (&account.pools.pools[index], &account.held[index]);
+        let before = std::mem::replace(&mut self.amount, amount);
+        if amount > before {
+            pool.used.fetch_add(amount - before, Relaxed);
+            if own.fetch_add(amount - before, Relaxed) == 0 {
+                pool.holders.fetch_add(1, Relaxed);
+            }
+        } else if amount < before {
+            pool.used.fetch_sub(before - amount, Relaxed);
+            if own.fetch_sub(before - amount, Relaxed) == before - amount {
+                pool.holders.fetch_sub(1, Relaxed);
+            }
+            account.released[index].notify_one();
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+    use std::net::SocketAddr;
+
+    const BYTES: Resource = Resource::RequestBytes;
+    const MIB: usize = 1 << 20;
+
+    fn pools() -> Arc<Pools> {
+        Pools::new(Arc::new(Refusals::new(Arc::default())))
+    }
+
+    fn account(pools: &Arc<Pools>, host: u8) -> Arc<Account> {
+        pools.account(SocketAddr::from(([10, 0, 0, host], 1)).into())
+    }
+
+    /// Each claim is made as if on a new connection.
+    fn hoard(pools: &Arc<Pools>, host: u8) -> Vec<Claim> {
+        std::iter::from_fn(|| account(pools, host).claim(BYTES, MIB)).collect()
+    }
+
+    #[test]
+    fn each_greedy_source_takes_half_of_what_is_left_and_a_newcomer_still_gets_some() {
+        let pools = pools();
+        let hoards: Vec<_> = (0..12).map(|host| hoard(&pools, host)).collect();
+        assert_eq!(Vec::from_iter(hoards.iter().map(Vec::len)), [128, 64, 32, 16, 12, 10, 9, 8, 7, 6, 5, 5]);
+        assert!(account(&pools, 99).claim(BYTES, 4 * MIB).is_some());
+        assert!(account(&pools, 99).claim(BYTES, 5 * MIB).is_none());
+        drop(hoards);
+        assert!(pools.accounts.lock().is_empty());
+        assert_eq!(hoard(&pools, 0).len(), 128);
+    }
+
+    #[test]
+    fn one_claim_may_be_larger_than_the_pool() {
+        let pools = pools();
+        let _list = account(&pools, 0).claim(BYTES, 1000 * MIB).unwrap();
+        assert_eq!([0, 1].map(|host| hoard(&pools, host).len()), [0, 32]);
+    }
+
+    #[tokio::test]
+    async fn all_who_wait_for_room_go_on_after_one_release() {
+        let account = account(&pools(), 0);
+        let claim = account.charge(BYTES, 128 * MIB);
+        let mut all = futures_util::future::join_all((0..3).map(|_| account.wait_for_room(BYTES)));
+        assert!((&mut all).now_or_never().is_none());
+        drop(claim);
+        all.await;
+    }
+
+    #[tokio::test]
+    async fn a_flood_waits_outside_the_node_and_other_sources_do_not() {
+        let pools = pools();
+        let (flood, other) = (account(&pools, 0), account(&pools, 1));
+        let _inside = flood.enter_node(usize::MAX, Duration::ZERO).await.unwrap();
+        assert!(flood.enter_node(1, Duration::ZERO).await.is_none());
+        assert!(other.enter_node(1, Duration::ZERO).await.is_some());
+    }
+}

@@ -1,0 +1,120 @@
+//! A deadline for each stage of a client's connection, so that none holds its place for ever by doing nothing.
+//!
+//! The body of a request has its own, in `transport::reader`. A client whose machine has gone, or that leaves its socket
+//! full, is noticed by the kernel (`net::tune`).
+
+use super::transport::Client;
+use crate::net::Stream;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::sleep;
+
+/// A client that is behind with its answers must read this much in each period. Pings alone do not add up to it.
+const LEAST_READ_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Deadlines {
+    /// For the TLS handshake, and then again for the first request's head or HTTP/2's preface.
+    pub greeting: Duration,
+    /// How often a connection is looked at after that.
+    pub period: Duration,
+    /// After so many periods without a call, a connection is idle.
+    pub idle_periods: u32,
+}
+
+impl Default for Deadlines {
+    fn default() -> Deadlines {
+        Deadlines { greeting: Duration::from_secs(10), period: Duration::from_secs(60), idle_periods: 5 }
+    }
+}
+
+/// What a connection has done since it was opened.
+#[derive(Default)]
+pub(super) struct Activity {
+    pub requests: AtomicU64,
+    pub sent_bytes: AtomicU64,
+}
+
+impl Deadlines {
+    /// Returns the reason once the client has missed a deadline that no honest one would.
+    pub(super) async fn missed(&self, activity: &Activity, client: &Client) -> &'static str {
+        sleep(self.greeting).await;
+        // A gRPC client may connect long before its first call, but the node has then answered its preface.
+        if activity.requests.load(Relaxed) == 0 && activity.sent_bytes.load(Relaxed) == 0 {
+            return "it has not begun to speak HTTP";
+        }
+        loop {
+            let before = activity.sent_bytes.load(Relaxed);
+            sleep(self.period).await;
+            if client.is_behind() && activity.sent_bytes.load(Relaxed) - before < LEAST_READ_BYTES {
+                return "it does not read its answers";
+            }
+        }
+    }
+
+    /// Returns once the connection has had no call, not even a watch, for long.
+    pub(super) async fn idle(&self, activity: &Activity, client: &Client) {
+        let mut periods = 0;
+        while periods < self.idle_periods {
+            let before = activity.requests.load(Relaxed);
+            sleep(self.period).await;
+            let is_idle = client.is_idle() && activity.requests.load(Relaxed) == before;
+            periods = if is_idle { periods + 1 } else { 0 };
+        }
+    }
+}
+
+/// A connection that counts the bytes that it sends.
+pub(super) struct Counted(pub Box<dyn Stream>, pub Arc<Activity>);
+
+impl Counted {
+    fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(Ok(bytes)) = poll {
+            self.1.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        }
+        poll
+    }
+}
+
+impl AsyncRead for Counted {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for Counted {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.0).poll_write(context, bytes);
+        self.count(poll)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let poll = Pin::new(&mut self.0).poll_write_vectored(context, parts);
+        self.count(poll)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,76 @@
+//! Answers the HTTP requests of one connection: each is a gRPC call, a call of the JSON gateway, or a page.
+
+use super::services::{Backend, Caller};
+use super::transport::{self, Body, Call, Client, Settings, Transports, gateway, grpc};
+use super::{metrics, probes};
+use crate::Handle;
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode, Uri};
+use std::sync::Arc;
+
+pub struct Service(pub(super) Transports);
+
+impl Service {
+    pub(super) fn new(
+        handle: Handle,
+        settings: Arc<Settings>,
+        calls: Arc<[Call]>,
+        client: Arc<Client>,
+        caller: Caller,
+    ) -> Service {
+        let (account, max_message_bytes) = (client.account.clone(), settings.max_request_bytes);
+        let backend = Arc::new(Backend { handle, account, max_message_bytes, caller });
+        Service(Transports { backend, calls, settings, client })
+    }
+
+    /// For an anonymous client that has the pools to itself.
+    #[cfg(any(test, fuzzing))]
+    pub fn alone(handle: Handle, settings: Settings) -> Service {
+        let address = std::net::SocketAddr::from(([127, 0, 0, 1], 1));
+        let account = crate::admission::Pools::new(handle.refusals().clone()).account(address.into());
+        let (client, caller) = (Client::new(address, None, account), Caller::anonymous(&Default::default()));
+        Service::new(handle, Arc::new(settings), super::calls::all().into(), client, caller)
+    }
+
+    /// Once there are users, the address that a client comes from no longer makes it the administrator.
+    pub(super) fn may_administer(&self) -> Result<(), &'static str> {
+        let Backend { handle, caller, .. } = &*self.0.backend;
+        if caller.has_administrators_certificate || !handle.header_info().auth_enabled {
+            return Ok(());
+        }
+        Err("authentication is on, so this needs https and a certificate named in --admin-cert-allowed-cn")
+    }
+
+    pub async fn call<B>(&self, request: Request<B>) -> Response<Body>
+    where
+        B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
+    {
+        // The rarer paths are boxed, so that the future of a plain write stays small.
+        if grpc::is_grpc(&request) {
+            return grpc::serve(&self.0, request).await;
+        }
+        let response = if gateway::is_gateway(&request) {
+            Box::pin(gateway::serve(&self.0, request)).await
+        } else {
+            let (method, uri) = (request.method().clone(), request.uri().clone());
+            // Or whatever the client sends as a body would pile up while a probe waits for the node.
+            drop(request);
+            Box::pin(self.page(method, uri)).await
+        };
+        response.map(|body| body.charged_to(&self.0.client))
+    }
+
+    async fn page(&self, method: Method, uri: Uri) -> Response<Body> {
+        if method != Method::GET && method != Method::HEAD {
+            return transport::text(StatusCode::METHOD_NOT_ALLOWED, "Method Not Allowed\n");
+        }
+        if uri.path() != "/metrics" {
+            return probes::serve(&self.0.backend, &uri).await;
+        }
+        let page = metrics::render(&self.0).await;
+        match self.0.client.admit(page.len()) {
+            Ok(_) => transport::text(StatusCode::OK, page),
+            Err(refusal) => transport::text(StatusCode::SERVICE_UNAVAILABLE, refusal.message().to_owned()),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! The client at the other end of one connection: who it is, and what it has open and unread.
+//!
+//! A request of ten bytes can ask for the whole store, thousands of times. So an answer is charged to the client's
+//! source from before it is encoded until its last byte has gone to the socket.
+//!
+//! Several programs may share a source, behind a proxy or on one machine. So a connection that reads its answers may
+//! go somewhat beyond its source's share, when another one that does not has used that up.
+
+use crate::admission::{Account, Claim, Resource};
+use crate::api::services::{Answer, errors};
+use bytes::Bytes;
+use caulk_node::Error;
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use tokio::sync::Notify;
+use tonic::Status;
+
+/// A smaller answer, such as a write's, is never dropped. It counts as an open call, which takes about as much memory.
+const SMALL_BYTES: usize = 4 << 10;
+const LARGE_BYTES: usize = 4 << 20;
+/// A connection with no more than this unread is taken to be reading.
+const READING_BYTES: usize = 4 << 20;
+/// What it costs to queue one message of a stream, besides its bytes.
+pub(super) const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+pub struct Client {
+    address: SocketAddr,
+    /// That of its certificate.
+    common_name: Option<String>,
+    pub(crate) account: Arc<Account>,
+    open_calls: AtomicUsize,
+    unread_bytes: AtomicUsize,
+    /// Rings whenever an answer has been read.
+    has_read: Notify,
+    /// It has had no unread answer at some moment since [`Client::is_behind`] was last asked.
+    caught_up: AtomicBool,
+}
+
+/// A call, from its head to its last answer.
+pub struct OpenCall {
+    client: Arc<Client>,
+    _claim: Claim,
+}
+
+/// The room for one answer.
+pub struct Charge {
+    client: Arc<Client>,
+    /// Never zero.
+    bytes: usize,
+    _claim: Claim,
+}
+
+struct Charged {
+    answer: Bytes,
+    _charge: Charge,
+}
+
+impl Client {
+    pub(crate) fn new(
+        address: SocketAddr,
+        common_name: Option<String>,
+        account: Arc<Account>,
+    ) -> Arc<Client> {
+        let (open_calls, unread_bytes, has_read) = Default::default();
+        Arc::new(Client {
+            address,
+            common_name,
+            account,
+            open_calls,
+            unread_bytes,
+            has_read,
+            caught_up: true.into(),
+        })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open_calls.load(Relaxed) == 0 && self.unread_bytes.load(Relaxed) == 0
+    }
+
+    /// Whether it has had answers to read all the time since this was last asked.
+    pub fn is_behind(&self) -> bool {
+        let has_unread = self.unread_bytes.load(Relaxed) > 0;
+        !self.caught_up.swap(!has_unread, Relaxed) && has_unread
+    }
+
+    /// `resource` is `Calls` or `Streams`.
+    pub(crate) fn open(self: &Arc<Self>, resource: Resource) -> Answer<OpenCall> {
+        let claim = self.account.claim(resource, 1).ok_or_else(too_many_requests)?;
+        self.open_calls.fetch_add(1, Relaxed);
+        Ok(OpenCall { client: self.clone(), _claim: claim })
+    }
+
+    /// Room for a unary call's answer. The refusal is not "too many requests", which would tell a client that its
+    /// write had no effect.
+    pub(crate) fn admit(self: &Arc<Self>, bytes: usize) -> Answer<Charge> {
+        let resource = resource_for(bytes);
+        if resource == Resource::Calls || self.has_room(resource, bytes) {
+            return Ok(self.charge(resource, bytes));
+        }
+        self.account.report_shortage(resource);
+        Err(Status::unavailable(
+            "caulk: the request was carried out, but its answer was dropped: too many earlier ones are unread",
+        ))
+    }
+
+    pub(super) fn has_room(&self, resource: Resource, bytes: usize) -> bool {
+        let is_reading = self.unread_bytes.load(Relaxed) + bytes <= READING_BYTES;
+        self.account.has_room(resource, bytes) || (is_reading && self.account.may_overdraw(resource))
+    }
+
+    /// Those who wait go on one after another, each waking the next.
+    pub(super) async fn wait_for_room(&self, resource: Resource) {
+        while !self.has_room(resource, 0) {
+            tokio::select! {
+                () = self.account.wait_for_room(resource) => {}
+                () = self.has_read.notified() => {}
+            }
+        }
+        self.has_read.notify_one();
+    }
+
+    /// For another form of an answer that was admitted.
+    pub(crate) fn carry(self: &Arc<Self>, answer: Bytes) -> Bytes {
+        self.charge(resource_for(answer.len()), answer.len()).carry(answer)
+    }
+
+    /// Room for an answer that cannot be refused.
+    pub(crate) fn charge(self: &Arc<Self>, resource: Resource, bytes: usize) -> Charge {
+        let bytes = bytes + MESSAGE_OVERHEAD_BYTES;
+        let amount = if resource == Resource::Calls { bytes.div_ceil(SMALL_BYTES) } else { bytes };
+        self.unread_bytes.fetch_add(bytes, Relaxed);
+        Charge { client: self.clone(), bytes, _claim: self.account.charge(resource, amount) }
+    }
+}
+
+pub(super) fn too_many_requests() -> Status {
+    errors::status(Error::Overloaded)
+}
+
+fn resource_for(answer_bytes: usize) -> Resource {
+    match answer_bytes {
+        ..SMALL_BYTES => Resource::Calls,
+        SMALL_BYTES..LARGE_BYTES => Resource::AnswerBytes,
+        LARGE_BYTES.. => Resource::LargeAnswerBytes,
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.address.fmt(f)?;
+        self.common_name.iter().try_for_each(|name| write!(f, " ({name:?})"))
+    }
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.client.open_calls.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Charge {
+    /// The same bytes, which keep up the charge for as long as any part of them is held.
+    pub fn carry(self, answer: Bytes) -> Bytes {
+        Bytes::from_owner(Charged { answer, _charge: self })
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        if self.client.unread_bytes.fetch_sub(self.bytes, Relaxed) == self.bytes {
+            self.client.caught_up.store(true, Relaxed);
+        }
+        self.client.has_read.notify_one();
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::{Pools, Refusals};
+
+    fn client() -> Arc<Client> {
+        let address = SocketAddr::from(([10, 0, 0, 1], 1));
+        Client::new(
+            address,
+            None,
+            Pools::new(Arc::new(Refusals::new(Arc::default()))).account(address.into()),
+        )
+    }
+
+    #[test]
+    fn an_unread_list_holds_up_further_lists_and_no_other_answer() {
+        let client = client();
+        let list = client.admit(500 << 20).unwrap().carry("the list".into());
+        let last_byte = list.slice(7..);
+        drop(list);
+        assert!(client.admit(LARGE_BYTES).is_err());
+        assert!(client.admit(LARGE_BYTES - 1).is_ok());
+        drop(last_byte);
+        assert!(client.admit(LARGE_BYTES).is_ok());
+    }
+
+    #[test]
+    fn a_connection_that_reads_is_served_beside_a_dozen_at_its_address_that_do_not() {
+        let reader = client();
+        let hoard = |_| {
+            let other = Client::new(reader.address, None, reader.account.clone());
+            Vec::from_iter(std::iter::from_fn(|| other.admit(1 << 20).ok()))
+        };
+        let _hoards: Vec<_> = (0..12).map(hoard).collect();
+        assert!(reader.admit(1 << 20).is_ok());
+        let more: Vec<_> = (0..100).map(hoard).collect();
+        assert!(more[99].is_empty());
+    }
+
+    #[test]
+    fn a_client_is_behind_only_if_it_never_catches_up() {
+        let client = client();
+        let first = client.carry("one".into());
+        assert!(!client.is_behind() && client.is_behind());
+        drop(first);
+        let _second = client.carry("two".into());
+        assert!(!client.is_behind() && !client.is_idle());
+    }
+}
