@@ -8,6 +8,7 @@ mod differential;
 mod etcdctl;
 mod log;
 mod moving;
+mod range_stream;
 mod services;
 mod suites;
 mod tools;

@@ -1,6 +1,8 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
-use super::services::{auth, cluster, election, health, kv, lease, log, maintenance, unbuilt, watch};
+use super::services::{
+    auth, cluster, election, health, kv, lease, log, maintenance, range_stream, unbuilt, watch,
+};
 use super::transport::Call;
 
 #[rustfmt::skip]
@@ -11,6 +13,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete),
         Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn),
         Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact),
+        Call::stream("etcdserverpb.KV/RangeStream", &[], range_stream::range_stream),
 
         Call::duplex("etcdserverpb.Watch/Watch", &["watch"], watch::watch),
 

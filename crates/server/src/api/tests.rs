@@ -58,7 +58,7 @@ async fn malformed_messages_are_refused_before_the_node_sees_them() {
         ("KV/Put", vec![0, 0xff, 0xff, 0xff, 0xff], Code::ResourceExhausted),
         ("KV/Put", put(1600 << 10), Code::InvalidArgument),
         ("KV/Txn", framed(nested), Code::Internal),
-        ("KV/RangeStream", put(1), Code::Unimplemented),
+        ("KV/NoSuchCall", put(1), Code::Unimplemented),
         ("Watch/Watch", vec![0, 0, 0, 0, 9, 1], Code::Internal),
     ] {
         assert_eq!(refusal(&service, grpc(call, body)).await.0, code, "{call}");

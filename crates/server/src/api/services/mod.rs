@@ -12,6 +12,7 @@ pub mod log;
 pub mod maintenance;
 mod passwords;
 mod queue;
+pub mod range_stream;
 mod tokens;
 pub mod unbuilt;
 pub mod watch;

@@ -26,7 +26,6 @@ where
 {
     let name = request.uri().path().trim_start_matches('/');
     let Some(call) = transports.calls.iter().find(|call| call.name == name) else {
-        // Kubernetes falls back from RangeStream on this code, and on no other.
         return Status::unimplemented(format!("caulk: {name} is not implemented")).into_http();
     };
     let head = transports.head(request.headers(), &HAS_LEADER);
