@@ -19,7 +19,7 @@ pub fn python_packages() -> Result<PathBuf> {
         return Ok(bin);
     }
     if !succeeds(Command::new("python3").args(["-c", "import ensurepip, venv"])) {
-        debian_packages(&["python3", "python3-venv"])?;
+        debian_packages(&["openssl", "python3", "python3-venv"])?;
     }
     let mut make = Command::new("python3");
     make.args(["-m", "venv", "--clear"]).arg(&home);

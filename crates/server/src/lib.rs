@@ -26,6 +26,7 @@ pub mod metrics;
 mod net;
 mod peer;
 pub mod proto;
+mod reissue;
 mod restore;
 mod runtime;
 mod serve;

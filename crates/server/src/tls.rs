@@ -4,8 +4,9 @@
 
 use crate::logging::Throttle;
 use crate::net::Stream;
+use crate::reissue;
 use crate::settings::{SecurityArgs, Url};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -125,14 +126,15 @@ impl Tls {
 
     pub async fn accept(&self, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
         let config = self.current().server.clone().expect("a port's TLS has a certificate");
-        let stream = TlsAcceptor::from(config).accept(stream).await?;
+        let stream = TlsAcceptor::from(config).accept(stream).await.map_err(reissue::explain)?;
         let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         Ok((Box::new(stream), shown))
     }
 
     pub async fn connect(&self, url: &Url, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
         let (config, _) = self.client()?;
-        let stream = TlsConnector::from(config).connect(server_name(url)?, stream).await?;
+        let stream =
+            TlsConnector::from(config).connect(server_name(url)?, stream).await.map_err(reissue::explain)?;
         let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         Ok((Box::new(stream), shown))
     }
@@ -219,6 +221,9 @@ impl Tls {
             )),
             _ => None,
         };
+        if let Some(advice) = identity.as_ref().and_then(|(chain, _)| reissue::advice_for(&chain[0])) {
+            bail!(advice);
+        }
         let trust = authorities.as_ref().map(|pem| Trust::parse(pem, revoked.as_deref())).transpose()?;
         let server =
             identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;

@@ -4,6 +4,7 @@ mod addresses;
 mod authority;
 mod commands;
 mod monitoring;
+mod old_certificates;
 mod starting;
 mod tls;
 mod two_histories;

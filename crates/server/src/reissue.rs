@@ -1,0 +1,52 @@
+//! Advice for certificates that etcd accepts and our TLS library does not.
+//!
+//! Go takes X.509 version 1, an authority's certificate in place of a client's, and keys on the curve P-521.
+//! The library's own words for these, such as `UnsupportedCertVersion`, do not tell an operator what to do.
+
+use rustls::{AlertDescription, CertificateError, Error};
+use std::io;
+use x509_parser::public_key::PublicKey;
+use x509_parser::x509::X509Version;
+
+const VERSION_1: &str = "The certificate is of X.509 version 1, and caulk needs version 3. Reissue it, for the same \
+    key, with any extension: give `openssl x509 -req` an -extfile that has `extendedKeyUsage=clientAuth,serverAuth`";
+const AUTHORITY_AS_PARTY: &str = "The certificate is marked as an authority's, as `openssl req -x509` marks a \
+    self-signed one. Reissue it, for the same key, with `-addext basicConstraints=critical,CA:FALSE`, or have an \
+    authority sign it";
+const P_521: &str = "caulk cannot use keys on the curve P-521. If the certificate or its authority has one, reissue it \
+    with a new key on P-384 (`openssl ecparam -genkey -name secp384r1`) or P-256, or of RSA or Ed25519";
+
+/// An uncompressed point on P-521.
+const P_521_POINT_BYTES: usize = 1 + 2 * 66;
+
+/// For one of our own certificates, if it is of a kind that the library cannot load.
+pub(crate) fn advice_for(certificate: &[u8]) -> Option<&'static str> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    match certificate.public_key().parsed() {
+        Ok(PublicKey::EC(point)) if point.data().len() == P_521_POINT_BYTES => Some(P_521),
+        _ => (certificate.version() == X509Version::V1).then_some(VERSION_1),
+    }
+}
+
+/// Adds advice to a failed handshake, if the other side's certificate may be of one of those kinds.
+pub(crate) fn explain(error: io::Error) -> io::Error {
+    let advice = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        // The library that checks certificates is not among our own dependencies, so its errors are known by name.
+        Some(Error::InvalidCertificate(CertificateError::Other(cause))) => match &*cause.to_string() {
+            "UnsupportedCertVersion" => VERSION_1,
+            "CaUsedAsEndEntity" => AUTHORITY_AS_PARTY,
+            _ => return error,
+        },
+        // Whoever has such a key sees that we could not check it, and shows no certificate, or gives up.
+        Some(
+            Error::NoCertificatesPresented
+            | Error::AlertReceived(AlertDescription::HandshakeFailure)
+            | Error::InvalidCertificate(
+                CertificateError::UnsupportedSignatureAlgorithmContext { .. }
+                | CertificateError::UnsupportedSignatureAlgorithmForPublicKeyContext { .. },
+            ),
+        ) => P_521,
+        _ => return error,
+    };
+    io::Error::new(error.kind(), format!("{error}. {advice}"))
+}
