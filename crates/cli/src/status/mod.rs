@@ -34,7 +34,7 @@ pub struct StatusArgs {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-    /// Ask again and again, with this pause
+    /// Ask again and again, with this pause. On a terminal it lists as many of the worst clusters as fit
     #[arg(long, value_name = "TIME", value_parser = parse_duration, num_args = 0..=1, default_missing_value = "1s")]
     watch: Option<Duration>,
     /// How long a node may take to answer
@@ -69,23 +69,30 @@ impl StatusArgs {
         loop {
             let mut reports = join_all(clusters.iter().map(|cluster| asker.report(cluster))).await;
             reports.sort_by_key(|report| report.condition);
+            let redraws = self.watch.is_some() && !self.json && stdout().is_terminal();
             let text = match (self.clusters.is_some(), self.json) {
                 (false, false) => render::cluster(&reports[0]),
                 (false, true) => serde_json::to_string(&reports[0])?,
-                (true, false) => render::fleet(&reports, self.all),
+                (true, false) => render::fleet(&reports, self.all, redraws.then(screen)),
                 (true, true) => render::fleet_json(&reports).to_string(),
             };
-            let clear = if self.watch.is_some() && !self.json && stdout().is_terminal() {
-                "\x1b[H\x1b[2J"
-            } else {
-                ""
-            };
+            let clear = if redraws { "\x1b[H\x1b[2J" } else { "" };
             writeln!(stdout(), "{clear}{text}")?;
             match self.watch {
                 Some(pause) => tokio::time::sleep(pause).await,
                 None => return Ok(crate::exit_code(reports.iter().all(|report| report.takes_writes))),
             }
         }
+    }
+}
+
+/// Asked for each round, since the window may have been resized. A serial line knows no size.
+fn screen() -> render::Screen {
+    match rustix::termios::tcgetwinsize(stdout()) {
+        Ok(size) if size.ws_row > 0 && size.ws_col > 0 => {
+            render::Screen { lines: size.ws_row.into(), columns: size.ws_col.into() }
+        }
+        _ => render::Screen { lines: 24, columns: 80 },
     }
 }
 

@@ -19,8 +19,45 @@ pub(super) fn cluster(report: &Report) -> String {
     parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
 }
 
-/// `reports` are sorted, worst first.
-pub(super) fn fleet(reports: &[Report], all: bool) -> String {
+/// The size of a terminal, in characters.
+#[derive(Clone, Copy)]
+pub(super) struct Screen {
+    pub lines: usize,
+    pub columns: usize,
+}
+
+impl Screen {
+    /// With long lines wrapped.
+    fn lines_for(self, text: &str) -> usize {
+        text.split('\n').map(|line| line.chars().count().div_ceil(self.columns).max(1)).sum()
+    }
+
+    /// Leaves out the last of `rows`, if the first would otherwise scroll away.
+    fn fit(self, rows: &str, total: &str) -> String {
+        let rest = |shown: usize| match rows.lines().count() - shown {
+            0 => format!("\n{total}"),
+            hidden => format!("... and {hidden} more, none of them worse.\n\n{total}"),
+        };
+        // The cursor ends on a line of its own.
+        let room = |shown| self.lines.saturating_sub(self.lines_for(&rest(shown)) + 1);
+        let (mut text, mut shown) = (String::new(), 0);
+        for row in rows.lines() {
+            if self.lines_for(&(text.clone() + row)) > room(shown + 1) {
+                if shown == 0 {
+                    text.extend(row.chars().take(room(1) * self.columns).chain(['\n']));
+                    shown = 1;
+                }
+                break;
+            }
+            text += &format!("{row}\n");
+            shown += 1;
+        }
+        text + &rest(shown)
+    }
+}
+
+/// `reports` are sorted, worst first. With a `screen`, only as many are listed as fit on it.
+pub(super) fn fleet(reports: &[Report], all: bool, screen: Option<Screen>) -> String {
     let row = |report: &Report| {
         let action = report.action.as_ref().map(|action| format!(" To do: {action}")).unwrap_or_default();
         let warnings: String = report.warnings.iter().map(|warning| format!(" Warning: {warning}")).collect();
@@ -39,7 +76,11 @@ pub(super) fn fleet(reports: &[Report], all: bool) -> String {
     if warned > 0 && !all {
         total += &format!("\nThere are warnings for {warned} of them, which --all shows.");
     }
-    if rows.is_empty() { total } else { format!("{}\n\n{total}", table(&rows)) }
+    match screen {
+        _ if rows.is_empty() => total,
+        Some(screen) => screen.fit(&table(&rows), &total),
+        None => format!("{}\n\n{total}", table(&rows)),
+    }
 }
 
 pub(super) fn fleet_json(reports: &[Report]) -> serde_json::Value {

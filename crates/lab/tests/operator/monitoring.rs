@@ -7,6 +7,7 @@ use caulk_lab::disk::damage::{Files, Harm};
 use caulk_node::State;
 use serde_json::Value;
 use std::fs;
+use std::io::Read;
 use std::net::TcpListener;
 
 const VALUE: &[u8] = b"a value to aim at!";
@@ -135,4 +136,33 @@ fn status_watches_a_fleet_of_1200_with_dead_hosts() -> Result<()> {
     ensure!(report["takes_writes"] == false && report["clusters"][1199]["cluster"] == "alive");
     cluster.crash(&[0]);
     wait_until_unreachable(1200).map(drop)
+}
+
+#[test]
+fn a_watched_fleet_fits_the_terminal_with_the_worst_on_top() -> Result<()> {
+    use rustix::pty::{self, OpenptFlags};
+    const CLEAR: &str = "\x1b[H\x1b[2J";
+    let (lines, columns) = (15, 70);
+    let cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let (file, dead) = (cluster.dir().join("fleet"), format!("{}:1", cluster[0].client_address.ip()));
+    let alive: String = (0..50).map(|n| format!("alive-{n} {}\n", cluster[0].endpoint())).collect();
+    fs::write(&file, format!("{alive}dead {dead}\n"))?;
+
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let terminal = pty::openpt(flags)?;
+    pty::unlockpt(&terminal)?;
+    let size = rustix::termios::Winsize { ws_row: lines, ws_col: columns, ws_xpixel: 0, ws_ypixel: 0 };
+    rustix::termios::tcsetwinsize(&terminal, size)?;
+    let mut watch =
+        command(&format!("status --all --watch 10ms --timeout 30s --clusters {}", file.display()))?;
+    let _watching = Running(watch.stdout(pty::ioctl_tiocgptpeer(&terminal, flags)?).spawn()?);
+    drop(watch);
+
+    let mut shown = String::new();
+    fs::File::from(terminal).take(10_000).read_to_string(&mut shown)?;
+    let screen = shown.split(CLEAR).nth(1).context("it never cleared the screen")?;
+    let used: usize = screen.lines().map(|line| line.len().div_ceil(columns.into()).max(1)).sum();
+    ensure!(used < lines.into() && screen.starts_with("dead "), "{screen}");
+    ensure!(screen.contains("more, none of them worse") && screen.contains("50 of 51 clusters"), "{screen}");
+    Ok(())
 }
