@@ -8,6 +8,9 @@ use crate::record::Change;
 use crate::store::Store;
 use std::collections::BTreeSet;
 
+/// The most watchers that catch up together.
+const MAX_READY: usize = 4096;
+
 /// A request for history. Read on from `first` as far as is convenient, and give it back to
 /// [`Watchers::finish_catch_up`].
 pub struct CatchUp {
@@ -22,13 +25,13 @@ pub struct CatchUp {
 impl CatchUp {
     /// Whether any of its watchers watches `key`.
     pub fn wants(&self, key: &[u8]) -> bool {
-        self.index.watchers_of(key).next().is_some()
+        self.index.watches(key)
     }
 
     /// Whether any of them wants the previous versions of `key`. If not, the cost of finding them can be
     /// spared.
     pub fn wants_previous(&self, key: &[u8]) -> bool {
-        self.with_previous.watchers_of(key).next().is_some()
+        self.with_previous.watches(key)
     }
 }
 
@@ -45,16 +48,23 @@ impl Watchers {
     /// before `next`.
     pub fn finish_catch_up<'a>(
         &mut self,
-        catch_up: CatchUp,
+        mut catch_up: CatchUp,
         changes: impl Iterator<Item = &'a Change> + Clone,
         next: Revision,
     ) {
         // A compaction that came in between has hidden previous values that the members may rely on.
         let outdated = catch_up.first < self.compacted;
         let next = if outdated { catch_up.first } else { next };
-        self.show(changes.filter(|_| !outdated), &catch_up.index, State::CatchingUp);
+        if catch_up.members.iter().any(|number| !self.watchers.contains_key(number)) {
+            catch_up.members.retain(|number| self.watchers.contains_key(number));
+            catch_up.index = Index::default();
+            for &number in &catch_up.members {
+                catch_up.index.insert(&self.watchers[&number].watch.keys, number);
+            }
+        }
+        self.show(changes.filter(|_| !outdated), &mut catch_up.index);
         for number in catch_up.members {
-            if self.watchers.get(&number).is_some_and(|watcher| watcher.state == State::CatchingUp) {
+            if self.watchers[&number].state == State::CatchingUp {
                 self.resume(number, next);
             }
         }
@@ -66,8 +76,16 @@ impl Watchers {
         members.filter(|watcher| watcher.next == catch_up.first).map(|watcher| watcher.stream).collect()
     }
 
+    /// Whether another `advance` would help watchers that the last had no budget for.
+    pub fn has_more_to_do(&self) -> bool {
+        !self.waiting.is_empty() && self.ready.len() < MAX_READY
+    }
+
     pub(super) fn catch_up_from_memory(&mut self, store: &Store, recent: &Recent) {
         let oldest = store.oldest_event();
+        while self.has_more_to_do() {
+            self.ready.extend(self.waiting.pop_front().filter(|number| self.watchers.contains_key(number)));
+        }
         for number in std::mem::take(&mut self.ready) {
             let watcher = self.watchers.get_mut(&number).expect("it was ready");
             let (stream_id, watch) = (watcher.stream, watcher.watch.id);

@@ -43,10 +43,18 @@ impl Index {
         }
     }
 
-    pub fn watchers_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
+    pub fn watches(&self, key: &[u8]) -> bool {
+        self.near(key).any(|(_, keys)| keys.contains(key))
+    }
+
+    /// All the watchers of `key`, and those whose ranges only share a prefix with it.
+    pub fn candidates(&self, key: &[u8]) -> impl Iterator<Item = u64> {
+        self.near(key).map(|(&watcher, _)| watcher)
+    }
+
+    fn near(&self, key: &[u8]) -> impl Iterator<Item = (&u64, &Keys)> {
         let ranges = self.ranges.range(..=key.len()).filter_map(|(&len, bucket)| bucket.get(&key[..len]));
-        let near = self.singles.get(key).into_iter().chain(ranges).flatten();
-        near.filter(|(_, keys)| keys.contains(key)).map(|(&watcher, _)| watcher)
+        self.singles.get(key).into_iter().chain(ranges).flatten()
     }
 }
 

@@ -6,6 +6,7 @@
 //! changes in memory, or from a [`CatchUp`] that the caller reads from the log.
 
 mod catch_up;
+mod fan_out;
 mod index;
 
 pub use catch_up::CatchUp;
@@ -13,7 +14,6 @@ pub use catch_up::CatchUp;
 use crate::api::{Event, Revision, Watch, WatchId, WatchNews, WatchRequest, WatchResponse};
 use crate::auth::Auth;
 use crate::recent::Recent;
-use crate::record::Change;
 use crate::store::Store;
 use bytes::Bytes;
 use index::Index;
@@ -50,8 +50,11 @@ pub struct Watchers {
     /// By a number that is never used again, unlike the client's id.
     watchers: BTreeMap<u64, Watcher>,
     numbered: u64,
+    /// The watchers that are `Synced`.
     index: Index,
-    /// The watchers that are `Unsynced` and whose streams have room, or had it when last looked at.
+    /// The watchers that are `Unsynced` and whose streams have room, or had it when last looked at. They wait in
+    /// line, and a bounded number at a time are `ready` to catch up. The line may name some that have since ended.
+    waiting: VecDeque<u64>,
     ready: BTreeSet<u64>,
     /// The watcher that the last catch-up from the log began with.
     turn: u64,
@@ -101,6 +104,7 @@ impl Watchers {
             watchers: BTreeMap::new(),
             numbered: 0,
             index: Index::default(),
+            waiting: VecDeque::new(),
             ready: BTreeSet::new(),
             turn: 0,
             asking: BTreeSet::new(),
@@ -137,8 +141,8 @@ impl Watchers {
             match recent.from(first) {
                 _ if self.index.is_empty() => {}
                 Some(changes) => {
-                    let index = std::mem::take(&mut self.index);
-                    self.show(changes, &index, State::Synced);
+                    let mut index = std::mem::take(&mut self.index);
+                    self.show(changes, &mut index);
                     self.index = index;
                 }
                 None => self.unsync_all(first),
@@ -175,7 +179,7 @@ impl Watchers {
         if let Some(stream) = self.streams.get_mut(&stream) {
             stream.unsent = stream.unsent.saturating_sub(weight);
             if stream.unsent <= self.window / 2 {
-                self.ready.extend(std::mem::take(&mut stream.blocked));
+                self.waiting.extend(std::mem::take(&mut stream.blocked));
             }
         }
     }
@@ -229,7 +233,6 @@ impl Watchers {
         }
         self.numbered += 1;
         stream.watchers.insert(watch.id, self.numbered);
-        self.index.insert(&watch.keys, self.numbered);
         self.send(stream_id, WatchNews::Created(watch.id));
 
         let next = if watch.start.0 == 0 { Revision(self.revision.0 + 1) } else { watch.start };
@@ -277,63 +280,22 @@ impl Watchers {
     fn resume(&mut self, number: u64, next: Revision) {
         let watcher = self.watchers.get_mut(&number).expect("the caller has just seen it");
         watcher.next = watcher.next.max(next);
-        watcher.state = if watcher.next > self.revision { State::Synced } else { State::Unsynced };
-        if watcher.state == State::Unsynced {
-            self.ready.insert(number);
+        if watcher.next > self.revision {
+            watcher.state = State::Synced;
+            self.index.insert(&watcher.watch.keys, number);
+        } else {
+            watcher.state = State::Unsynced;
+            self.waiting.push_back(number);
         }
     }
 
     /// The store has jumped ahead, as after loading a checkpoint. The changes from `first` on are only in the
     /// log.
     fn unsync_all(&mut self, first: Revision) {
+        self.index = Index::default();
         let live = self.watchers.iter().filter(|(_, watcher)| watcher.state == State::Synced);
         for number in live.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.resume(number, first);
-        }
-    }
-
-    /// Shows whole revisions to the watchers of `index` that are in `state`. One whose stream fills becomes
-    /// unsynced.
-    fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change> + Clone, index: &Index, state: State) {
-        let mut told = Vec::new();
-        for change in changes.clone() {
-            let (revision, mut event) = (change.record.revision(), None);
-            for number in index.watchers_of(change.record.key()) {
-                let Some(watcher) = self.watchers.get_mut(&number) else { continue };
-                let filtered = if change.record.is_deletion() {
-                    watcher.watch.no_deletes
-                } else {
-                    watcher.watch.no_puts
-                };
-                if watcher.state != state || revision < watcher.next || filtered {
-                    continue;
-                }
-                let stream = self.streams.get_mut(&watcher.stream).expect("a watcher ends with its stream");
-                if watcher.gathered.0.last().is_none_or(|last| last.kv.mod_revision < revision) {
-                    if stream.unsent >= self.window {
-                        (watcher.state, watcher.next) = (State::Unsynced, revision);
-                        stream.blocked.insert(number);
-                        continue;
-                    }
-                    if watcher.gathered.1 >= self.window / 4 {
-                        self.out.extend(watcher.take_message(self.revision));
-                    }
-                }
-                if watcher.gathered.0.is_empty() {
-                    told.push(number);
-                }
-                let weight = if watcher.watch.prev_kv { change.bytes() } else { change.record.bytes() };
-                stream.unsent += weight;
-                watcher.gathered.1 += weight;
-                let event =
-                    event.get_or_insert_with(|| change.to_event(self.compacted, changes.clone()).into());
-                watcher.gathered.0.push(Arc::clone(event));
-            }
-        }
-        for number in told {
-            self.out.extend(
-                self.watchers.get_mut(&number).and_then(|watcher| watcher.take_message(self.revision)),
-            );
         }
     }
 
@@ -342,13 +304,11 @@ impl Watchers {
         for id in std::mem::take(&mut self.asking) {
             let stream = &self.streams[&id];
             let mut watchers = stream.watchers.values().map(|number| &self.watchers[number]);
-            if watchers.clone().any(|watcher| watcher.watch.start > self.revision) {
-                continue;
-            }
-            if stream.unsent < self.window && watchers.all(|watcher| watcher.state == State::Synced) {
-                self.send(id, WatchNews::Progress(None));
-            } else {
+            if stream.unsent >= self.window || watchers.clone().any(|watcher| watcher.state != State::Synced)
+            {
                 self.asking.insert(id);
+            } else if watchers.all(|watcher| watcher.watch.start <= self.revision) {
+                self.send(id, WatchNews::Progress(None));
             }
         }
     }

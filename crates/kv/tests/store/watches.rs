@@ -1,7 +1,7 @@
 //! Watchers see exactly the model's events, however slowly they read and wherever those come from.
 
 use crate::cluster::Cluster;
-use crate::commands::{keys, put};
+use crate::commands::{delete, keys, put};
 use crate::model::{Model, contains};
 use crate::random::Run;
 use caulk_kv::*;
@@ -206,4 +206,46 @@ fn progress_is_told_only_to_quiet_watchers_and_never_while_one_starts_in_the_fut
         watchers.notify_progress();
         assert_eq!(exchange(&cluster, &mut watchers, Vec::new()), expected);
     }
+}
+
+/// Creates `count` watchers with `watch`, runs `op`, and returns how many events each `advance` then delivers.
+fn events_in_each_pass(cluster: &mut Cluster, count: u64, watch: Watch, op: Op) -> Vec<usize> {
+    let mut watchers = Watchers::new(4 << 20);
+    watchers.advance(&cluster.follower, &cluster.recent);
+    (0..count).for_each(|stream| watchers.handle_request(stream, WatchRequest::Create(watch.clone())));
+    while watchers.poll().is_some() {}
+    cluster.op(op).unwrap();
+    let mut passes = Vec::new();
+    while passes.is_empty() || watchers.has_more_to_do() {
+        assert!(passes.len() < 1000, "the watchers get no further");
+        watchers.advance(&cluster.follower, &cluster.recent);
+        let events = std::iter::from_fn(|| watchers.poll()).map(|delivery| match delivery.response.news {
+            WatchNews::Events { events, .. } => events.len(),
+            news => panic!("{news:?}"),
+        });
+        passes.push(events.sum());
+    }
+    passes
+}
+
+#[test]
+fn a_crowd_of_watchers_is_served_in_turns() {
+    let watch = Watch { keys: keys("a", ""), ..Watch::default() };
+    let passes = events_in_each_pass(&mut Cluster::new(), 50_000, watch, put("a", "1"));
+    assert!(
+        passes.iter().sum::<usize>() == 50_000 && passes.iter().all(|&events| events < 16_000),
+        "{passes:?}"
+    );
+}
+
+#[test]
+fn a_large_revision_is_given_whole_to_a_few_watchers_at_a_time_and_filters_do_not_stop_them() {
+    let passes = |no_deletes| {
+        let mut cluster = Cluster::new();
+        (0..20_000).for_each(|key| _ = cluster.op(put(&format!("k{key}"), "")));
+        let watch = Watch { keys: keys("k", "l"), no_deletes, ..Watch::default() };
+        events_in_each_pass(&mut cluster, 300, watch, delete("k", "l"))
+    };
+    assert_eq!(passes(false), [210 * 20_000, 90 * 20_000]);
+    assert_eq!(passes(true).iter().sum::<usize>(), 0);
 }

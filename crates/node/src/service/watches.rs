@@ -121,6 +121,9 @@ impl Watches {
             cx.out.shown = cx.out.shown.max(store.revision());
             self.start_catch_up(cx);
             self.notify_progress(cx);
+            if self.watchers.has_more_to_do() {
+                self.wake = Time::ZERO;
+            }
         }
         self.close_if_stuck(cx);
     }

@@ -1,0 +1,142 @@
+//! Shows changes to watchers, in passes of bounded work.
+//!
+//! The work is the number of changes times the number of watchers, and a client chooses both. So a pass has a
+//! [`Budget`]. A watcher that the budget does not cover becomes unsynced, just as if its stream were full, and
+//! waits for its turn to catch up. Too many watchers therefore make events late, and do not hold up the node.
+
+use super::index::Index;
+use super::{State, Watcher, Watchers};
+use crate::api::{Event, Keys, Revision};
+use crate::record::Change;
+use std::sync::Arc;
+
+/// A pass's budget follows a stream's window, so that tests can shrink both. With the usual 4 MiB, a pass may look
+/// at watchers 65,536 times, and takes on two million events of large revisions.
+const WINDOW_BYTES_PER_LOOK: u64 = 64;
+const WINDOW_BYTES_PER_LARGE_EVENT: u64 = 2;
+/// What it counts for to begin a message for a watcher.
+const LOOKS_PER_MESSAGE: usize = 8;
+/// Each change adds this many, so that the last few watchers of a pass always get to its end.
+const LOOKS_PER_CHANGE: usize = 2;
+/// A watcher that has begun a revision must be given all of it. So if the revision has more changes than this,
+/// the watcher's events are counted before it begins.
+const LARGE_REVISION: usize = 64;
+
+struct Budget<'a> {
+    looks: usize,
+    large_events: usize,
+    /// The revision that is being shown, and its keys in order if it is large.
+    revision: Revision,
+    large_keys: Vec<&'a [u8]>,
+}
+
+/// What a pass does with one watcher and one change.
+enum Verdict {
+    Skip,
+    Show,
+    /// It becomes unsynced, and waits for its turn or for room in its stream.
+    Postpone,
+    Block,
+}
+
+impl<'a> Budget<'a> {
+    /// `rest` begins with a revision's first change, or continues the one that is being shown.
+    fn note_change(&mut self, revision: Revision, rest: impl Iterator<Item = &'a Change> + Clone) {
+        self.looks += LOOKS_PER_CHANGE;
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            let changes = rest.take_while(|change| change.record.revision() == revision);
+            self.large_keys.clear();
+            if changes.clone().nth(LARGE_REVISION).is_some() {
+                self.large_keys.extend(changes.map(|change| change.record.key()));
+                self.large_keys.sort_unstable();
+            }
+        }
+    }
+
+    /// Returns false if there are none left.
+    fn spend_looks(&mut self, looks: usize) -> bool {
+        let before = self.looks;
+        self.looks = before.saturating_sub(looks);
+        before > 0
+    }
+
+    /// The same for all that a watcher of `keys` will get of a large revision.
+    fn spend_large_events(&mut self, keys: &Keys) -> bool {
+        let first = self.large_keys.partition_point(|&key| key < &keys.key[..]);
+        let events = self.large_keys[first..].partition_point(|key| keys.contains(key));
+        let before = self.large_events;
+        self.large_events = before.saturating_sub(events);
+        events <= 1 || before > 0
+    }
+}
+
+impl Watcher {
+    fn judge(&self, change: &Change, is_stream_full: bool, budget: &mut Budget) -> Verdict {
+        let (record, watch) = (&change.record, &self.watch);
+        let filtered = if record.is_deletion() { watch.no_deletes } else { watch.no_puts };
+        let wants = budget.revision >= self.next && !filtered && watch.keys.contains(record.key());
+        let looks = if wants && self.gathered.0.is_empty() { LOOKS_PER_MESSAGE } else { 1 };
+        let goes_on = if wants { Verdict::Show } else { Verdict::Skip };
+        if self.has_begun(budget.revision) {
+            goes_on
+        } else if wants && is_stream_full {
+            Verdict::Block
+        } else if budget.spend_looks(looks) && (!wants || budget.spend_large_events(&watch.keys)) {
+            goes_on
+        } else {
+            Verdict::Postpone
+        }
+    }
+
+    fn has_begun(&self, revision: Revision) -> bool {
+        self.gathered.0.last().is_some_and(|last| last.kv.mod_revision == revision)
+    }
+}
+
+impl Watchers {
+    /// Shows whole revisions to the watchers of `index`. Those that become unsynced are taken out of it.
+    pub(super) fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change> + Clone, index: &mut Index) {
+        let [looks, large_events] =
+            [WINDOW_BYTES_PER_LOOK, WINDOW_BYTES_PER_LARGE_EVENT].map(|each| (self.window / each) as usize);
+        let mut budget = Budget { looks, large_events, revision: Revision(0), large_keys: Vec::new() };
+        let (mut told, mut left_behind, mut rest) = (Vec::new(), Vec::new(), changes.clone());
+        while let Some(change) = rest.clone().next().filter(|_| !index.is_empty()) {
+            let (revision, mut event) = (change.record.revision(), None::<Arc<Event>>);
+            budget.note_change(revision, rest.clone());
+            rest.next();
+            for number in index.candidates(change.record.key()) {
+                let watcher = self.watchers.get_mut(&number).expect("an index has only those that exist");
+                let stream = self.streams.get_mut(&watcher.stream).expect("a watcher ends with its stream");
+                match watcher.judge(change, stream.unsent >= self.window, &mut budget) {
+                    Verdict::Skip => continue,
+                    Verdict::Postpone => self.waiting.push_back(number),
+                    Verdict::Block => _ = stream.blocked.insert(number),
+                    Verdict::Show => {
+                        if watcher.gathered.1 >= self.window / 4 && !watcher.has_begun(revision) {
+                            self.out.extend(watcher.take_message(self.revision));
+                        }
+                        if watcher.gathered.0.is_empty() {
+                            told.push(number);
+                        }
+                        let weight =
+                            if watcher.watch.prev_kv { change.bytes() } else { change.record.bytes() };
+                        stream.unsent += weight;
+                        watcher.gathered.1 += weight;
+                        let make = || change.to_event(self.compacted, changes.clone()).into();
+                        watcher.gathered.0.push(event.get_or_insert_with(make).clone());
+                        continue;
+                    }
+                }
+                (watcher.state, watcher.next) = (State::Unsynced, watcher.next.max(revision));
+                left_behind.push(number);
+            }
+            for number in left_behind.drain(..) {
+                index.remove(&self.watchers[&number].watch.keys, number);
+            }
+        }
+        for number in told {
+            let watcher = self.watchers.get_mut(&number).expect("none ends during a pass");
+            self.out.extend(watcher.take_message(self.revision));
+        }
+    }
+}
