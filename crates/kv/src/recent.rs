@@ -29,6 +29,22 @@ impl Recent {
         self.changes.push_back(change);
     }
 
+    /// Adds the changes that follow these. It takes time only for those that were here before.
+    pub fn append(&mut self, mut later: Recent) {
+        self.changes.drain(..).rev().for_each(|change| later.changes.push_front(change));
+        (self.changes, self.bytes) = (later.changes, self.bytes + later.bytes);
+    }
+
+    /// The size of the changes.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// How many changes a [`Recent::rewind`] to `revision` would go through.
+    pub fn count_after(&self, revision: Revision) -> usize {
+        self.changes.len() - self.changes.partition_point(|change| change.record.revision() <= revision)
+    }
+
     /// Forgets the oldest revisions until `bytes` are left. This is not part of `push`, so that watchers can be
     /// shown each change before it goes.
     pub fn shrink_to(&mut self, bytes: u64) {

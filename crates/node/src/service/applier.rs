@@ -2,7 +2,8 @@
 //!
 //! Entries that are still in memory are applied on the node's own thread. Loading a checkpoint and replaying
 //! the log from disk are jobs. They run one at a time and each is of bounded size, so that the next can take
-//! the priority that the node has by then.
+//! the priority that the node has by then. A single entry that is much work, such as the deletion of a million
+//! keys, is also applied by a job, so that the node goes on with heartbeats and replication meanwhile.
 //!
 //! A checkpoint is written from a snapshot, which keeps alive every version that later entries replace. A
 //! replay is much quicker than that writing, so a long replay of a large state could double the memory in use.
@@ -23,11 +24,14 @@ use crate::log::Replica;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
-use caulk_storage::{ReadError, Reader, entries};
+use caulk_storage::{Content, Entry, ReadError, Reader, entries};
 
 /// The most that is applied in one step on the node's thread, and in one job.
 const IO_UNITS_PER_STEP: u64 = 4;
 const IO_UNITS_PER_JOB: u64 = 32;
+/// An entry is applied by a job if it is larger than this, or if it restarts more leases than this.
+const IO_UNITS_OF_A_BULK_ENTRY: u64 = 2;
+const LEASES_OF_A_BULK_ENTRY: u64 = 16_384;
 /// About a second of changes at the usual rate.
 const IO_UNITS_OF_RECENT_CHANGES: u64 = 8;
 /// Enough for a leader to answer one batch and send the next.
@@ -65,6 +69,8 @@ pub(super) struct Loading {
 pub(super) struct Progress {
     loading: Option<Box<Loading>>,
     state: Option<Box<State>>,
+    /// All the changes that led to `state`, if the job kept them.
+    changes: Option<Recent>,
     tasks: Box<LogTasks>,
     failure: Option<Failure>,
 }
@@ -107,8 +113,13 @@ impl Applier {
         self.wake
     }
 
-    pub fn shrink_recent(&mut self, config: &Config) {
-        self.recent.shrink_to(IO_UNITS_OF_RECENT_CHANGES * config.io_unit_bytes);
+    pub fn shrink_recent(&mut self, config: &Config, out: &mut Outbox) {
+        let bytes = IO_UNITS_OF_RECENT_CHANGES * config.io_unit_bytes;
+        // After a bulk entry nearly all must go, and freeing that takes as long as applying it did.
+        if let Some(state) = self.state.as_ref().filter(|_| self.recent.bytes() > 4 * bytes) {
+            out.discard(std::mem::replace(&mut self.recent, Recent::new(state.store.revision())));
+        }
+        self.recent.shrink_to(bytes);
     }
 
     /// Returns true if `step` may be skipped this time. Another step is then due at once.
@@ -176,20 +187,32 @@ impl Applier {
         let Some(state) = &mut self.state else { return false };
         let (commit, mut tasks) = (replica.commit(), LogTasks::default());
         let enough = state.at.end + IO_UNITS_PER_STEP * config.io_unit_bytes;
-        let (mut follows, mut failure) = (true, None);
-        while follows && state.at.index < commit.index && state.at.end < enough {
+        let (mut follows, mut failure, mut bulk) = (true, None, None);
+        while follows && bulk.is_none() && state.at.index < commit.index && state.at.end < enough {
             let Some(batch) = replica.recent(state.at) else {
                 follows = replica.end() == state.at && commit.end < enough;
                 break;
             };
-            let committed = entries(&batch).take_while(|entry| entry.id.index <= commit.index);
+            // An entry that has failed to apply takes the usual way, which knows what to do about that.
+            let (leases, may_be_bulk) = (state.store.lease_count(), !self.complained);
+            let committed = entries(&batch).take_while(|entry| {
+                let is_committed = entry.id.index <= commit.index;
+                bulk = (is_committed && may_be_bulk && is_bulk(entry, leases, config)).then(|| entry.clone());
+                is_committed && bulk.is_none()
+            });
             if let Err(at) =
-                state.apply_all(committed, &mut known, &mut tasks, |change| self.recent.push(change))
+                state.apply_all(committed.fuse(), &mut known, &mut tasks, |change| self.recent.push(change))
             {
                 (follows, failure) = (false, Some(Failure::Malformed(at)));
             }
         }
-        if follows && state.at.end >= enough {
+        if let Some(entry) = bulk.filter(|_| follows) {
+            let (state, effects) = (state.clone(), known(entry.id));
+            out.spawn("apply", Priority::Client, move |_| {
+                Finished::Applying(apply_bulk(state, entry, effects))
+            });
+            self.working = true;
+        } else if follows && state.at.end >= enough {
             self.wake = Time::ZERO;
         }
         self.conclude(tasks, failure, config, replica, out);
@@ -254,7 +277,14 @@ impl Applier {
 
     pub fn finish(&mut self, progress: Progress, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         (self.working, self.wake, self.loading) = (false, Time::ZERO, progress.loading);
-        if let Some(old) = progress.state.and_then(|state| self.adopt(*state)) {
+        let old = match (progress.state, progress.changes) {
+            (Some(state), Some(changes)) => {
+                self.recent.append(changes);
+                self.state.replace(*state)
+            }
+            (state, _) => state.and_then(|state| self.adopt(*state)),
+        };
+        if let Some(old) = old {
             out.discard(old);
         }
         self.conclude(*progress.tasks, progress.failure, config, replica, out);
@@ -342,6 +372,23 @@ impl Loading {
     }
 }
 
+fn is_bulk(entry: &Entry, leases: u64, config: &Config) -> bool {
+    match &entry.content {
+        Content::Data(payload) => payload.len() as u64 > IO_UNITS_OF_A_BULK_ENTRY * config.io_unit_bytes,
+        Content::Opening => leases > LEASES_OF_A_BULK_ENTRY,
+        _ => false,
+    }
+}
+
+/// Unlike a replay, this keeps the changes, so that watchers stay synced.
+fn apply_bulk(mut state: State, entry: Entry, mut effects: Option<Effects>) -> Progress {
+    let (mut changes, mut tasks) = (Recent::new(state.store.revision()), Box::<LogTasks>::default());
+    let applied =
+        state.apply_all([entry].into_iter(), |_| effects.take(), &mut tasks, |change| changes.push(change));
+    let failure = applied.err().map(Failure::Malformed);
+    Progress { loading: None, state: Some(Box::new(state)), changes: Some(changes), tasks, failure }
+}
+
 fn replay(mut state: State, reader: &Reader, commit: EntryId, io_unit: u64, pace: &mut dyn Pace) -> Progress {
     let (start, mut tasks) = (state.at.end, Box::<LogTasks>::default());
     let mut run = || {
@@ -358,5 +405,5 @@ fn replay(mut state: State, reader: &Reader, commit: EntryId, io_unit: u64, pace
         Ok(())
     };
     let failure = run().err();
-    Progress { loading: None, state: Some(Box::new(state)), tasks, failure }
+    Progress { loading: None, state: Some(Box::new(state)), changes: None, tasks, failure }
 }

@@ -182,7 +182,7 @@ impl Service {
         cx.views.forget_unused(cx.out, cx.now);
 
         self.forwarder.flush(&self.config, replica);
-        self.applier.shrink_recent(&self.config);
+        self.applier.shrink_recent(&self.config, &mut self.out);
         self.out.has_replied = false;
     }
 

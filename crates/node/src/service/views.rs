@@ -16,6 +16,8 @@ use std::time::Duration;
 /// are kept.
 const KEPT: usize = 4;
 const KEPT_UNUSED: Duration = Duration::from_secs(3);
+/// The most changes in memory that the node's thread goes through in one step. Further views are left to the job.
+const CHANGES_PER_STEP: usize = 32_768;
 
 #[derive(Default)]
 pub(super) struct ViewCache {
@@ -25,6 +27,7 @@ pub(super) struct ViewCache {
     reading: bool,
     /// After a failure, the log is left to be repaired until this.
     retry_at: Time,
+    changes_in_this_step: usize,
 }
 
 pub(super) enum Found {
@@ -41,7 +44,12 @@ pub(super) fn find(keys: &Keys, revision: Revision, cx: &mut Context) -> Found {
     };
     let kept = &mut cx.views.kept;
     let known = kept.iter().position(|(view, _)| view.covers(keys, revision)).map(|at| kept.remove(at).0);
-    if let Some(view) = known.or_else(|| cx.applier.recent().rewind(&state.store, keys, revision)) {
+    let (recent, spent) = (cx.applier.recent(), &mut cx.views.changes_in_this_step);
+    let from_memory = || {
+        let after = Some(*spent + recent.count_after(revision)).filter(|&after| after <= CHANGES_PER_STEP)?;
+        recent.rewind(&state.store, keys, revision).inspect(|_| *spent = after)
+    };
+    if let Some(view) = known.or_else(from_memory) {
         kept.push((view.clone(), cx.now));
         return Found::Ready(view);
     }
@@ -79,6 +87,7 @@ impl ViewCache {
     }
 
     pub fn forget_unused(&mut self, out: &mut Outbox, now: Time) {
+        self.changes_in_this_step = 0;
         let unused = self.kept.partition_point(|&(_, used)| used + KEPT_UNUSED <= now);
         let gone = unused.max(self.kept.len().saturating_sub(KEPT));
         if gone > 0 {
