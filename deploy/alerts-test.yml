@@ -78,3 +78,20 @@ tests:
         eval_time: 370m
         exp_samples:
           - { labels: '{alertname="CaulkNotVerified", instance="stuck"}', value: 1 }
+  - name: a quota warns before it is full
+    interval: 1m
+    input_series:
+      - { series: 'etcd_mvcc_db_total_size_in_bytes{cluster="roomy"}', values: 79x20 }
+      - { series: 'etcd_mvcc_db_total_size_in_bytes{cluster="filling"}', values: 79+1x20 }
+      - { series: 'etcd_mvcc_db_total_size_in_bytes{cluster="full"}', values: 0x17 100x2 }
+      - { series: 'etcd_mvcc_db_total_size_in_bytes{cluster="freed"}', values: 100x19 50 }
+      - { series: 'etcd_server_quota_backend_bytes{cluster="roomy"}', values: 100x20 }
+      - { series: 'etcd_server_quota_backend_bytes{cluster="filling"}', values: 100x20 }
+      - { series: 'etcd_server_quota_backend_bytes{cluster="full"}', values: 100x20 }
+      - { series: 'etcd_server_quota_backend_bytes{cluster="freed"}', values: 100x20 }
+    promql_expr_test:
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="CaulkQuotaNearlyFull", cluster="filling"}', value: 1 }
+          - { labels: '{alertname="CaulkQuotaFull", cluster="full"}', value: 1 }

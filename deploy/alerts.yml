@@ -50,6 +50,20 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has a full disk on {{ $labels.instance }}."
           action: "Make room, but not by deleting caulk's files."
+      - alert: CaulkQuotaNearlyFull
+        expr: max by (cluster) (etcd_mvcc_db_total_size_in_bytes / etcd_server_quota_backend_bytes) > 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has used over 80% of its quota."
+          action: "Delete keys, or raise --quota-backend-bytes if every machine has the memory."
+      - alert: CaulkQuotaFull
+        expr: max by (cluster) (etcd_mvcc_db_total_size_in_bytes / etcd_server_quota_backend_bytes) >= 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has filled its quota, and refuses writes that add to its keys."
+          action: "Delete keys, and writes resume by themselves. Compacting frees nothing."
       - alert: CaulkNotVerified
         expr: caulk_verified == 0
         for: 6h

@@ -35,6 +35,8 @@ pub enum Advice {
     MakeRoom {
         members: Vec<String>,
     },
+    /// The state has reached `--quota-backend-bytes`.
+    FreeQuota,
     CheckNetwork,
     /// These do not hear a leader that others do.
     CheckLinks {
@@ -88,6 +90,11 @@ impl fmt::Display for Advice {
             Advice::MakeRoom { members } => {
                 write!(f, "Make room on {}, but not by deleting caulk's files.", list(members))
             }
+            Advice::FreeQuota => write!(
+                f,
+                "Delete keys, and writes resume by themselves. Or, if every machine has the memory, raise \
+                 --quota-backend-bytes on every member."
+            ),
             Advice::CheckNetwork => write!(f, "If this lasts, check the network between the peer ports."),
             Advice::CheckLinks { members } => write!(
                 f,

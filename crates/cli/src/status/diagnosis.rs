@@ -187,6 +187,13 @@ impl Heard<'_> {
             finding.note_trouble(format!("The disk is full on {}.", list(&full)));
             finding.advice.push(Advice::MakeRoom { members: full });
         }
+        if leader.is_over_quota() {
+            let quota = format_size(leader.quota_bytes);
+            finding.note_trouble(format!(
+                "Its keys fill its quota of {quota}, so writes that add to them are refused."
+            ));
+            finding.advice.push(Advice::FreeQuota);
+        }
         finding
     }
 
