@@ -95,3 +95,13 @@ tests:
         exp_samples:
           - { labels: '{alertname="CaulkQuotaNearlyFull", cluster="filling"}', value: 1 }
           - { labels: '{alertname="CaulkQuotaFull", cluster="full"}', value: 1 }
+  - name: a pass of the scrubber may be a little late, but not a quarter of an hour
+    interval: 1m
+    input_series:
+      - { series: 'caulk_scrub_overdue{instance="slow"}', values: 0x5 1x10 0x15 }
+      - { series: 'caulk_scrub_overdue{instance="starved"}', values: 0x5 1x25 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="CaulkScrubOverdue", instance="starved"}', value: 1 }

@@ -71,6 +71,13 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} has not finished reading its log on {{ $labels.instance }} in six hours."
           action: "Damage in old log would go unnoticed. Check the machine's --recovery-budget."
+      - alert: CaulkScrubOverdue
+        expr: caulk_scrub_overdue == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has not scrubbed {{ $labels.instance }} within --scrub-interval."
+          action: "Damage is being found late. Raise the machine's --recovery-budget, or the interval."
       - alert: CaulkLeaderChanges
         expr: max by (cluster) (increase(etcd_server_leader_changes_seen_total[15m])) >= 4
         for: 5m

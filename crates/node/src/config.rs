@@ -35,6 +35,8 @@ pub struct Config {
     /// The usual size of a checkpoint's chunks. The same on every member.
     pub chunk_bytes: u64,
     pub verify_on_start: VerifyOnStart,
+    /// The scrubber reads everything at least once in this time, unless the machine's budget holds it back.
+    pub scrub_interval: Duration,
     pub max_txn_ops: usize,
     /// While this node leads, a state that takes up this much memory may not grow.
     pub quota_bytes: u64,
@@ -71,6 +73,7 @@ impl Config {
             io_unit_bytes: 1 << 20,
             chunk_bytes: 64 << 10,
             verify_on_start: VerifyOnStart::Budget,
+            scrub_interval: Duration::from_secs(3600),
             max_txn_ops: 128,
             quota_bytes: Config::DEFAULT_QUOTA_BYTES,
             watch_progress_interval: Duration::from_secs(600),

@@ -42,8 +42,12 @@ pub struct Status {
     pub lacking_bytes: u64,
     /// Every byte has been read and checked since this process started.
     pub verified: bool,
+    /// The scrubber has not finished a pass within `--scrub-interval`.
+    pub scrub_overdue: bool,
     /// The key-value state is in memory and follows the log.
     pub loaded: bool,
+    /// How far the node has come, while it reads that state from its disk.
+    pub loading: Option<LoadProgress>,
     pub applied_index: u64,
     pub revision: i64,
     pub keys: u64,
@@ -170,6 +174,15 @@ pub enum OverloadCause {
     UnreadAnswers,
     /// Its thread has been busy for seconds, and not because of the disk.
     Work,
+}
+
+/// Of a checkpoint and the log after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadProgress {
+    /// About how much has been read.
+    pub read_bytes: u64,
+    /// It grows if the log does.
+    pub total_bytes: u64,
 }
 
 /// Totals since the process started.

@@ -252,6 +252,12 @@ impl Checkpoints {
         Ok(stored)
     }
 
+    /// The size of a checkpoint's chunks together, or zero if its manifest cannot be read.
+    pub fn bytes(&self, at: EntryId) -> u64 {
+        self.manifest(at)
+            .map_or(0, |manifest| manifest.chunks.iter().map(|chunk| u64::from(chunk.length)).sum())
+    }
+
     /// Which checkpoint a file is, if its manifest can be read.
     pub(crate) fn identify(&self, name: &str, length: u64) -> Option<EntryId> {
         Some(self.read_manifest(name, length)?.at).filter(|&at| self::name(at) == name)

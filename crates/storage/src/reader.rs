@@ -81,6 +81,11 @@ impl Reader {
         self.chunks(at, 1..u32::MAX)
     }
 
+    /// The size of a checkpoint's chunks together, or zero if its manifest cannot be read.
+    pub fn checkpoint_bytes(&self, at: EntryId) -> u64 {
+        self.checkpoints.bytes(at)
+    }
+
     /// These chunks of a checkpoint, as far as it has them. Chunk 0 is the manifest.
     pub fn chunks(
         &self,
@@ -91,14 +96,16 @@ impl Reader {
         self.checkpoints.read(at, numbers).map(move |chunk| chunk.map_err(suspect))
     }
 
-    /// For the scrubber: whether the held entries that touch `span`, and their padding, all check.
-    pub fn is_sound(&self, span: Range<Offset>) -> bool {
+    /// For the scrubber: checks the held entries that touch `span`, and their padding. If all is well, returns `span`
+    /// widened to whole entries, so that the next check need not read a large entry again.
+    pub fn verify(&self, span: Range<Offset>) -> Option<Range<Offset>> {
         let mut findings = Findings::default();
         self.holdings
             .ranges()
             .iter()
             .for_each(|range| scan::check(&self.segments, range, span.clone(), &mut findings));
-        findings.is_empty()
+        let intact = findings.intact.clone().unwrap_or(span.clone());
+        findings.is_empty().then(|| span.start.min(intact.start)..span.end.max(intact.end))
     }
 
     /// For the scrubber: whether `span` holds nothing but fill.

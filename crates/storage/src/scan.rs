@@ -17,6 +17,8 @@ pub struct Findings {
     /// Entries that were thought to be held, and are not intact.
     pub holes: Vec<EntryRange>,
     pub bad_padding: Vec<BadPadding>,
+    /// From the start of the first intact entry that was checked to the end of the last.
+    pub intact: Option<Range<Offset>>,
     /// The highest trim point that any entry which was read names.
     pub trim: EntryId,
 }
@@ -73,6 +75,8 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
         findings.holes.extend(EntryRange::between(after, entry.parent));
         findings.bad_padding.extend(BadPadding::of(&mut cursor, &entry));
         findings.note_trim(&mut cursor, &entry);
+        let intact = findings.intact.get_or_insert(entry.range().span());
+        *intact = intact.start.min(entry.header.start)..intact.end.max(entry.header.id.end);
         after = entry.header.id;
     }
 }

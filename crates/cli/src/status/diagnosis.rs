@@ -3,7 +3,7 @@
 use super::advice::Advice;
 use super::warning::{Warning, warnings};
 use super::{Answer, list};
-use caulk_node::{Damage, Loss, LossCause, OverloadCause, Role, State, Status};
+use caulk_node::{Damage, LoadProgress, Loss, LossCause, OverloadCause, Role, State, Status};
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -239,9 +239,13 @@ impl Heard<'_> {
                 State::Serving if node.role == Role::Leader && !node.loaded => "is loading its keys",
                 State::Waiting | State::Serving => return None,
             };
-            Some(match node.lacking_bytes {
-                0 => format!("{} {doing}.", node.name),
-                bytes => format!("{} {doing}, with {} left to fetch.", node.name, format_size(bytes)),
+            Some(match (node.lacking_bytes, node.loading) {
+                (0, Some(LoadProgress { read_bytes, total_bytes })) if node.state == State::Serving => {
+                    let (read, total) = (format_size(read_bytes), format_size(total_bytes));
+                    format!("{} {doing}, and has read {read} of {total}.", node.name)
+                }
+                (0, _) => format!("{} {doing}.", node.name),
+                (bytes, _) => format!("{} {doing}, with {} left to fetch.", node.name, format_size(bytes)),
             })
         };
         self.0.iter().filter_map(sentence).collect()

@@ -5,6 +5,7 @@ mod authority;
 mod commands;
 mod monitoring;
 mod old_certificates;
+mod scrubbing;
 mod starting;
 mod tls;
 mod two_histories;

@@ -39,7 +39,7 @@ fn probes(node: &Node) -> Result<[u16; 3]> {
     Ok([get(node, "/livez")?.0, get(node, "/readyz")?.0, get(node, "/health")?.0])
 }
 
-fn metric(node: &Node, name: &str) -> Result<f64> {
+pub fn metric(node: &Node, name: &str) -> Result<f64> {
     let (_, page) = get(node, "/metrics")?;
     let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
     Ok(value.with_context(|| format!("there is no {name}"))?.parse()?)

@@ -33,7 +33,7 @@ impl Open {
             prepared_at: None,
             repaired_bytes: 0,
             checkpointer: Checkpointer::default(),
-            scrubber: Scrubber::new(now, boot.checked_from),
+            scrubber: Scrubber::new(now, context.config.scrub_interval, boot.checked_from),
             damaged_after,
         }
     }

@@ -25,7 +25,10 @@ impl Replica {
             ..Status::default()
         };
         match &self.life {
-            Life::Open(open) => open.describe(config, &mut status),
+            Life::Open(open) => {
+                open.describe(config, &mut status);
+                status.scrub_overdue = open.scrubber.is_overdue(self.now());
+            }
             Life::Failed { error, .. } => {
                 status.state = State::Repairing;
                 status.detail = format!("the disk cannot be used ({error}); the node keeps trying it");

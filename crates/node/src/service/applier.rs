@@ -15,12 +15,14 @@
 //! entries can be deferred for a few steps, until the node would otherwise be waiting for its peers.
 
 use super::Finished;
+use super::load_meter::LoadMeter;
 use super::outbox::Outbox;
 use super::state::{LogTasks, State};
 use crate::api::{Level, Output};
 use crate::config::Config;
 use crate::job::{Pace, Priority};
 use crate::log::Replica;
+use crate::status::LoadProgress;
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Time};
 use caulk_kv::{Effects, Loader, Malformed, Recent, Revision, Store};
@@ -32,6 +34,9 @@ const IO_UNITS_PER_JOB: u64 = 32;
 /// An entry is applied by a job if it is larger than this, or if it restarts more leases than this.
 const IO_UNITS_OF_A_BULK_ENTRY: u64 = 2;
 const LEASES_OF_A_BULK_ENTRY: u64 = 16_384;
+/// A job keeps the priority that it began with. So while there is no leader it is short, or the node that is elected
+/// would go on at a low priority, and all the others at too high a one.
+const IO_UNITS_PER_LEADERLESS_JOB: u64 = 2;
 /// About a second of changes at the usual rate.
 const IO_UNITS_OF_RECENT_CHANGES: u64 = 8;
 /// Enough for a leader to answer one batch and send the next.
@@ -44,6 +49,7 @@ pub(super) struct Applier {
     recent: Recent,
     /// A checkpoint that is partly read, between two jobs.
     loading: Option<Box<Loading>>,
+    meter: LoadMeter,
     working: bool,
     /// The state exists, and is not held up by anything but the arrival of entries.
     loaded: bool,
@@ -60,6 +66,7 @@ pub(super) struct Applier {
 
 pub(super) struct Loading {
     at: EntryId,
+    bytes_left: u64,
     loader: Loader,
     chunks: Box<dyn Iterator<Item = Result<Bytes, ReadError>> + Send>,
 }
@@ -86,6 +93,7 @@ impl Applier {
             state: None,
             recent: Recent::new(Revision::default()),
             loading: None,
+            meter: LoadMeter::default(),
             working: false,
             loaded: false,
             retry_at: Time::ZERO,
@@ -107,6 +115,10 @@ impl Applier {
 
     pub fn is_loaded(&self) -> bool {
         self.loaded
+    }
+
+    pub fn progress(&self) -> Option<LoadProgress> {
+        self.meter.progress()
     }
 
     pub fn deadline(&self) -> Time {
@@ -164,6 +176,9 @@ impl Applier {
         if self.loaded != follows {
             self.loaded = follows;
             replica.set_loaded(follows);
+            if follows {
+                self.meter.reset();
+            }
         }
         if let Some(state) = self.state.as_ref().filter(|state| state.at != EntryId::GENESIS)
             && replica.wants_checkpoint()
@@ -241,16 +256,21 @@ impl Applier {
             // This node may be elected, but no election happens before the repairs that make a quorum.
             None => Priority::Quorum { lacking_bytes: u64::MAX },
         };
-        let io_unit = config.io_unit_bytes;
+        let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
+        let (io_unit, log_after) =
+            (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
         if let Some(state) = self.state.clone().filter(|state| replica.holds_after(state.at)) {
             let commit = replica.commit();
-            out.spawn("replay", priority, move |pace| {
-                Finished::Applying(replay(state, &reader, commit, io_unit, pace))
+            let work = self.meter.measure(log_after(state.at), move |pace| {
+                Finished::Applying(replay(state, &reader, commit, units, io_unit, pace))
             });
+            out.spawn("replay", priority, work);
         } else if let Some(loading) =
             self.loading.take().or_else(|| self.begin_loading(&reader, replica, out))
         {
-            out.spawn("load", priority, move |pace| Finished::Applying(loading.go_on(io_unit, pace)));
+            let bytes_left = loading.bytes_left + log_after(loading.at);
+            let work = move |pace: &mut dyn Pace| Finished::Applying(loading.go_on(units, io_unit, pace));
+            out.spawn("load", priority, self.meter.measure(bytes_left, work));
         } else {
             return;
         }
@@ -272,7 +292,13 @@ impl Applier {
         if let Some(old) = self.state.take() {
             out.discard(old);
         }
-        Some(Box::new(Loading { at, loader: Loader::default(), chunks: Box::new(reader.checkpoint(at)) }))
+        let bytes_left = reader.checkpoint_bytes(at);
+        Some(Box::new(Loading {
+            at,
+            bytes_left,
+            loader: Loader::default(),
+            chunks: Box::new(reader.checkpoint(at)),
+        }))
     }
 
     pub fn finish(&mut self, progress: Progress, config: &Config, replica: &mut Replica, out: &mut Outbox) {
@@ -345,10 +371,10 @@ fn would_keep_too_much(store: &Store, at: EntryId, config: &Config, replica: &Re
 }
 
 impl Loading {
-    fn go_on(mut self: Box<Self>, io_unit: u64, pace: &mut dyn Pace) -> Progress {
+    fn go_on(mut self: Box<Self>, units: u64, io_unit: u64, pace: &mut dyn Pace) -> Progress {
         let (at, mut bytes) = (self.at, 0u64);
         let failed = |failure| Progress { failure: Some(failure), ..Progress::default() };
-        while bytes < IO_UNITS_PER_JOB * io_unit {
+        while bytes < units * io_unit {
             let chunk = match self.chunks.next() {
                 Some(Ok(chunk)) => chunk,
                 Some(Err(error)) => return failed(Failure::Unreadable(error)),
@@ -361,6 +387,7 @@ impl Loading {
             // budget.
             let units_paid = bytes.div_ceil(io_unit);
             bytes += chunk.len() as u64;
+            self.bytes_left = self.bytes_left.saturating_sub(chunk.len() as u64);
             if bytes > units_paid * io_unit {
                 pace.spend((bytes.div_ceil(io_unit) - units_paid) * io_unit);
             }
@@ -389,10 +416,17 @@ fn apply_bulk(mut state: State, entry: Entry, mut effects: Option<Effects>) -> P
     Progress { loading: None, state: Some(Box::new(state)), changes: Some(changes), tasks, failure }
 }
 
-fn replay(mut state: State, reader: &Reader, commit: EntryId, io_unit: u64, pace: &mut dyn Pace) -> Progress {
+fn replay(
+    mut state: State,
+    reader: &Reader,
+    commit: EntryId,
+    units: u64,
+    io_unit: u64,
+    pace: &mut dyn Pace,
+) -> Progress {
     let (start, mut tasks) = (state.at.end, Box::<LogTasks>::default());
     let mut run = || {
-        while state.at.end < commit.end.min(start + IO_UNITS_PER_JOB * io_unit) {
+        while state.at.end < commit.end.min(start + units * io_unit) {
             pace.spend(io_unit.min(commit.end - state.at.end));
             let batch = match reader.batch(state.at, commit.end, io_unit) {
                 Ok(batch) => batch,

@@ -16,6 +16,7 @@ mod forwarder;
 mod history;
 mod leader;
 mod lease_clock;
+mod load_meter;
 mod outbox;
 mod proposer;
 mod state;
@@ -211,6 +212,7 @@ impl Service {
 
     pub fn describe(&self, status: &mut Status) {
         status.loaded = self.applier.is_loaded();
+        status.loading = self.applier.progress();
         // A leader executes each write against its state.
         status.takes_writes &= status.loaded;
         status.quota_bytes = self.config.quota_bytes;

@@ -116,6 +116,9 @@ pub struct StorageArgs {
     /// How much of the log is read before this member may vote
     #[arg(long, value_name = "HOW", value_parser = verify_on_start(), default_value = "budget")]
     pub verify_on_start: VerifyOnStart,
+    /// Every byte on the disk is read and checked at least this often, as far as --recovery-budget allows
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "1h")]
+    pub scrub_interval: Duration,
     /// Bytes a second on the disk of all nodes that share --run-dir. Repair, checkpoints and scrubbing get what
     /// clients leave of it; 0 is no limit
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "900MB")]

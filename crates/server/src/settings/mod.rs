@@ -83,6 +83,7 @@ impl ServeArgs {
             pin_bytes: storage.pin_bytes,
             io_unit_bytes: storage.io_unit_bytes.next_multiple_of(4096),
             verify_on_start: storage.verify_on_start,
+            scrub_interval: storage.scrub_interval.max(Duration::from_secs(1)),
             max_txn_ops: tuning.max_txn_ops,
             quota_bytes: tuning.quota_backend_bytes,
             // etcd's floor.

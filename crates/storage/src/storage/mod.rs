@@ -111,6 +111,12 @@ impl Storage {
         self.log.segments.disk.open(&checkpoint::name(at)).is_ok()
     }
 
+    /// The size of the checkpoint files together, or zero if they cannot be listed.
+    pub fn checkpoint_file_bytes(&self) -> u64 {
+        let files = self.log.segments.disk.list().unwrap_or_default();
+        files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)).map(|(_, bytes)| bytes).sum()
+    }
+
     /// A name for a new file, which the next boot removes unless it has been renamed.
     pub fn temporary_name(&mut self) -> String {
         self.log.temporary_name()

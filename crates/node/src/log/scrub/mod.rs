@@ -1,66 +1,50 @@
-//! The scrubber reads every byte that the node keeps, a slice at a time, so that rot is found while the
-//! other copies are still good.
+//! The scrubber reads every byte that the node keeps, a little at a time, so that damage is found while other nodes
+//! still have a good copy.
 //!
-//! The first pass covers what a boot had no time for, and goes as fast as the machine's budget lets it.
-//! Later passes are a trickle. Damage comes in bouts, so the trickle is fastest after a start or a find, and then
-//! slows until a pass over 2 GB takes four hours.
+//! A pass reads the log, then the checkpoints, and now and then the fill. Each read is a job at the lowest priority, and
+//! `pacing` says when. A job can race with a write, so what it suspects is read again on the node's own thread.
+
+mod pacing;
 
 use super::{Context, Open};
 use crate::config::VerifyOnStart;
 use crate::job::Pace;
 use caulk_consensus::{EntryId, Offset, Time};
 use caulk_storage::{Failure, Suspect};
+use pacing::Pacing;
 use std::ops::Range;
 use std::time::Duration;
 
 /// How long `VerifyOnStart::Budget` may keep a node from starting.
 const TIME_ON_START: Duration = Duration::from_millis(500);
-/// Between two slices, and between two passes, once the first pass is done.
-const TRICKLE: Pause = Pause { least: Duration::from_millis(500), most: Duration::from_secs(7), part: 64 };
-const REST: Pause = Pause { least: Duration::from_secs(5), most: Duration::from_secs(600), part: 2 };
-/// On a slow disk the pause between two slices grows towards this one, to be so many times as long as the read.
-const SLOW_TRICKLE: Pause = Pause { least: Duration::ZERO, most: Duration::from_secs(20), part: 16 };
-const PAUSE_PER_READ: u32 = 100;
-/// While the node's own syncs wait longer than this, the trickle takes the longest of those pauses, however young it is.
+/// While the node's own syncs wait longer than this, the scrubber waits too, for as long as its pass has slack.
 const SWAMPED: Duration = Duration::from_millis(100);
-/// A pass leaves the disk to the loading of the state, but not for longer than this.
+/// A follower's scrubber leaves the disk to the loading of the state for this long. It may never catch up.
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
+/// How soon to look again whether the node knows where its log ends.
+const WAIT_FOR_LOG: Duration = Duration::from_millis(500);
 /// The fill holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
 /// How often the metadata and the list of files are checked.
-const UNITS_PER_FILE_CHECK: u64 = 32;
-/// The first pass takes few jobs, however long the log, so that it ends soon even where each is slow to start.
+const JOBS_PER_FILE_CHECK: u64 = 32;
+/// A pass that is in a hurry takes few jobs, however long the log, so that it ends soon even if each is slow to start.
 const UNITS_PER_JOB: u64 = 32;
 const JOBS_PER_LOG: u64 = 16;
 
-/// Within its bounds, a pause is this part of the time for which the disk has been calm.
-struct Pause {
-    least: Duration,
-    most: Duration,
-    part: u32,
-}
-
 pub struct Scrubber {
     place: Place,
-    /// `Time::MAX` while a slice is being read.
-    due_at: Time,
-    /// When the last slice was handed out.
-    began_at: Time,
-    passes: u64,
-    /// Read so far in this pass.
-    units: u64,
-    /// When the disk was opened, or damage was last found.
-    calm_since: Time,
+    pacing: Pacing,
+    /// So far in this pass.
+    jobs: u64,
 }
 
+/// What a pass has still to read. Each part stops where it ended when the pass came to it, or it would chase the
+/// writes for ever.
 #[derive(Clone, Debug)]
 enum Place {
-    /// The log before this offset. The newest goes first: that is where a power loss does its harm.
-    Log(Offset),
-    /// The last checkpoint up to this offset, from this piece. Newer ones were read back when they were written,
-    /// and a pass that went on to them might never end.
+    Log(Range<Offset>),
+    /// The last checkpoint up to this offset, from this chunk on, and then the older ones.
     Checkpoint(Offset, u32),
-    /// It stops where the segments ended when it began, or it would chase the writes for ever.
     Fill(Range<Offset>),
 }
 
@@ -70,7 +54,7 @@ pub struct Scrubbed {
     suspicion: Option<Suspicion>,
 }
 
-/// What looked wrong to a job. It may only have raced with a write, so the node's own thread looks again.
+/// What looked wrong to a job.
 enum Suspicion {
     Log(Range<Offset>),
     ChunkSet(EntryId, Vec<u32>),
@@ -81,39 +65,20 @@ pub type ScrubJob = Box<dyn FnOnce(&mut dyn Pace) -> Scrubbed + Send>;
 
 impl Scrubber {
     /// The boot has just checked the log from `checked_from` on.
-    pub fn new(now: Time, checked_from: Offset) -> Scrubber {
-        Scrubber {
-            place: Place::Log(checked_from),
-            due_at: now,
-            began_at: now,
-            passes: 0,
-            units: 0,
-            calm_since: now,
-        }
-    }
-
-    fn after(&self, pause: Pause, now: Time) -> Time {
-        now + ((now - self.calm_since) / pause.part).clamp(pause.least, pause.most)
-    }
-
-    fn end_pass(&mut self, now: Time) {
-        (self.place, self.units) = (Place::Log(Offset::MAX), 0);
-        (self.passes, self.due_at) = (self.passes + 1, self.after(REST, now));
-    }
-
-    fn on_damage(&mut self, now: Time) {
-        self.calm_since = now;
-        if self.due_at != Time::MAX {
-            self.due_at = self.due_at.min(now + REST.least);
-        }
+    pub fn new(now: Time, interval: Duration, checked_from: Offset) -> Scrubber {
+        Scrubber { place: Place::Log(0..checked_from), pacing: Pacing::new(now, interval), jobs: 0 }
     }
 
     pub fn deadline(&self) -> Time {
-        self.due_at
+        self.pacing.due_at()
     }
 
     pub fn has_seen_everything(&self) -> bool {
-        self.passes > 0
+        self.pacing.passes() > 0
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.pacing.is_overdue(now)
     }
 }
 
@@ -146,21 +111,26 @@ impl Open {
         Ok(())
     }
 
-    /// The next slices to read, if it is time for them.
+    /// The next job, if it is time for it.
     pub(super) fn scrub_job_due(&mut self, context: &mut Context) -> Option<ScrubJob> {
-        let (scrubber, now) = (&mut self.scrubber, context.now());
-        if scrubber.due_at <= now && !context.loaded && now < scrubber.calm_since + WAIT_FOR_STATE {
-            scrubber.due_at = now + context.config.heartbeat_interval;
+        let (pacing, now, config) = (&mut self.scrubber.pacing, context.now(), &context.config);
+        if now < pacing.due_at() {
+            return None;
         }
-        let is_swamped = scrubber.has_seen_everything() && self.consensus.recent_congestion() > SWAMPED;
-        if scrubber.due_at <= now && is_swamped && now < scrubber.began_at + SLOW_TRICKLE.most {
-            scrubber.due_at = now + context.config.election_timeout;
+        // The whole cluster waits for a leader that has yet to load its state.
+        let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == config.me);
+        if !context.loaded && (leads || now < pacing.calm_since() + WAIT_FOR_STATE) {
+            pacing.put_off_until(now + config.heartbeat_interval);
+            return None;
         }
-        let held = self.consensus.log().holdings().bytes() / context.config.io_unit_bytes;
-        let units =
-            if self.scrubber.has_seen_everything() { 1 } else { UNITS_PER_JOB.max(held / JOBS_PER_LOG) };
-        let job = (self.scrubber.due_at <= now).then(|| self.next_job(context, units))??;
-        (self.scrubber.due_at, self.scrubber.began_at) = (Time::MAX, now);
+        if self.consensus.recent_congestion() > SWAMPED && pacing.has_slack(now) {
+            pacing.put_off_until(now + config.election_timeout);
+            return None;
+        }
+        let held = self.consensus.log().holdings().bytes() / config.io_unit_bytes;
+        let units = pacing.units_per_job(now).min(UNITS_PER_JOB.max(held / JOBS_PER_LOG));
+        let job = self.next_job(context, units)?;
+        self.scrubber.pacing.begin_job(now);
         Some(job)
     }
 
@@ -169,13 +139,14 @@ impl Open {
         let (log, size) = (self.consensus.log(), context.config.io_unit_bytes);
         loop {
             self.scrubber.place = match self.scrubber.place.clone() {
-                Place::Log(before) => {
-                    let ranges = log.holdings().ranges();
-                    match ranges.iter().rfind(|range| range.after.end < before) {
-                        Some(range) => {
-                            let end = range.last.end.min(before);
-                            let start = end.saturating_sub(units * size).max(ranges[0].after.end);
-                            return Some(self.log_job(start..end, size));
+                Place::Log(rest) => {
+                    let ranges = log.holdings().ranges().iter();
+                    let mut held = ranges.filter(|range| !rest.is_empty() && range.touches(&rest));
+                    match held.next() {
+                        Some(first) => {
+                            let end = held.next_back().unwrap_or(first).last.end;
+                            let rest = rest.start.max(first.after.end)..rest.end.min(end);
+                            return Some(self.log_job(rest, units, size));
                         }
                         None => Place::Checkpoint(Offset::MAX, 0),
                     }
@@ -189,36 +160,55 @@ impl Open {
                         None => Place::Fill(0..self.storage.unwritten().end),
                     }
                 }
-                // Until the node knows where its log ends, what lies beyond the mark is evidence.
+                // Until the node knows where its log ends, what lies beyond `synced_to` is evidence.
                 Place::Fill(_) if !log.is_anchored() => {
-                    self.scrubber.due_at = context.now() + TRICKLE.least;
+                    self.scrubber.pacing.put_off_until(context.now() + WAIT_FOR_LOG);
                     return None;
                 }
                 Place::Fill(rest) => {
                     let unwritten = self.storage.unwritten();
                     let (start, end) = (rest.start.max(unwritten.start), rest.end.min(unwritten.end));
-                    if start < end && self.scrubber.passes.is_multiple_of(PASSES_PER_FILL_CHECK) {
+                    if start < end && self.scrubber.pacing.passes().is_multiple_of(PASSES_PER_FILL_CHECK) {
                         return Some(self.fill_job(start..end, units, size));
                     }
-                    self.scrubber.end_pass(context.now());
-                    context.counters.scrub_passes += 1;
+                    self.end_pass(context);
                     return None;
                 }
             };
         }
     }
 
-    fn log_job(&self, span: Range<Offset>, size: u64) -> ScrubJob {
-        let reader = self.reader();
+    fn end_pass(&mut self, context: &mut Context) {
+        let (scrubber, unwritten) = (&mut self.scrubber, self.storage.unwritten());
+        let mut bytes = self.consensus.log().holdings().bytes() + self.storage.checkpoint_file_bytes();
+        if (scrubber.pacing.passes() + 1).is_multiple_of(PASSES_PER_FILL_CHECK) {
+            bytes += unwritten.end.saturating_sub(unwritten.start);
+        }
+        scrubber.pacing.end_pass(context.now(), bytes.div_ceil(context.config.io_unit_bytes));
+        (scrubber.place, scrubber.jobs) = (Place::Log(0..Offset::MAX), 0);
+        context.counters.scrub_passes += 1;
+    }
+
+    /// The first pass reads the newest entries first, since that is where a power loss does its harm. Going backwards
+    /// means searching for where each large entry begins, which reads it twice, so later passes go forwards.
+    fn log_job(&self, mut rest: Range<Offset>, units: u64, size: u64) -> ScrubJob {
+        let (reader, goes_forwards) = (self.reader(), self.scrubber.has_seen_everything());
         Box::new(move |pace| {
-            let (mut before, mut suspicion) = (span.end, None);
-            while span.start < before && suspicion.is_none() {
-                let unit = before.saturating_sub(size).max(span.start)..before;
-                before = unit.start;
-                pace.spend(unit.end - unit.start);
-                suspicion = (!reader.is_sound(unit.clone())).then_some(Suspicion::Log(unit));
+            let (mut bytes, mut suspicion) = (0, None);
+            while !rest.is_empty() && bytes < units * size && suspicion.is_none() {
+                let length = size.min(rest.end - rest.start);
+                let unit =
+                    if goes_forwards { rest.start..rest.start + length } else { rest.end - length..rest.end };
+                pace.spend(length);
+                let verified = reader.verify(unit.clone());
+                suspicion = verified.is_none().then(|| Suspicion::Log(unit.clone()));
+                let done = verified.unwrap_or(unit);
+                // What a large entry had beyond the unit.
+                (0..(done.end - done.start - length) / size).for_each(|_| pace.spend(size));
+                bytes += done.end - done.start;
+                rest = if goes_forwards { done.end..rest.end } else { rest.start..done.start };
             }
-            Scrubbed { next: Place::Log(before), bytes: span.end - before, suspicion }
+            Scrubbed { next: Place::Log(rest), bytes, suspicion }
         })
     }
 
@@ -253,26 +243,21 @@ impl Open {
         })
     }
 
-    /// The metadata, and that every segment is there at its size: too cheap to leave for once in a pass.
+    /// Checks the metadata, and that every segment is there at its size. That is too cheap to do only once in a pass.
     fn check_files(&mut self, context: &mut Context) -> Result<(), Failure> {
         context.report_local_damage(self.storage.repair_metadata()?, "a copy of the metadata");
         self.storage.absent_parts()?.into_iter().try_for_each(|span| self.examine_log(context, span))
     }
 
     pub(super) fn on_scrubbed(&mut self, context: &mut Context, scrubbed: Scrubbed) -> Result<(), Failure> {
-        let (scrubber, now) = (&mut self.scrubber, context.now());
-        scrubber.due_at = now;
-        if scrubber.has_seen_everything() {
-            let earned = now + (now - scrubber.began_at) * PAUSE_PER_READ;
-            scrubber.due_at = scrubber.after(SLOW_TRICKLE, now).min(earned).max(scrubber.after(TRICKLE, now));
-        }
-        scrubber.place = scrubbed.next;
+        self.scrubber.pacing.end_job(context.now(), (scrubbed.bytes / context.config.io_unit_bytes).max(1));
+        self.scrubber.place = scrubbed.next;
         context.counters.bytes_scrubbed += scrubbed.bytes;
         self.flush(context)?;
-        if self.scrubber.units.is_multiple_of(UNITS_PER_FILE_CHECK) {
+        if self.scrubber.jobs.is_multiple_of(JOBS_PER_FILE_CHECK) {
             self.check_files(context)?;
         }
-        self.scrubber.units += 1;
+        self.scrubber.jobs += 1;
         match scrubbed.suspicion {
             None => {}
             Some(Suspicion::Log(span)) => self.examine_log(context, span)?,
@@ -294,7 +279,7 @@ impl Open {
             Suspect::Log(offset) => self.examine_log(context, offset..offset + 1),
             Suspect::Checkpoint { at, chunk } => {
                 if self.storage.checkpoints().is_bad(at, chunk) {
-                    self.scrubber.on_damage(context.now());
+                    self.scrubber.pacing.on_damage(context.now());
                     self.consensus.handle_bad_chunk(context.now(), at, chunk);
                 }
                 self.flush(context)
@@ -327,7 +312,7 @@ impl Open {
         holes.extend(self.storage.examine_unchained(log.unchained(), span));
         context.report_local_damage(repaired_padding, "padding in the log");
         if repaired_padding || !holes.is_empty() {
-            self.scrubber.on_damage(context.now());
+            self.scrubber.pacing.on_damage(context.now());
         }
         holes.into_iter().for_each(|hole| self.consensus.handle_damage(context.now(), hole));
         Ok(())

@@ -1,0 +1,68 @@
+//! What the scrubber and the loading of the state cost, and what a node says when they are slow.
+
+use crate::monitoring::metric;
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
+use caulk_server::proto::etcdserverpb::PutRequest;
+use std::time::Duration;
+
+const MEGABYTE: usize = 1 << 20;
+
+/// A stopped node with values of these sizes in its log.
+fn stopped_with(sizes: &[usize]) -> Result<Cluster> {
+    let args = ["--max-request-bytes=30000000", "--verify-on-start=tail"].map(String::from).into();
+    let mut cluster = Cluster::found(&Options { nodes: 1, args, ..Options::default() })?;
+    for (number, &size) in sizes.iter().enumerate() {
+        let (key, value) = (number.to_string().into(), vec![7; size].into());
+        cluster[0].call(&PutRequest { key, value, ..PutRequest::default() })??;
+    }
+    cluster[0].stop();
+    Ok(cluster)
+}
+
+#[test]
+fn a_large_entry_costs_a_pass_no_more_than_small_ones() -> Result<()> {
+    let mut cluster = stopped_with(&[24 * MEGABYTE, 12 * MEGABYTE])?;
+    cluster[0].args.push("--scrub-interval=2s".into());
+    cluster.start(&[0])?;
+    let totals_after = |passes| -> Result<[f64; 2]> {
+        cluster.wait_for(&[0], "passes", PROMISED_RECOVERY, |it| {
+            it.loaded && it.counters.scrub_passes >= passes
+        })?;
+        Ok([
+            metric(&cluster[0], "caulk_disk_read_bytes_total")?,
+            metric(&cluster[0], "caulk_scrubbed_bytes_total")?,
+        ])
+    };
+    let [read, _] = totals_after(1)?;
+    ensure!(read < 300e6, "the start and the first pass read {read} bytes");
+    let ([read_before, scrubbed_before], [read, scrubbed]) = (totals_after(2)?, totals_after(6)?);
+    let (read, scrubbed) = (read - read_before, scrubbed - scrubbed_before);
+    ensure!(scrubbed > 100e6 && read < 1.5 * scrubbed, "it read {read} bytes to verify {scrubbed}");
+    Ok(())
+}
+
+#[test]
+fn with_too_small_a_budget_a_node_says_how_far_it_has_loaded_and_that_its_scrub_is_overdue() -> Result<()> {
+    let mut cluster = stopped_with(&[MEGABYTE; 20])?;
+    cluster[0].args.extend(["--scrub-interval=2s", "--recovery-budget=4MB"].map(String::from));
+    cluster.start(&[0])?;
+    let read =
+        || cluster[0].status().ok()?.loading.filter(|it| it.total_bytes > 19 << 20).map(|it| it.read_bytes);
+    let first = poll(PROMISED_RECOVERY, read).context("it does not say that it is loading")?;
+    poll(PROMISED_RECOVERY, || read().filter(|&now| now > first)).context("it makes no progress")?;
+    ensure!(
+        cluster[0].status()?.counters.bytes_scrubbed == 0,
+        "the scrubber competes with the leader's loading"
+    );
+    cluster
+        .wait_for(&[0], "loaded", PROMISED_RECOVERY, |status| status.loaded && status.loading.is_none())?;
+    ensure!(metric(&cluster[0], "caulk_scrub_overdue")? == 1.0);
+
+    cluster[0].stop();
+    cluster[0].args.truncate(2);
+    cluster.start(&[0])?;
+    cluster.wait_for(&[0], "a pass", Duration::from_secs(60), |status| status.verified)?;
+    ensure!(metric(&cluster[0], "caulk_scrub_overdue")? == 0.0);
+    Ok(())
+}
