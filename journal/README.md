@@ -45,6 +45,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [The log is the same bytes on every node](one-layout-for-every-node.md)
 - [Four copies of the metadata, one of them at rest](metadata-copies.md)
 - [Verify the newest log at a start, and the rest later](lazy-verification.md)
+- [Scrub to a deadline, and read each entry once](scrub-pacing.md)
 - [Direct I/O, and a plain `fdatasync`](direct-io.md)
 
 ## Many nodes on one machine
@@ -52,6 +53,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Sharing a machine's disk without a daemon](machine-budget.md)
 - [A rack outage on a disk that is short of bytes](recovery-short-of-bytes.md)
 - [A rack outage on a disk that is short of syncs](recovery-short-of-syncs.md)
+- [Load the leader's state first](loading-the-leader-first.md)
 - [Sparing a healthy neighbour during a recovery](the-neighbour.md)
 - [Timers, the allocator and peer links](threads-and-links.md)
 
