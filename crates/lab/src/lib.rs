@@ -7,6 +7,7 @@ pub mod clients;
 pub mod cluster;
 pub mod compare;
 pub mod demo;
+pub mod failover;
 pub mod full_log;
 pub mod grpc;
 pub mod harm;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use caulk_lab::{
-    Findings, bench, chaos, compare, demo, full_log, harm, hostile, migration, node, rack, record,
+    Findings, bench, chaos, compare, demo, failover, full_log, harm, hostile, migration, node, rack, record,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -28,6 +28,7 @@ enum Command {
     Compare(compare::Args),
     CompareMerge(compare::MergeArgs),
     Demo(demo::Args),
+    Failover(failover::Args),
     FullLog(full_log::Args),
     Harm(harm::Args),
     Hostile(hostile::Args),
@@ -50,6 +51,7 @@ fn main() -> Result<ExitCode> {
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::CompareMerge(args) => conclude(&compare::merge(args)?, json),
         Command::Demo(args) => conclude(&demo::run(args)?, json),
+        Command::Failover(args) => conclude(&failover::run(args)?, json),
         Command::FullLog(args) => conclude(&full_log::run(args)?, json),
         Command::Harm(args) => harm::run(&args).map(|()| ExitCode::SUCCESS),
         Command::Hostile(args) => conclude(&hostile::run(args)?, json),

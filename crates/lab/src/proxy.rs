@@ -32,15 +32,24 @@ pub enum Link {
     Open,
     /// Connections are closed, with whatever was on its way, and new ones are closed at once.
     Cut,
-    /// As when a machine or a switch loses power: packets vanish. Nothing is acknowledged or reset, and attempts to
+    /// As when a switch fails: packets vanish. Nothing is acknowledged or reset, and attempts to
     /// connect hang. A connection goes on afterwards if neither end has given up on it.
     Silent,
+    /// Silent because one end has no power. No connection goes on afterwards, and nothing that was on its way
+    /// arrives, although the kernel would go on sending what a killed process wrote.
+    PoweredOff,
     /// Connections are accepted and stay up, but carry nothing. What was sent arrives when the link opens again.
     Stalled,
     /// Each connection carries at most this much each way.
     Slow {
         bytes_per_second: u32,
     },
+}
+
+impl Link {
+    fn drops_packets(self) -> bool {
+        matches!(self, Link::Silent | Link::PoweredOff)
+    }
 }
 
 /// Makes a proxy's traffic wait for its turn on a link that many nodes share.
@@ -104,7 +113,7 @@ impl Route {
             tokio::select! {
                 _ = keep_filter_current(&listener, &mut changes) => return,
                 accepted = listener.accept() => match accepted {
-                    Ok((caller, _)) => drop(connections.spawn(self.clone().connect(caller))),
+                    Ok((caller, _)) => drop(connections.spawn(self.clone().serve(caller))),
                     // Out of descriptors, most likely. Some come free when connections end.
                     Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
                 },
@@ -113,12 +122,25 @@ impl Route {
         }
     }
 
-    async fn connect(self, mut caller: TcpStream) -> io::Result<()> {
+    /// One connection, until either end or the link ends it.
+    async fn serve(self, caller: TcpStream) -> io::Result<()> {
+        let ended_by_link = async {
+            if self.wait_for(|link| matches!(link, Link::Cut | Link::PoweredOff)).await? == Link::PoweredOff {
+                self.wait_for(|link| link != Link::PoweredOff).await?;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            ended = ended_by_link => ended,
+            ended = self.connect(caller) => ended,
+        }
+    }
+
+    async fn connect(&self, mut caller: TcpStream) -> io::Result<()> {
         // The connection may have been made just before the link went silent.
         set_filter(&caller, *self.link.borrow())?;
-        if self.wait_for(|link| link != Link::Silent).await? == Link::Cut {
-            return Ok(());
-        }
+        self.wait_for(|link| !link.drops_packets()).await?;
         let mut callee = TcpStream::connect(self.target).await?;
         caller.set_nodelay(true)?;
         callee.set_nodelay(true)?;
@@ -126,7 +148,6 @@ impl Route {
         tokio::select! {
             ended = self.carry(from_caller, to_callee, 0) => ended,
             ended = self.carry(from_callee, to_caller, 1) => ended,
-            cut = self.wait_for(|link| link == Link::Cut) => cut.map(drop),
         }
     }
 
@@ -156,8 +177,8 @@ impl Route {
 
     /// Fails, once the link lets that be known, if `bytes` is empty because the source has ended.
     async fn deliver(&self, bytes: &[u8], to: &mut WriteHalf<'_>, direction: usize) -> io::Result<()> {
-        let link = self.wait_for(|link| !matches!(link, Link::Silent | Link::Stalled)).await?;
-        if bytes.is_empty() || link == Link::Cut {
+        let link = self.wait_for(|link| matches!(link, Link::Open | Link::Slow { .. })).await?;
+        if bytes.is_empty() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
         let mut wait = match &self.throttle {
@@ -190,7 +211,7 @@ async fn keep_filter_current(socket: &impl AsFd, changes: &mut watch::Receiver<L
 /// keepalives and complete handshakes, and so the node's TCP timeouts would never be tested.
 fn set_filter(socket: &impl AsFd, link: Link) -> io::Result<()> {
     let socket = SockRef::from(socket);
-    if link == Link::Silent {
+    if link.drops_packets() {
         socket.set_keepalive(false)?;
         socket.attach_filter(&[DROP_EVERY_PACKET])
     } else if socket.detach_filter().is_ok() && !socket.is_listener()? {
@@ -269,6 +290,19 @@ mod tests {
             assert!((0..50).any(arrives), "{link:?}");
             TcpStream::connect_timeout(&proxy.address(), 10 * MOMENT).unwrap();
         }
+    }
+
+    #[test]
+    fn what_a_machine_sent_as_it_lost_power_never_arrives() {
+        let (runtime, proxy, mut caller, mut callee) = connected();
+        proxy.set(Link::PoweredOff);
+        caller.write_all(b"hello").unwrap();
+        drop(caller);
+        run(&runtime);
+        assert_eq!(read(&mut callee), Err(ErrorKind::WouldBlock));
+        proxy.set(Link::Open);
+        run(&runtime);
+        assert_eq!(read(&mut callee), Ok(0));
     }
 
     #[test]

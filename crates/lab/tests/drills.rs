@@ -7,11 +7,17 @@ use serde_json::Value;
 use std::process::Stdio;
 
 fn lab(args: &str) -> Result<Value> {
+    let (succeeded, printed, report) = lab_whether_it_succeeds(args)?;
+    ensure!(succeeded, "caulk-lab {args}\n{printed}");
+    Ok(report)
+}
+
+fn lab_whether_it_succeeds(args: &str) -> Result<(bool, String, Value)> {
     let output =
         program("caulk-lab")?.args(args.split(' ')).arg("--json").stderr(Stdio::inherit()).output()?;
     let printed = String::from_utf8(output.stdout)?;
-    ensure!(output.status.success(), "caulk-lab {args}\n{printed}");
-    Ok(serde_json::from_str(printed.lines().last().context("it printed nothing")?)?)
+    let report = serde_json::from_str(printed.lines().last().context("it printed nothing")?)?;
+    Ok((output.status.success(), printed, report))
 }
 
 #[test]
@@ -61,6 +67,22 @@ fn comparisons_can_be_merged_and_plotted() -> Result<()> {
     let gaps = &merged["figures"]["leader-killed"]["gap_ms"];
     assert!(["caulk", "baseline"].iter().all(|system| gaps[system].as_array().map(Vec::len) == Some(2)));
     assert!(std::fs::read_to_string(dir.path().join("advantage.svg"))?.contains("leader-killed"));
+    Ok(())
+}
+
+/// Its exit code also says whether the gaps were within their limits, which is not for a test to judge.
+#[test]
+fn the_failover_benchmark_gets_right_answers() -> Result<()> {
+    let scenarios = "leaders-rack-silent,one-returns-damaged,partitions,busy-machine";
+    let small = "--runs 1 --rate 200 --watch 1s --partitions 12+13+14 --busy-clusters 1 --busy-for 1s";
+    let (_, printed, report) = lab_whether_it_succeeds(&format!("failover --scenarios {scenarios} {small}"))?;
+    assert_eq!(
+        ["wrong_answers", "lost_writes", "watchers_behind"].map(|key| &report[key]),
+        [0, 0, 0],
+        "{printed}"
+    );
+    let lengths = [&report["cases"], &report["busy_machine"]["clusters"], &report["problems"]];
+    assert_eq!(lengths.map(|list| list.as_array().map(Vec::len)), [Some(3), Some(1), Some(0)], "{printed}");
     Ok(())
 }
 

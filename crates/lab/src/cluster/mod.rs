@@ -42,6 +42,8 @@ pub struct Options {
     pub program: Program,
     /// Further flags for every node.
     pub args: Vec<String>,
+    /// Each node's `--rack`. If empty, none has a label.
+    pub racks: &'static [&'static str],
     /// Puts a proxy on each directed link between nodes, so that it can be cut or slowed.
     pub links: bool,
     /// Where the cluster's own directory is made.
@@ -56,6 +58,7 @@ impl Default for Options {
             nodes: 5,
             program: Program::Caulk,
             args: Vec::new(),
+            racks: &[],
             links: false,
             parent: std::env::temp_dir(),
             run_dirs: Vec::new(),
@@ -90,6 +93,7 @@ impl Cluster {
             let mut node = Node::new(&name, &cluster.dir().join(&name), cluster.subnet.next_host()?)?;
             node.program = options.program.clone();
             node.args = options.args.clone();
+            node.args.extend(options.racks.get(i).map(|rack| format!("--rack={rack}")));
             node.run_dir =
                 options.run_dirs.get(i).cloned().unwrap_or_else(|| cluster.memory.path().join(&name));
             cluster.nodes.push(node);
@@ -124,7 +128,11 @@ impl Cluster {
     /// Runs `caulk init` once every node answers.
     pub fn init(&self) -> Result<()> {
         self.wait_for(&self.all(), "an answer", PROMISED_RECOVERY, |_| true)?;
-        let output = caulk(["init", "--endpoints", &self.endpoints().join(",")])?;
+        let mut init = match &self[0].program {
+            Program::CaulkAt(path) => children::tethered(path, None)?,
+            _ => program("caulk")?,
+        };
+        let output = init.args(["init", "--endpoints", &self.endpoints().join(",")]).output()?;
         ensure!(output.status.success(), "caulk init failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
@@ -169,6 +177,13 @@ impl Cluster {
     pub fn crash(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|&i| self[i].pause());
         nodes.iter().for_each(|&i| self[i].crash());
+    }
+
+    /// The same, but their peers see no connection close and no call refused, until the links are opened again.
+    pub fn crash_silently(&mut self, nodes: &[usize]) {
+        self.set_links(nodes, nodes, Link::PoweredOff);
+        self.set_border(nodes, Link::PoweredOff);
+        self.crash(nodes);
     }
 
     /// [`Node::power_loss`], for all of them at the same moment.

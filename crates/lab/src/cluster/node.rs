@@ -36,6 +36,8 @@ pub enum Program {
     CaulkAt(PathBuf),
     /// `caulk-lab node`: the same server over the faulty disk.
     Lab,
+    /// The same, from another build.
+    LabAt(PathBuf),
     /// The etcd at this path, which takes the same flags, to compare with. It has no [`Node::status`].
     Etcd(PathBuf),
 }
@@ -105,6 +107,7 @@ impl Node {
             Program::Lab => {
                 words.extend([built("caulk-lab")?.into(), "node".into()].into_iter().chain(run_dir))
             }
+            Program::LabAt(path) => words.extend([path.into(), "node".into()].into_iter().chain(run_dir)),
             Program::Etcd(path) => words.push(path.into()),
         }
         let (client, peer) = (self.endpoint(), format!("{}://{}", self.scheme, self.peer_address));
@@ -115,7 +118,7 @@ impl Node {
         command.arg("--data-dir").arg(&self.data_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
         command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
-        if self.program == Program::Lab {
+        if matches!(self.program, Program::Lab | Program::LabAt(_)) {
             command.arg("--side-dir").arg(&self.side_dir);
         }
         command.args(&self.args);

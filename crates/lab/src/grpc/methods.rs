@@ -29,6 +29,7 @@ methods! {
     "/etcdserverpb.Lease/LeaseLeases": etcd::LeaseLeasesRequest => etcd::LeaseLeasesResponse;
     "/etcdserverpb.Lease/LeaseTimeToLive": etcd::LeaseTimeToLiveRequest => etcd::LeaseTimeToLiveResponse;
     "/etcdserverpb.Maintenance/Status": etcd::StatusRequest => etcd::StatusResponse;
+    "/etcdserverpb.Maintenance/MoveLeader": etcd::MoveLeaderRequest => etcd::MoveLeaderResponse;
     "/v3lockpb.Lock/Lock": lock::LockRequest => lock::LockResponse;
     "/v3lockpb.Lock/Unlock": lock::UnlockRequest => lock::UnlockResponse;
     "/caulk.v1.Log/Append": log::AppendRequest => log::AppendResponse;

@@ -192,10 +192,14 @@ impl Pulse {
         }
     }
 
+    /// The gap that has not ended.
+    pub fn open_gap(&self) -> Duration {
+        self.epoch.elapsed().saturating_sub(Duration::from_nanos(self.last.load(Relaxed)))
+    }
+
     /// The longest gap since the last call, counting one that has not ended.
     pub fn take_longest(&self) -> Duration {
-        let open = self.epoch.elapsed().saturating_sub(Duration::from_nanos(self.last.load(Relaxed)));
-        open.max(Duration::from_nanos(self.longest.swap(0, Relaxed)))
+        self.open_gap().max(Duration::from_nanos(self.longest.swap(0, Relaxed)))
     }
 
     pub fn take_notable(&self) -> Vec<Gap> {

@@ -146,13 +146,23 @@ impl Load {
         }
     }
 
-    /// Lets the calls under way end and the watchers catch up. Returns how many watchers never did.
-    pub async fn stop(mut self) -> u64 {
+    /// How long ago the last write was acknowledged.
+    pub fn since_last_write(&self) -> Duration {
+        self.pulse.open_gap()
+    }
+
+    /// Makes no more calls, and waits for those under way to end.
+    pub async fn finish_calls(&mut self) {
         self.drivers.shutdown().await;
-        for calls in &self.calls {
+        for calls in self.calls.iter().filter(|calls| !calls.is_closed()) {
             calls.acquire_many(OPEN_CALLS).await.expect("not closed yet").forget();
             calls.close();
         }
+    }
+
+    /// Lets the calls under way end and the watchers catch up. Returns how many watchers never did.
+    pub async fn stop(mut self) -> u64 {
+        self.finish_calls().await;
         let (mut position, mut moved) = (0, Instant::now());
         loop {
             let behind = self.streams.iter().map(|stream| stream.behind()).sum();

@@ -134,7 +134,7 @@ impl Network {
     /// connections close.
     pub fn cut_power<T>(&mut self, plan: &Plan, kill: impl FnOnce() -> T) -> Result<T> {
         let dead = |wire: &Wire| (!plan.is_bystander(wire.cluster)).then_some(plan.dead_link());
-        if plan.dead_link() == Link::Silent {
+        if plan.dead_link() == Link::PoweredOff {
             self.set(dead).map(|()| kill())
         } else {
             let killed = kill();

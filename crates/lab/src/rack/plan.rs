@@ -192,7 +192,7 @@ impl Plan {
 
     /// What the peers of a node without power find its links to be.
     pub fn dead_link(&self) -> Link {
-        if self.no_labels { Link::Cut } else { Link::Silent }
+        if self.no_labels { Link::Cut } else { Link::PoweredOff }
     }
 
     /// They hold the links to their cap, and make them silent.

@@ -1,0 +1,170 @@
+//! The runs of each case, beside what is required of it. A case is judged by its worst run.
+
+use super::elections::{BusyCluster, Elections};
+use super::scenario::{Case, Figure, Goal, Run};
+use crate::Findings;
+use crate::load::Checks;
+use crate::page::{rounded, table};
+use anyhow::Result;
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    /// Whether the scenarios with racks had their labels.
+    labels: bool,
+    #[serde(flatten)]
+    checks: Checks,
+    cases: Vec<Row>,
+    busy_machine: Option<Elections>,
+    /// Runs that could not be completed.
+    problems: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    name: String,
+    #[serde(flatten)]
+    goal: Goal,
+    worst_ms: f64,
+    failed_calls: u64,
+    met: bool,
+    runs: Vec<Run>,
+}
+
+impl Report {
+    pub fn new(labels: bool) -> Report {
+        Report { labels, ..Report::default() }
+    }
+
+    /// Also prints it, because the whole takes long.
+    pub fn add(&mut self, case: &Case, run: Result<Run>) {
+        let (Case { name, goal, .. }, Some(run)) = (case, self.or_problem(&case.name, run)) else { return };
+        let ms = rounded(run.figure_ms(goal.figure));
+        eprintln!("{name}: {} {ms} ms; failed calls {:?}; {}", goal.figure, run.failures, run.checks);
+        self.checks.add(&run.checks);
+        if self.cases.iter().all(|row| row.name != *name) {
+            let runs = Vec::new();
+            self.cases.push(Row {
+                name: name.clone(),
+                goal: *goal,
+                worst_ms: 0.0,
+                failed_calls: 0,
+                met: true,
+                runs,
+            });
+        }
+        self.cases.iter_mut().find(|row| row.name == *name).expect("just added").add(run);
+    }
+
+    pub fn add_elections(&mut self, elections: Result<Elections>) {
+        self.busy_machine = self.or_problem("busy-machine", elections);
+        let clusters = self.busy_machine.iter().flat_map(|elections| &elections.clusters);
+        clusters.for_each(|cluster| self.checks.add(&cluster.checks));
+    }
+
+    fn or_problem<T>(&mut self, name: &str, result: Result<T>) -> Option<T> {
+        let problem = |error| {
+            eprintln!("{name}: {error:#}");
+            self.problems.push(format!("{name}: {error:#}"));
+        };
+        result.map_err(problem).ok()
+    }
+}
+
+impl Row {
+    fn add(&mut self, run: Run) {
+        self.worst_ms = self.worst_ms.max(run.figure_ms(self.goal.figure));
+        self.failed_calls += run.failed_calls;
+        self.met =
+            self.worst_ms <= self.goal.required_ms && (self.goal.calls_may_fail || self.failed_calls == 0);
+        self.runs.push(run);
+    }
+
+    fn cells(&self) -> [String; 8] {
+        let each = |cell: &dyn Fn(&Run) -> String| self.runs.iter().map(cell).collect::<Vec<_>>().join(", ");
+        let Goal { figure, required_ms, aim_ms, calls_may_fail } = self.goal;
+        [
+            self.name.clone(),
+            figure.to_string(),
+            each(&|run| rounded(run.figure_ms(figure)).to_string()),
+            each(&|run| run.failed_calls.to_string()),
+            each(&|run| run.checks.wrong_answers.to_string()),
+            format!("{required_ms}{}", if calls_may_fail { "" } else { ", no failed call" }),
+            aim_ms.map(|ms| ms.to_string()).unwrap_or_default(),
+            verdict(self.met),
+        ]
+    }
+}
+
+fn verdict(met: bool) -> String {
+    if met { "met" } else { "MISSED" }.into()
+}
+
+impl Findings for Report {
+    fn held(&self) -> bool {
+        let calm = |busy: &Elections| busy.clusters.iter().all(|cluster| cluster.elections <= busy.allowed);
+        self.checks.held()
+            && self.problems.is_empty()
+            && self.cases.iter().all(|row| row.met)
+            && self.busy_machine.as_ref().is_none_or(calm)
+    }
+}
+
+impl fmt::Display for Figure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Figure::LongestGap => "longest gap",
+            Figure::LaterP99 => "p99 after 5 s",
+            Figure::FirstWrite => "first write",
+        })
+    }
+}
+
+impl fmt::Display for Elections {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let row = |BusyCluster { starved_of_cpu, starved_of_disk, elections, window, .. }: &BusyCluster| {
+            [
+                starved_of_cpu.clone(),
+                starved_of_disk.clone(),
+                rounded(window.writes_per_s).to_string(),
+                rounded(window.longest_gap_ms).to_string(),
+                window.failed_calls.to_string(),
+                elections.to_string(),
+                verdict(*elections <= self.allowed),
+            ]
+        };
+        let columns =
+            ["short of CPU", "short of disk", "writes/s", "longest gap, ms", "failed calls", "elections", ""];
+        writeln!(
+            f,
+            "A busy machine for {} s. Each cluster begins with n1 as its leader. Elections allowed: {}.",
+            self.seconds, self.allowed
+        )?;
+        f.write_str(&table(columns, self.clusters.iter().map(row)))
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if !self.cases.is_empty() {
+            let columns = [
+                "failure",
+                "figure",
+                "each run, ms",
+                "failed calls",
+                "wrong answers",
+                "required, ms",
+                "aim",
+                "",
+            ];
+            writeln!(f, "{}", table(columns, self.cases.iter().map(Row::cells)))?;
+        }
+        if !self.labels {
+            writeln!(f, "No node had a rack label.")?;
+        }
+        self.busy_machine.iter().try_for_each(|elections| writeln!(f, "{elections}"))?;
+        self.problems.iter().try_for_each(|problem| writeln!(f, "{problem}"))?;
+        self.checks.fmt(f)
+    }
+}

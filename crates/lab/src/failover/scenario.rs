@@ -1,0 +1,344 @@
+//! The failures, what is required of each, and how one run of it goes.
+
+use super::Args;
+use super::partition::Partition;
+use super::testbed::{LEADER, Testbed};
+use crate::cluster::{Cluster, Link, Options, PROMISED_RECOVERY};
+use crate::disk::damage::{Files, Harm};
+use crate::load::{Checks, Load, State, Threads, Window};
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, Instant};
+use tokio::time::{sleep, sleep_until};
+
+/// Long enough for permits that are asked for at the start to have aged.
+const WARM_UP: Duration = Duration::from_secs(3);
+/// The end of the warm-up, whose longest gap shows how noisy the machine is.
+const CALM: Duration = Duration::from_secs(2);
+/// Followers that come and go are paused for the first of these times, and run for the second.
+const PAUSE_CYCLE: (Duration, Duration) = (Duration::from_millis(800), Duration::from_millis(100));
+/// How long a cluster is given to notice that they do.
+const TIME_TO_ADAPT: Duration = Duration::from_secs(5);
+/// How long a member has been down when the others lose power.
+const ABSENCE: Duration = Duration::from_secs(10);
+/// Longer than it takes the survivors to give up their connections.
+const POWER_OFF: Duration = Duration::from_secs(5);
+/// Writes have resumed if one was acknowledged so recently.
+const RECENTLY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Its peers see its connections close
+    LeaderKilled,
+    LeaderSilent,
+    /// Racks of two, two and one. A rack of two followers goes silent
+    RackSilent,
+    /// The same, but the rack holds the leader
+    LeadersRackSilent,
+    /// Without labels
+    TwoFollowersSilent,
+    /// Without labels
+    LeaderAndFollowerSilent,
+    /// Two are paused for 0.8 s in every 0.9 s
+    FollowersComeAndGo,
+    /// Racks of three, one and one. The three lose power, and one returns with a bit flipped in its log
+    OneReturnsDamaged,
+    /// Without labels. One member is down already, and three others lose power and return whole
+    OneDownThreeReturn,
+    /// Without labels. Each shape of silent partition that leaves three nodes connected to each other
+    Partitions,
+    /// Counts elections among many busy nodes, of which some are starved of CPU or disk
+    BusyMachine,
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// The figure by which a case is judged.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Figure {
+    LongestGap,
+    /// Of writes, from [`TIME_TO_ADAPT`] after the failure began.
+    LaterP99,
+    /// From when the power came back.
+    FirstWrite,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Goal {
+    pub figure: Figure,
+    pub required_ms: f64,
+    pub aim_ms: Option<f64>,
+    pub calls_may_fail: bool,
+}
+
+enum Failure {
+    Killed(&'static [usize]),
+    Silent(&'static [usize]),
+    ComeAndGo(&'static [usize]),
+    /// [`RACK`] loses power, and only the leader's machine returns.
+    OneReturnsDamaged,
+    /// [`ALREADY_DOWN`] goes silent first, and [`RACK`] loses power later.
+    OneDownThreeReturn,
+    Partition(Partition),
+}
+
+const RACK: [usize; 3] = [LEADER, 1, 2];
+const ALREADY_DOWN: usize = 4;
+
+/// One row of the results.
+pub struct Case {
+    pub name: String,
+    pub goal: Goal,
+    /// Each node's `--rack`, if they have any.
+    racks: &'static [&'static str],
+    failure: Failure,
+}
+
+/// All is counted from the failure on.
+#[derive(Default, Serialize)]
+pub struct Run {
+    pub longest_gap_ms: f64,
+    pub later_p99_ms: Option<f64>,
+    /// If there was none, how long one was waited for.
+    pub first_write_ms: Option<f64>,
+    pub failed_calls: u64,
+    pub failures: BTreeMap<String, u64>,
+    /// The longest gap just before the failure.
+    pub calm_gap_ms: f64,
+    #[serde(flatten)]
+    pub checks: Checks,
+}
+
+impl Case {
+    pub fn of(scenario: Scenario) -> Case {
+        const NONE: &[&str] = &[];
+        const TWO_TWO_ONE: &[&str] = &["a", "a", "b", "b", "c"];
+        const THREE_ONE_ONE: &[&str] = &["a", "a", "a", "b", "c"];
+        let goal = |figure, required_ms, aim_ms| Goal {
+            figure,
+            required_ms,
+            aim_ms,
+            calls_may_fail: figure == Figure::FirstWrite,
+        };
+        let gap = |required_ms, aim_ms| goal(Figure::LongestGap, required_ms, Some(aim_ms));
+        let (racks, failure, goal) = match scenario {
+            Scenario::LeaderKilled => (NONE, Failure::Killed(&[LEADER]), gap(50.0, 20.0)),
+            Scenario::LeaderSilent => (NONE, Failure::Silent(&[LEADER]), gap(300.0, 150.0)),
+            Scenario::RackSilent => (TWO_TWO_ONE, Failure::Silent(&[2, 3]), gap(400.0, 200.0)),
+            Scenario::LeadersRackSilent => (TWO_TWO_ONE, Failure::Silent(&[LEADER, 1]), gap(400.0, 200.0)),
+            Scenario::TwoFollowersSilent => (NONE, Failure::Silent(&[2, 3]), gap(3500.0, 3100.0)),
+            Scenario::LeaderAndFollowerSilent => (NONE, Failure::Silent(&[LEADER, 1]), gap(3500.0, 3100.0)),
+            Scenario::FollowersComeAndGo => {
+                (NONE, Failure::ComeAndGo(&[2, 3]), goal(Figure::LaterP99, 50.0, Some(10.0)))
+            }
+            Scenario::OneReturnsDamaged => {
+                (THREE_ONE_ONE, Failure::OneReturnsDamaged, goal(Figure::FirstWrite, 1000.0, None))
+            }
+            Scenario::OneDownThreeReturn => {
+                (NONE, Failure::OneDownThreeReturn, goal(Figure::FirstWrite, millis(PROMISED_RECOVERY), None))
+            }
+            Scenario::Partitions | Scenario::BusyMachine => unreachable!("{scenario} is not one case"),
+        };
+        Case { name: scenario.to_string(), goal, racks, failure }
+    }
+
+    pub fn partition(partition: Partition) -> Case {
+        Case {
+            name: format!("partition {partition}"),
+            goal: Goal {
+                figure: Figure::LongestGap,
+                required_ms: 4000.0,
+                aim_ms: Some(3100.0),
+                calls_may_fail: true,
+            },
+            racks: &[],
+            failure: Failure::Partition(partition),
+        }
+    }
+
+    #[tokio::main(flavor = "current_thread")]
+    pub async fn measure(&self, args: &Args, threads: &Threads) -> Result<Run> {
+        let cluster = Cluster::new(&Options {
+            program: args.program(),
+            racks: if args.no_labels { &[] } else { self.racks },
+            // A proxy costs a little time, so only silence has them.
+            links: !matches!(self.failure, Failure::Killed(_) | Failure::ComeAndGo(_)),
+            parent: args.dir.clone(),
+            ..Options::default()
+        })?;
+        let mut testbed = Testbed::new(cluster, State::Usual.shape())?;
+        let run = self.run(&mut testbed, args, threads).await;
+        testbed.cluster.keep_on_error(run)
+    }
+
+    async fn run(&self, testbed: &mut Testbed, args: &Args, threads: &Threads) -> Result<Run> {
+        testbed.found().await?;
+        let mut load =
+            testbed.start_load(&self.failure.survivors(&testbed.cluster), args.rate, threads).await;
+        sleep(WARM_UP).await;
+        let mut run = Run { calm_gap_ms: load.measure(CALM).await.longest_gap_ms, ..Run::default() };
+        let cluster = &mut testbed.cluster;
+        ensure!(
+            cluster.leader() == Some(LEADER),
+            "the leader changed with nothing wrong\n{}",
+            cluster.describe()
+        );
+
+        load.take_window();
+        self.failure.inflict(cluster, &mut load, &mut run, args.watch).await?;
+        let began = Instant::now();
+        while load.since_last_write() > RECENTLY
+            && load.since_last_write().max(began.elapsed()) < PROMISED_RECOVERY
+        {
+            sleep(RECENTLY / 10).await;
+        }
+        run.count(&load.take_window());
+
+        // A call that the failure left hanging counts too, whenever it ends.
+        if matches!(self.failure, Failure::Partition(_)) {
+            cluster.heal();
+        }
+        load.finish_calls().await;
+        run.count(&Window { longest_gap_ms: 0.0, ..load.take_window() });
+        testbed.end_failures()?;
+        Ok(Run { checks: testbed.check(load).await?, ..run })
+    }
+}
+
+impl Failure {
+    /// The nodes that clients call.
+    fn survivors(&self, cluster: &Cluster) -> Vec<usize> {
+        match self {
+            Failure::Killed(nodes) | Failure::Silent(nodes) | Failure::ComeAndGo(nodes) => {
+                cluster.all_but(nodes)
+            }
+            Failure::OneReturnsDamaged => cluster.all_but(&RACK),
+            Failure::OneDownThreeReturn => cluster.all_but(&[&RACK[..], &[ALREADY_DOWN]].concat()),
+            Failure::Partition(partition) => partition.survivors(),
+        }
+    }
+
+    /// Returns when it has been watched for long enough.
+    async fn inflict(
+        &self,
+        cluster: &mut Cluster,
+        load: &mut Load,
+        run: &mut Run,
+        watch: Duration,
+    ) -> Result<()> {
+        match self {
+            Failure::Killed(nodes) => cluster.crash(nodes),
+            Failure::Silent(nodes) => cluster.crash_silently(nodes),
+            Failure::Partition(partition) => {
+                for (a, b) in partition.cuts() {
+                    cluster.set_links(&[a, b], &[a, b], Link::Silent);
+                }
+            }
+            Failure::ComeAndGo(nodes) => {
+                come_and_go(cluster, nodes, TIME_TO_ADAPT).await;
+                run.count(&load.take_window());
+                come_and_go(cluster, nodes, watch).await;
+                let later = load.take_window();
+                // With no write at all there is no latency, and that must not pass for a low one.
+                run.later_p99_ms = Some(if later.writes > 0 { later.p99_ms } else { later.longest_gap_ms });
+                run.count(&later);
+                return Ok(());
+            }
+            Failure::OneReturnsDamaged => {
+                let outage = Outage { returning: &RACK[..1], damaged: true };
+                run.first_write_ms = Some(millis(outage.time_first_write(cluster, load).await?));
+                return Ok(());
+            }
+            Failure::OneDownThreeReturn => {
+                cluster.crash_silently(&[ALREADY_DOWN]);
+                sleep(ABSENCE).await;
+                let outage = Outage { returning: &RACK, damaged: false };
+                run.first_write_ms = Some(millis(outage.time_first_write(cluster, load).await?));
+                return Ok(());
+            }
+        }
+        sleep(watch).await;
+        Ok(())
+    }
+}
+
+/// Whole cycles, for at least `length`.
+async fn come_and_go(cluster: &mut Cluster, nodes: &[usize], length: Duration) {
+    let began = Instant::now();
+    while began.elapsed() < length {
+        nodes.iter().for_each(|&node| cluster[node].pause());
+        sleep(PAUSE_CYCLE.0).await;
+        nodes.iter().for_each(|&node| cluster[node].resume());
+        sleep(PAUSE_CYCLE.1).await;
+    }
+}
+
+/// A silent power cut in [`RACK`].
+struct Outage {
+    returning: &'static [usize],
+    damaged: bool,
+}
+
+impl Outage {
+    /// From the start of the returning nodes. It gives up just after service should have resumed.
+    async fn time_first_write(&self, cluster: &mut Cluster, load: &Load) -> Result<Duration> {
+        let power_returns = Instant::now() + POWER_OFF;
+        cluster.crash_silently(&RACK);
+        cluster.power_loss(&RACK)?;
+        for &node in self.returning.iter().filter(|_| self.damaged) {
+            // In the newest entries, so that the node finds it as it starts, and must repair it before it may vote.
+            let newest = cluster[node].locate(Files::Segments, b"/bench/k/")?.into_iter().rev().nth(100);
+            let spot = newest.context("the log holds too few writes to aim at")?;
+            cluster[node].harm(&Harm::Flip(0), &spot)?;
+        }
+        sleep_until(power_returns.into()).await;
+        ensure!(load.since_last_write() > POWER_OFF / 2, "writes were acknowledged while the power was off");
+
+        load.take_gaps();
+        let running: Vec<_> = cluster
+            .all()
+            .into_iter()
+            .filter(|node| cluster[*node].pid().is_some() || self.returning.contains(node))
+            .collect();
+        cluster.set_links(&running, &running, Link::Open);
+        let started = Instant::now();
+        cluster.start(self.returning)?;
+        while started.elapsed() <= PROMISED_RECOVERY {
+            if let Some(gap) = load.take_gaps().first() {
+                return Ok(gap.until.saturating_duration_since(started));
+            }
+            sleep(RECENTLY).await;
+        }
+        Ok(started.elapsed())
+    }
+}
+
+impl Run {
+    fn count(&mut self, window: &Window) {
+        self.longest_gap_ms = self.longest_gap_ms.max(window.longest_gap_ms);
+        self.failed_calls += window.failed_calls;
+        for (kind, count) in &window.failures {
+            *self.failures.entry(kind.clone()).or_default() += count;
+        }
+    }
+
+    pub fn figure_ms(&self, figure: Figure) -> f64 {
+        match figure {
+            Figure::LongestGap => self.longest_gap_ms,
+            Figure::LaterP99 => self.later_p99_ms.expect("its failure measures it"),
+            Figure::FirstWrite => self.first_write_ms.expect("its failure measures it"),
+        }
+    }
+}
+
+fn millis(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e3
+}
