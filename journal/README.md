@@ -87,6 +87,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [A real etcd as the judge of compatibility](comparing-with-etcd.md)
 - [A benchmark that checks every answer](checked-load.md)
 - [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
+- [Testing failures that are silent](silent-failures.md)
 
 ## Findings
 

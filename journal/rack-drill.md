@@ -5,7 +5,8 @@
 `caulk-lab rack-outage` cuts the power of three nodes in each of many clusters, damages them, brings some back, and
 times the recovery. Its figure means something only on two conditions. The returning nodes must have no more disk and
 network than on our reference machine of 45 nodes, whatever [caulk's own budget](machine-budget.md) does. And a refusal
-must be judged by something other than the node that refuses. This is the drill at 0785927.
+must be judged by something other than the node that refuses. This is the drill at 0785927, which is now
+`--no-labels`. [Silent failures](silent-failures.md) tells what has changed since.
 
 ## How we knew
 
