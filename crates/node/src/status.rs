@@ -27,6 +27,8 @@ pub struct Status {
     /// This node's `--rack`.
     pub rack: Option<String>,
     pub leader: Option<String>,
+    /// How long ago this node last heard from that leader, or as the leader from a majority.
+    pub leader_silent_ms: u64,
     /// This node leads, and has a quorum that could commit a write now.
     pub takes_writes: bool,
     pub proven: bool,

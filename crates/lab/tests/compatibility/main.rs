@@ -9,6 +9,7 @@ mod etcdctl;
 mod log;
 mod moving;
 mod range_stream;
+mod require_leader;
 mod services;
 mod suites;
 mod tools;

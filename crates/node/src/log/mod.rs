@@ -7,6 +7,7 @@
 //! A failed write or sync leaves the disk in an unknown state. The replica does not try to work around that: it drops
 //! all that it knew, and opens the disk again as it would after a crash.
 
+mod contact;
 mod founding;
 mod given_up;
 mod interface;
@@ -62,6 +63,8 @@ pub struct Replica {
     /// The public id of the cluster that the disk was last seen to be of.
     last_cluster: Option<u64>,
     overheard: Option<Overheard>,
+    /// When each peer last sent a message of the protocol.
+    heard_at: PerMember<Time>,
 }
 
 /// What outlasts a failure of the disk.
@@ -146,6 +149,7 @@ impl Replica {
             known_bound: None,
             last_cluster: None,
             overheard: None,
+            heard_at: PerMember::default(),
         };
         match replica.open_disk(Occasion::Start) {
             Err(storage::OpenError::Refused(refusal)) if !refusal.may_be_damage() => return Err(refusal),
@@ -163,6 +167,7 @@ impl Replica {
             Packet::Hello { address } => self.on_hello(from, &address),
             Packet::Welcome(cluster) => self.on_welcome(from, cluster),
             Packet::Consensus { cluster, message } if self.is_of(cluster) => {
+                self.heard_at[from] = self.now();
                 if self.opened().is_none() {
                     self.overhear(from, &message);
                 }

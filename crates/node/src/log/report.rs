@@ -21,6 +21,7 @@ impl Replica {
             address: config.address.clone(),
             rack: config.rack.clone(),
             term: term.0,
+            leader_silent_ms: self.leader_silence().as_millis() as u64,
             counters: *counters,
             ..Status::default()
         };

@@ -53,8 +53,8 @@ struct Published {
     at: Instant,
     /// The total of the node's waits for the disk, at that time.
     disk_wait: Duration,
-    /// When the node last went from having a leader to having none.
-    lost_leader_at: Option<Instant>,
+    /// When the node last heard from a leader, or as the leader from a majority.
+    led_at: Option<Instant>,
     /// Until then the status is the server's, and a long silence is no sign of trouble.
     opened: bool,
 }
@@ -156,7 +156,7 @@ impl Handle {
                 header_info,
                 at: Instant::now(),
                 disk_wait: Duration::ZERO,
-                lost_leader_at: None,
+                led_at: None,
                 opened: false,
             }),
             member_id,
@@ -238,17 +238,18 @@ impl Handle {
         answer.await.unwrap_or(Err(RecoverError::NotFenced))
     }
 
-    /// Whether the node has a leader, or had one within the last `while_ago`.
+    /// Whether the node has heard from a leader within the last `while_ago`.
     pub(crate) fn was_led_within(&self, while_ago: Duration) -> bool {
         let published = self.0.published.lock();
-        published.header_info.has_leader
-            || published.lost_leader_at.is_some_and(|at| at.elapsed() < while_ago)
+        // A lone member has nobody to hear from, and so may not have stepped for a while.
+        let leads_alone = published.header_info.has_leader && published.status.members.len() == 1;
+        leads_alone || published.led_at.is_some_and(|at| at.elapsed() < while_ago)
     }
 
     pub(crate) fn publish(&self, status: Status, now: Instant) {
         let mut published = self.0.published.lock();
-        if published.header_info.has_leader && status.leader.is_none() {
-            published.lost_leader_at = Some(now);
+        if status.leader.is_some() {
+            published.led_at = now.checked_sub(Duration::from_millis(status.leader_silent_ms));
         }
         published.header_info = HeaderInfo {
             cluster_id: status.cluster_id,

@@ -37,6 +37,7 @@ use tonic::Code;
 
 /// etcd's rule for streams that require a leader.
 const LEADERLESS_TIMEOUTS: u32 = 3;
+const ELECTION_POLL: std::time::Duration = std::time::Duration::from_millis(10);
 /// As in etcd, a request that is only a little too large is still read, and refused in etcd's words.
 const OVERHEAD_BYTES: usize = 512 << 10;
 
@@ -116,7 +117,7 @@ impl Transports {
         let result = async {
             let _open = self.client.open(Resource::Calls)?;
             let (request, _claim) = request.await?;
-            self.check_leader(needs_leader)?;
+            self.await_leader(needs_leader).await?;
             if request.len() > self.settings.max_request_bytes {
                 return Err(errors::etcd(Code::InvalidArgument, "request is too large"));
             }
@@ -170,12 +171,24 @@ impl Transports {
         .boxed()
     }
 
-    /// etcd's clients give a watch up for good at this error. Those of a leader that has died arrive during the
-    /// election, which etcd would not yet have begun. So they are let in for as long as etcd would take to notice.
+    /// etcd gives up on a silent leader after one to two election timeouts. We may know sooner that it has died, but
+    /// its clients then arrive during the election, and they give a watch up for good at this error. So they are let
+    /// in for as long as etcd would take to notice.
     fn check_leader(&self, needs_leader: bool) -> Answer<()> {
-        match needs_leader && !self.backend.handle.was_led_within(self.settings.election_timeout) {
+        match needs_leader && !self.backend.handle.was_led_within(self.settings.election_timeout * 3 / 2) {
             true => Err(errors::status(Error::NoLeader)),
             false => Ok(()),
+        }
+    }
+
+    /// The node would hold a call for several election timeouts. One that waits here can still be refused in time.
+    async fn await_leader(&self, needs_leader: bool) -> Answer<()> {
+        loop {
+            self.check_leader(needs_leader)?;
+            if !needs_leader || self.backend.handle.header_info().has_leader {
+                return Ok(());
+            }
+            tokio::time::sleep(ELECTION_POLL).await;
         }
     }
 
@@ -186,7 +199,7 @@ impl Transports {
             let mut timeouts = 0;
             while timeouts < LEADERLESS_TIMEOUTS {
                 tokio::time::sleep(timeout).await;
-                timeouts = if handle.header_info().has_leader { 0 } else { timeouts + 1 };
+                timeouts = if handle.was_led_within(timeout) { 0 } else { timeouts + 1 };
             }
         });
         let mut responses = responses.take_until(leaderless);
