@@ -3,6 +3,8 @@
 mod addresses;
 mod authority;
 mod commands;
+mod etcd_settings;
+mod init_if_blank;
 mod monitoring;
 mod old_certificates;
 mod scrubbing;

@@ -27,6 +27,8 @@ const MAX_BYTES: usize = 16 << 10;
 pub(super) enum Lane {
     Prompt,
     Bulk,
+    /// One question of `--init-if-blank`, and its answer.
+    Founding,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -214,11 +216,11 @@ impl Handshaker {
     }
 }
 
-async fn send(stream: &mut Box<dyn Stream>, value: &impl Serialize) -> io::Result<()> {
+pub(super) async fn send(stream: &mut Box<dyn Stream>, value: &impl Serialize) -> io::Result<()> {
     frame::write(stream, &[postcard::to_stdvec(value).map_err(io::Error::other)?.into()]).await
 }
 
-async fn receive<T: DeserializeOwned>(stream: &mut Box<dyn Stream>) -> io::Result<T> {
+pub(super) async fn receive<T: DeserializeOwned>(stream: &mut Box<dyn Stream>) -> io::Result<T> {
     let bytes = frame::read(stream, MAX_BYTES).await?;
     postcard::from_bytes(&bytes)
         .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "its greeting is unreadable"))

@@ -5,7 +5,7 @@
 //! in favour of an older connection from its own address: the newest is the likeliest to be a member that has restarted.
 
 use super::handshake::{Caller, Lane};
-use super::{Event, Links, PATIENCE, frame};
+use super::{Event, Links, PATIENCE, founding, frame};
 use crate::admission::{Allowance, ConnectionLimits, Slot};
 use crate::net::{self, Port, Stream};
 use caulk_node::Member;
@@ -64,6 +64,9 @@ async fn serve(
     };
     let Some(slot) = members.admit(from).await else { return Ok(()) };
     drop(as_stranger);
+    if lane == Lane::Founding {
+        return founding::answer(links, stream).await;
+    }
     let relaying = async { slot.until_evicted(relay(links, member, stream)).await.unwrap_or(Ok(())) };
     if lane == Lane::Bulk {
         return relaying.await;

@@ -4,6 +4,7 @@
 //! So no rule is needed for who calls whom, and messages go only to the address that this node believes in.
 //! All of it runs on the node's own thread: a message is read and handled within one wake-up.
 
+mod founding;
 pub(crate) mod frame;
 mod handshake;
 mod inbound;
@@ -65,6 +66,7 @@ impl Peer {
         match lane {
             Lane::Prompt => &self.prompt,
             Lane::Bulk => &self.bulk,
+            Lane::Founding => unreachable!("nothing is queued for a founding"),
         }
     }
 }
@@ -89,6 +91,7 @@ impl Links {
                 spawn_local(outbound::maintain(links.clone(), member, lane));
             }
         }
+        spawn_local(founding::found_if_blank(links.clone()));
         links
     }
 

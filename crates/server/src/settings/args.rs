@@ -71,9 +71,13 @@ pub struct AddressArgs {
     /// Members whose tokens differ refuse each other
     #[arg(long, value_name = "TOKEN", default_value = "etcd-cluster")]
     pub initial_cluster_token: String,
-    /// Accepted for etcd's sake, and without effect: only `caulk init` founds a cluster
+    /// `existing` turns --init-if-blank off. `new` founds nothing by itself
     #[arg(long, value_name = "STATE", value_parser = ["new", "existing"])]
     pub initial_cluster_state: Option<String>,
+    /// Found the cluster without `caulk init`, once every member answers, is blank and has this flag. If all disks are
+    /// ever lost or not mounted, clients then get an empty store in place of an error
+    #[arg(long)]
+    pub init_if_blank: bool,
 }
 
 impl AddressArgs {

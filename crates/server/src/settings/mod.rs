@@ -34,6 +34,7 @@ pub(crate) struct Roster {
     pub client_urls: Vec<String>,
     pub token: String,
     pub fsync_window: Duration,
+    pub init_if_blank: bool,
 }
 
 impl Roster {
@@ -123,6 +124,8 @@ impl ServeArgs {
             client_urls: client_urls.iter().map(Url::to_string).collect(),
             token: addresses.initial_cluster_token.clone(),
             fsync_window: self.storage.fsync_window,
+            init_if_blank: addresses.init_if_blank
+                && addresses.initial_cluster_state.as_deref() != Some("existing"),
             members,
         })
     }
