@@ -87,7 +87,8 @@ pub async fn run(args: Args) -> Result<Report> {
     shape.keys = args.keys.unwrap_or(shape.keys);
     let keys = Arc::new(Keys::new(shape));
     let pace = args.rate.map_or(Pace::Closed { clients: args.clients }, |rate| Pace::Open { rate });
-    let plan = Plan { blend: args.mix.blend(), connections: args.connections.into(), ..Plan::new(pace) };
+    let plan =
+        Plan { workload: args.mix.workload(), connections: args.connections.into(), ..Plan::new(pace) };
     let threads = Threads::new(args.threads.unwrap_or_else(Threads::usual_count))?;
 
     // Endpoints that are down are spared the reading back, as they are spared the load.

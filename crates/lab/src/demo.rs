@@ -17,7 +17,7 @@ const WRITES: usize = 3000;
 /// What is worth showing of a node's log.
 const NEWS: [&str; 6] = ["unproven", "damaged", "recover", "waiting", "leads in", "lost"];
 
-/// Watch a cluster mend itself after an outage, and then refuse to guess. It takes under a minute
+/// Watch a cluster repair itself after an outage, and then refuse to guess. It takes under a minute
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the cluster's files go while it runs [default: the system's temporary folder]

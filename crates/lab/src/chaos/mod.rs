@@ -3,15 +3,14 @@
 //! A cluster lives for about a minute, so that its record stays small enough to check; then a new one takes
 //! its place. A seed fixes a cluster's settings and its faults, though not their timing against the load.
 
-mod ailment;
-mod course;
-mod life;
+mod faults;
+mod lifetime;
 mod refusal;
 mod rounds;
+mod trial;
 
 use crate::Findings;
 use anyhow::Result;
-use life::Failure;
 use parking_lot::Mutex;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -19,6 +18,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
+use trial::Failure;
 
 const LIFETIME: Duration = Duration::from_secs(60);
 /// Each failure keeps a cluster's files, so a broken build must not go on failing.
@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<Report> {
     let next_seed = AtomicU64::new(seed);
     let work = || loop {
         let seed = next_seed.fetch_add(1, Ordering::Relaxed);
-        if let Err(failure) = course::live(seed, &dir, end.min(Instant::now() + LIFETIME), &report) {
+        if let Err(failure) = lifetime::run(seed, &dir, end.min(Instant::now() + LIFETIME), &report) {
             report.lock().count(seed, failure);
         }
         if Instant::now() >= end || report.lock().failures.len() >= MAX_FAILURES {

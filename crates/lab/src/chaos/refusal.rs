@@ -1,13 +1,14 @@
 //! The one refusal that a round can make right, although it leaves every acknowledged write a copy.
 //!
 //! A harmed node may have held the only copy of an entry that was never acknowledged. If the entry is ruined
-//! and the node's mark is not, no one can tell that it was not acknowledged, and R5's third row says `lost`.
+//! and the node's record of having synced it is not, no one can tell that it was not acknowledged, and the
+//! cluster says `lost`.
 
-use super::life::{Failure, Life};
+use super::trial::{Failure, Trial};
 use anyhow::anyhow;
 use caulk_node::Loss;
 
-impl Life<'_> {
+impl Trial<'_> {
     /// A loss that some node reports now, if clients have been told of one in this round.
     pub fn reported_loss(&self) -> Option<Loss> {
         if self.clients.progress().losses_reported == self.round.losses_reported_before {
@@ -41,6 +42,6 @@ impl Life<'_> {
     pub fn wipe_the_harmed(&mut self) -> anyhow::Result<()> {
         let harmed = Vec::from_iter(self.round.harmed.iter().copied());
         self.cut_power(&harmed, &[])?;
-        harmed.iter().try_for_each(|&node| self.cluster[node].wipe().and_then(|()| self.cure(node)))
+        harmed.iter().try_for_each(|&node| self.cluster[node].wipe().and_then(|()| self.bring_back(node)))
     }
 }

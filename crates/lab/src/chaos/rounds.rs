@@ -2,17 +2,17 @@
 //! of every acknowledged write. So a refusal is needless once a round has said that service is due, with the one
 //! exception of [`super::refusal`].
 
-use super::ailment::Left;
-use super::life::{Failure, Life, pick};
+use super::faults::Kept;
+use super::trial::{Failure, Trial, pick};
 use crate::cluster::Link;
 use crate::disk::damage::{Files, Harm, Spot};
 use anyhow::Result;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-type Play = fn(&mut Life, &[usize]) -> Result<(), Failure>;
+type Play = fn(&mut Trial, &[usize]) -> Result<(), Failure>;
 
-pub fn play_one(life: &mut Life) -> Result<(), Failure> {
+pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
     let rounds: [(&str, Play); 9] = [
         ("round: minority", minority),
         ("round: all crash", all_crash),
@@ -21,122 +21,122 @@ pub fn play_one(life: &mut Life) -> Result<(), Failure> {
         ("round: storm", storm),
         ("round: rack outage", rack_outage),
         ("round: rack outage", rack_outage),
-        ("round: rot", rot),
+        ("round: damage in every log", damage_every_log),
         ("round: laggards", laggards),
     ];
-    let mut cast = life.cluster.all();
-    let (name, round) = pick(&mut life.rng, if cast.len() == 5 { &rounds } else { &rounds[..5] });
-    life.rng.shuffle(&mut cast);
-    // The first of the cast fare worst, and the leader's fate matters most.
-    if life.rng.bool() {
-        let leader = life.cluster.leader();
-        cast.sort_by_key(|&node| Some(node) != leader);
+    let mut order = trial.cluster.all();
+    let (name, round) = pick(&mut trial.rng, if order.len() == 5 { &rounds } else { &rounds[..5] });
+    trial.rng.shuffle(&mut order);
+    // Each round does its worst to the first nodes of the order, and it matters most if that is the leader.
+    if trial.rng.bool() {
+        let leader = trial.cluster.leader();
+        order.sort_by_key(|&node| Some(node) != leader);
     }
-    if life.rng.bool() {
-        life.back_up(cast[0])?;
-        life.back_up(cast[1])?;
+    if trial.rng.bool() {
+        trial.back_up(order[0])?;
+        trial.back_up(order[1])?;
     }
-    life.linger(500)?;
-    life.tally(name);
-    life.announce(format_args!(
-        "{name}, with the cast {:?}",
-        Vec::from_iter(cast.iter().map(|node| node + 1))
+    trial.wait_and_check(500)?;
+    trial.tally(name);
+    trial.announce(format_args!(
+        "{name}, in the order {:?}",
+        Vec::from_iter(order.iter().map(|node| node + 1))
     ));
-    round(life, &cast)
+    round(trial, &order)
 }
 
-fn minority_of(cast: &[usize]) -> &[usize] {
-    &cast[..cast.len() / 2]
+fn minority_of(order: &[usize]) -> &[usize] {
+    &order[..order.len() / 2]
 }
 
 /// Whatever is wrong with a minority, the others must take writes while it lasts.
-fn minority(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    for &node in minority_of(cast) {
-        life.afflict(node)?;
-        life.linger(100)?;
-        life.demand_writes("a minority fell ill")?;
+fn minority(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    for &node in minority_of(order) {
+        trial.disable(node)?;
+        trial.wait_and_check(100)?;
+        trial.require_writes("a minority failed")?;
     }
-    life.linger(1500)
+    trial.wait_and_check(1500)
 }
 
 /// A crash is no power loss, so any majority that returns is believed.
-fn all_crash(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    life.crash(cast)?;
-    cast[cast.len() / 2..].iter().try_for_each(|&node| life.cure(node))?;
-    life.demand_writes("a majority returned from a crash")
+fn all_crash(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    trial.crash(order)?;
+    order[order.len() / 2..].iter().try_for_each(|&node| trial.bring_back(node))?;
+    trial.require_writes("a majority returned from a crash")
 }
 
 /// All lose power, and perhaps again while they recover.
-fn blackout(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    for _ in 0..life.rng.usize(1..4) {
-        life.cut_power(cast, minority_of(cast))?;
-        for &node in minority_of(cast) {
-            if life.rng.bool() {
-                life.harm(node, true)?;
+fn blackout(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    for _ in 0..trial.rng.usize(1..4) {
+        trial.cut_power(order, minority_of(order))?;
+        for &node in minority_of(order) {
+            if trial.rng.bool() {
+                trial.harm(node, true)?;
             }
         }
-        cast.iter().try_for_each(|&node| life.cure(node))?;
-        life.linger(200)?;
+        order.iter().try_for_each(|&node| trial.bring_back(node))?;
+        trial.wait_and_check(200)?;
     }
     Ok(())
 }
 
 /// Three lose power, forget and are damaged. The first that returns with its metadata must be enough.
-fn rack_outage(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    let (rack, survivors_cut_off) = (&cast[..3], life.rng.u8(..4) == 0);
-    life.cut_power(rack, rack)?;
-    let mut left = Vec::new();
+fn rack_outage(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    let (rack, survivors_cut_off) = (&order[..3], trial.rng.u8(..4) == 0);
+    trial.cut_power(rack, rack)?;
+    let mut kept = Vec::new();
     for &node in rack {
         // Three empty disks are a loss that cannot be ruled out.
-        left.push(if life.rng.u8(..3) > 0 { life.harm(node, node != rack[2])? } else { Left::Metadata });
+        kept.push(if trial.rng.u8(..3) > 0 { trial.harm(node, node != rack[2])? } else { Kept::Metadata });
     }
     if survivors_cut_off {
-        life.cluster.cut_off(&cast[3..]);
-        return tempt(life, rack);
+        trial.cluster.cut_off(&order[3..]);
+        return offer_doubtful_majority(trial, rack);
     }
-    let returning = life.rng.usize(1..=3);
+    let returning = trial.rng.usize(1..=3);
     for &node in &rack[..returning] {
-        life.cure(node)?;
-        life.linger(100)?;
+        trial.bring_back(node)?;
+        trial.wait_and_check(100)?;
     }
-    if left[..returning].contains(&Left::Metadata) {
-        life.demand_writes("a node of the rack returned")?;
+    if kept[..returning].contains(&Kept::Metadata) {
+        trial.require_writes("a node of the rack returned")?;
     }
     Ok(())
 }
 
 /// Two lag while three take writes. One of the three forgets or is harmed, and meets only the laggards.
-fn laggards(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    life.cluster.cut_off(&cast[3..]);
-    life.demand_writes("two were cut off")?;
-    life.linger(300)?;
-    life.crash(&cast[..3])?;
-    life.cut_power(&cast[..1], &cast[..1])?;
-    if life.rng.bool() {
-        life.harm(cast[0], true)?;
+fn laggards(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    trial.cluster.cut_off(&order[3..]);
+    trial.require_writes("two were cut off")?;
+    trial.wait_and_check(300)?;
+    trial.crash(&order[..3])?;
+    trial.cut_power(&order[..1], &order[..1])?;
+    if trial.rng.bool() {
+        trial.harm(order[0], true)?;
     }
-    life.cluster.heal();
-    tempt(life, &cast[..1])
+    trial.cluster.heal();
+    offer_doubtful_majority(trial, &order[..1])
 }
 
 /// Brings back nodes that complete a majority which may lack writes, for long enough that it could go on.
-fn tempt(life: &mut Life, returning: &[usize]) -> Result<(), Failure> {
-    returning.iter().try_for_each(|&node| life.cure(node))?;
-    std::thread::sleep(life.window + Duration::from_millis(500));
-    life.linger(1500)
+fn offer_doubtful_majority(trial: &mut Trial, returning: &[usize]) -> Result<(), Failure> {
+    returning.iter().try_for_each(|&node| trial.bring_back(node))?;
+    std::thread::sleep(trial.window + Duration::from_millis(500));
+    trial.wait_and_check(1500)
 }
 
 /// Every node's log is damaged all over, so that none is whole and the history must be pieced together. Each
 /// segment is spared on two nodes, of which one at least had it, since commits were on four.
-fn rot(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    life.crash(cast)?;
-    let unplugged = life.rng.usize(..=cast.len());
-    life.cut_power(&cast[..unplugged], &[])?;
-    for (file, (bytes, mut holders)) in older_segments(life)? {
-        life.rng.shuffle(&mut holders);
+fn damage_every_log(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    trial.crash(order)?;
+    let unplugged = trial.rng.usize(..=order.len());
+    trial.cut_power(&order[..unplugged], &[])?;
+    for (file, (bytes, mut holders)) in older_segments(trial)? {
+        trial.rng.shuffle(&mut holders);
         for &node in holders.iter().skip(2) {
-            let spot = Spot { file: file.clone(), offset: life.rng.u64(..bytes) };
-            life.harm_spot(node, &spot)?;
+            let spot = Spot { file: file.clone(), offset: trial.rng.u64(..bytes) };
+            trial.harm_spot(node, &spot)?;
         }
     }
     Ok(())
@@ -144,10 +144,10 @@ fn rot(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
 
 /// Each one's length and holders. The newest are left out: they may hold the only copy of an entry that was
 /// never acknowledged, and to ruin that is a loss that cannot be ruled out.
-fn older_segments(life: &Life) -> Result<BTreeMap<String, (u64, Vec<usize>)>> {
+fn older_segments(trial: &Trial) -> Result<BTreeMap<String, (u64, Vec<usize>)>> {
     let mut segments = BTreeMap::<_, (_, Vec<_>)>::new();
-    for node in life.cluster.all() {
-        let files = Files::Segments.on(&life.cluster[node].disk()?)?;
+    for node in trial.cluster.all() {
+        let files = Files::Segments.on(&trial.cluster[node].disk()?)?;
         for (file, bytes) in files.into_iter().rev().skip(3).filter(|&(_, bytes)| bytes > 0) {
             segments.entry(file).or_insert((bytes, Vec::new())).1.push(node);
         }
@@ -156,60 +156,60 @@ fn older_segments(life: &Life) -> Result<BTreeMap<String, (u64, Vec<usize>)>> {
 }
 
 /// All lose power, and nothing limits the harm but that no disk lies: none forgets, and none is an older copy.
-pub fn catastrophe(life: &mut Life) -> Result<()> {
-    life.announce("catastrophe");
-    let all = life.cluster.all();
-    life.backups.clear();
-    life.cut_power(&all, &[])?;
-    let (behead, times) = (life.rng.bool(), life.rng.usize(1..5));
+pub fn catastrophe(trial: &mut Trial) -> Result<()> {
+    trial.announce("catastrophe");
+    let all = trial.cluster.all();
+    trial.backups.clear();
+    trial.cut_power(&all, &[])?;
+    let (drops_newest_segments, times) = (trial.rng.bool(), trial.rng.usize(1..5));
     for &node in &all {
-        if behead && life.rng.u8(..5) > 0 {
-            let segments = Files::Segments.on(&life.cluster[node].disk()?)?;
-            for (file, _) in segments.into_iter().rev().take(life.rng.usize(1..4)) {
-                life.cluster[node].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
+        if drops_newest_segments && trial.rng.u8(..5) > 0 {
+            let segments = Files::Segments.on(&trial.cluster[node].disk()?)?;
+            for (file, _) in segments.into_iter().rev().take(trial.rng.usize(1..4)) {
+                trial.cluster[node].harm(&Harm::Remove, &Spot { file, offset: 0 })?;
             }
         }
         for _ in 0..times {
             // One node keeps some of its files, or nothing would be left to know of a loss.
-            life.harm(node, node != 0)?;
+            trial.harm(node, node != 0)?;
         }
     }
-    all.iter().try_for_each(|&node| life.cure(node))
+    all.iter().try_for_each(|&node| trial.bring_back(node))
 }
 
 /// Anything happens to anyone, with no time to recover. Only a minority's disks lose what they have synced.
-fn storm(life: &mut Life, cast: &[usize]) -> Result<(), Failure> {
-    let victims = minority_of(cast);
-    for _ in 0..life.rng.usize(5..25) {
-        let (node, victim) = (pick(&mut life.rng, cast), pick(&mut life.rng, victims));
-        let some: Vec<_> = cast.iter().copied().filter(|_| life.rng.bool()).collect();
-        match life.rng.u8(..16) {
-            0..3 => life.afflict(node)?,
-            3 => life.crash(&some).map(|()| life.tally("crash"))?,
-            4 => life.cut_power(&some, victims)?,
+fn storm(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
+    let victims = minority_of(order);
+    for _ in 0..trial.rng.usize(5..25) {
+        let (node, victim) = (pick(&mut trial.rng, order), pick(&mut trial.rng, victims));
+        let some: Vec<_> = order.iter().copied().filter(|_| trial.rng.bool()).collect();
+        match trial.rng.u8(..16) {
+            0..3 => trial.disable(node)?,
+            3 => trial.crash(&some).map(|()| trial.tally("crash"))?,
+            4 => trial.cut_power(&some, victims)?,
             5 => {
-                life.tally("partition");
-                life.announce(format_args!("part {:?}", Vec::from_iter(some.iter().map(|node| node + 1))));
-                life.cluster.set_border(&some, pick(&mut life.rng, &[Link::Cut, Link::Stalled]));
+                trial.tally("partition");
+                trial.announce(format_args!("part {:?}", Vec::from_iter(some.iter().map(|node| node + 1))));
+                trial.cluster.set_border(&some, pick(&mut trial.rng, &[Link::Cut, Link::Stalled]));
             }
-            6 => life.harm_files(victim)?,
+            6 => trial.harm_files(victim)?,
             7 => {
-                life.crash(&[victim])?;
-                if life.rng.bool() {
-                    life.cut_power(&[victim], victims)?;
+                trial.crash(&[victim])?;
+                if trial.rng.bool() {
+                    trial.cut_power(&[victim], victims)?;
                 }
-                life.harm(victim, true)?;
-                life.cure(victim)?;
+                trial.harm(victim, true)?;
+                trial.bring_back(victim)?;
             }
             8..10 => {
-                life.announce("heal");
-                life.cluster.heal();
+                trial.announce("heal");
+                trial.cluster.heal();
             }
-            10..13 => some.iter().try_for_each(|&node| life.cure(node))?,
-            _ => cast.iter().try_for_each(|&node| life.cure(node))?,
+            10..13 => some.iter().try_for_each(|&node| trial.bring_back(node))?,
+            _ => order.iter().try_for_each(|&node| trial.bring_back(node))?,
         }
-        let longest = pick(&mut life.rng, &[20, 200, 200, 1500]);
-        life.linger(longest)?;
+        let longest = pick(&mut trial.rng, &[20, 200, 200, 1500]);
+        trial.wait_and_check(longest)?;
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! How the record's keys and values are spelt on the wire.
+//! How the record's keys and values are encoded on the wire.
 
 use crate::history::{Cell, Id, Key};
 use anyhow::{Context, Result, ensure};
@@ -22,7 +22,7 @@ pub fn id_of(bytes: &[u8]) -> Result<Id> {
     id.filter(|&id| value(id) == bytes).with_context(|| format!("an altered value: {}", bytes.escape_ascii()))
 }
 
-pub fn spell(key: Key) -> Bytes {
+pub fn encode(key: Key) -> Bytes {
     match key {
         Key::Register(register) => format!("{RECORDED}register/{register}").into(),
         Key::Ledger(id) => format!("{RECORDED}ledger/{id}").into(),
@@ -39,13 +39,13 @@ pub fn key_of(bytes: &[u8]) -> Result<Key> {
 }
 
 pub fn cell_of(key: Key, pair: &KeyValue) -> Result<Cell> {
-    ensure!(pair.key == spell(key), "asked for {key:?} and got {}", pair.key.escape_ascii());
+    ensure!(pair.key == encode(key), "asked for {key:?} and got {}", pair.key.escape_ascii());
     let value = id_of(&pair.value)?;
     Ok(Cell { value, created: pair.create_revision, modified: pair.mod_revision, version: pair.version })
 }
 
 pub fn put(key: Key, id: Id) -> PutRequest {
-    PutRequest { key: spell(key), value: value(id).into(), ..Default::default() }
+    PutRequest { key: encode(key), value: value(id).into(), ..Default::default() }
 }
 
 pub fn get(key: Bytes) -> RangeRequest {

@@ -1,7 +1,7 @@
 //! The clients of the KV service.
 
 use super::keys::{self, RECORDED};
-use super::{CALL_TIMEOUT, IMPATIENCE, Shared, outcome_of};
+use super::{CALL_TIMEOUT, SHORT_TIMEOUT, Shared, outcome_of};
 use crate::grpc::{Failure, Pool};
 use crate::history::{Answer, Call, Id, Key, Outcome, ReadBack, ReadMode, Request, Revision};
 use anyhow::{Result, ensure};
@@ -17,19 +17,19 @@ use tokio::task::JoinSet;
 
 const REGISTERS: u8 = 4;
 /// For each node.
-const MAX_NOTES_UNANSWERED: usize = 512;
+const MAX_PUTS_UNANSWERED: usize = 512;
 /// How many revisions back the past is read.
 pub const PAST: Revision = 2000;
 
 /// Writes through one node at a steady rate, whether or not earlier writes have been answered. So the first
 /// moment at which the cluster would take a write is not missed.
-pub async fn keep_noting(shared: Arc<Shared>, node: usize) {
+pub async fn put_steadily(shared: Arc<Shared>, node: usize) {
     let mut unanswered = JoinSet::new();
     loop {
         while unanswered.try_join_next().is_some() {}
-        if unanswered.len() < MAX_NOTES_UNANSWERED {
+        if unanswered.len() < MAX_PUTS_UNANSWERED {
             let shared = shared.clone();
-            unanswered.spawn(async move { call(&shared, node, Request::Note, CALL_TIMEOUT).await });
+            unanswered.spawn(async move { call(&shared, node, Request::LedgerPut, CALL_TIMEOUT).await });
         }
         shared.rest().await;
     }
@@ -46,7 +46,7 @@ pub async fn use_registers(shared: Arc<Shared>) {
             4..6 => Request::Write { register, guard: None, delete: fastrand::u8(..4) == 0 },
             _ => Request::Write { register, guard: Some(*modified), delete: fastrand::u8(..8) == 0 },
         };
-        if let Ok((_, answer)) = call(&shared, shared.any_node(), request, IMPATIENCE).await {
+        if let Ok((_, answer)) = call(&shared, shared.any_node(), request, SHORT_TIMEOUT).await {
             *modified =
                 if answer.wrote { answer.revision } else { answer.seen.map_or(0, |cell| cell.modified) };
         }
@@ -64,7 +64,7 @@ pub async fn read_the_past(shared: Arc<Shared>, compacts: bool) {
         }
         let mode = ReadMode::At((newest - fastrand::i64(0..PAST)).max(1));
         let request = Request::Read { register: fastrand::u8(..REGISTERS), mode };
-        let _ = call(&shared, shared.any_node(), request, IMPATIENCE).await;
+        let _ = call(&shared, shared.any_node(), request, SHORT_TIMEOUT).await;
         shared.rest().await;
     }
 }
@@ -105,11 +105,11 @@ async fn send(
 ) -> Result<Answer, Failure> {
     let pool = shared.node(node);
     let (header, wrote, pair) = match request {
-        Request::Note => {
+        Request::LedgerPut => {
             (shared.answer(timeout, pool.call(&keys::put(Key::Ledger(id), id))).await?.header, true, None)
         }
         Request::Read { register, mode } => {
-            let mut range = keys::get(keys::spell(Key::Register(register)));
+            let mut range = keys::get(keys::encode(Key::Register(register)));
             range.serializable = mode == ReadMode::Serializable;
             if let ReadMode::At(revision) = mode {
                 range.revision = revision;
@@ -128,7 +128,7 @@ async fn send(
 }
 
 fn write(id: Id, register: u8, guard: Option<Revision>, delete: bool) -> TxnRequest {
-    let key = keys::spell(Key::Register(register));
+    let key = keys::encode(Key::Register(register));
     let compare = guard.map(|revision| Compare {
         key: key.clone(),
         target: CompareTarget::Mod.into(),

@@ -1,6 +1,6 @@
 //! The holders of leases and locks. Each works in sequence, so it can judge its own answers as they come.
 
-use super::{CALL_TIMEOUT, Shared, insist, keys};
+use super::{CALL_TIMEOUT, Shared, keys, retry};
 use crate::grpc::Pool;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 const TTL_SECONDS: i64 = 2;
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Every key with a lease lies under this, the lock's too.
 const LEASED: &str = "leased/";
@@ -29,7 +29,7 @@ struct Lease<'a> {
 pub async fn hold_leases(shared: Arc<Shared>) {
     loop {
         let _ = hold_lease(&shared).await;
-        sleep(BETWEEN_LOOKS).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -52,7 +52,7 @@ async fn hold_lease(shared: &Shared) -> Result<()> {
             Ok(_) if revoked => shared.complain(format!("the key of revoked lease {:x} is there", lease.id)),
             _ => {}
         }
-        sleep(BETWEEN_LOOKS).await;
+        sleep(POLL_INTERVAL).await;
     }
     lease.has_ended();
     if lease.renew().await? {
@@ -67,7 +67,7 @@ pub async fn hold_locks(shared: Arc<Shared>) {
             let _ = hold_lock(&lease).await;
             let _ = lease.revoke().await;
         }
-        sleep(BETWEEN_LOOKS).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -82,7 +82,7 @@ async fn hold_lock(lease: &Lease<'_>) -> Result<()> {
     } else if queue.kvs.iter().min_by_key(|pair| pair.create_revision).is_some_and(|first| first.key != key) {
         shared.complain(format!("the lock was given to {key:?} ahead of its turn: {:?}", queue.kvs));
     }
-    sleep(BETWEEN_LOOKS).await;
+    sleep(POLL_INTERVAL).await;
     shared.call_any(UnlockRequest { key }).await?;
     Ok(())
 }
@@ -131,7 +131,7 @@ pub async fn expect_all_expired(shared: &Shared, pool: &Pool) {
         ensure!(left.is_empty(), "{left:?}");
         Ok(())
     };
-    if let Err(error) = insist(expired).await {
+    if let Err(error) = retry(expired).await {
         shared.complain(format!("abandoned leases were not seen to expire, {error}"));
     }
 }

@@ -1,6 +1,6 @@
 //! The clients of the log service: one appends, each time naming its last receipt, and one reads behind it.
 
-use super::{CALL_TIMEOUT, IMPATIENCE, Shared, keys, outcome_of};
+use super::{CALL_TIMEOUT, SHORT_TIMEOUT, Shared, keys, outcome_of};
 use crate::grpc::{Failure, Pool};
 use crate::history::{Append, Id, Outcome, Page, Receipt};
 use anyhow::{Context, Result, ensure};
@@ -71,7 +71,7 @@ pub async fn read_back(shared: &Shared, node: usize, pool: &Pool) -> Result<()> 
 }
 
 async fn read_page(shared: &Shared, node: usize, pool: &Pool, from: u64) -> Result<Page, Failure> {
-    let response = shared.answer(IMPATIENCE * 2, pool.call(&ReadRequest { from, limit: 0 })).await?;
+    let response = shared.answer(SHORT_TIMEOUT * 2, pool.call(&ReadRequest { from, limit: 0 })).await?;
     let decode = |record: &wire::Record| -> Result<(Receipt, Id)> {
         Ok((receipt_of(record.receipt.as_ref())?, keys::id_of(&backwards(&record.data))?))
     };

@@ -27,7 +27,7 @@ use tonic::Code;
 /// Longer than a node's own limit, so that its answer is heard if it gives one.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A client that works in sequence moves on to another node after this.
-const IMPATIENCE: Duration = Duration::from_secs(1);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 const BULK_IN_FLIGHT: usize = 128;
 const VIOLATIONS_SHOWN: usize = 10;
 
@@ -89,7 +89,7 @@ impl Clients {
         let _context = BACKGROUND.enter();
         let shared = || self.shared.clone();
         for node in 0..self.shared.nodes.lock().len() {
-            self.writers.spawn(kv::keep_noting(shared(), node));
+            self.writers.spawn(kv::put_steadily(shared(), node));
             self.writers.spawn(kv::use_registers(shared()));
         }
         self.writers.spawn(kv::read_the_past(shared(), self.compacts));
@@ -107,7 +107,7 @@ impl Clients {
     pub fn add_endpoint(&mut self, endpoint: String) -> Result<()> {
         let mut nodes = self.shared.nodes.lock();
         nodes.push(connect(endpoint)?);
-        self.writers.spawn_on(kv::keep_noting(self.shared.clone(), nodes.len() - 1), BACKGROUND.handle());
+        self.writers.spawn_on(kv::put_steadily(self.shared.clone(), nodes.len() - 1), BACKGROUND.handle());
         Ok(())
     }
 
@@ -140,13 +140,13 @@ impl Clients {
 
     /// Makes one write through a node, and returns its value, which is like no other.
     pub fn write(&self, node: usize) -> Result<Vec<u8>, Failure> {
-        let (id, _) = BACKGROUND.block_on(kv::call(&self.shared, node, Request::Note, CALL_TIMEOUT))?;
+        let (id, _) = BACKGROUND.block_on(kv::call(&self.shared, node, Request::LedgerPut, CALL_TIMEOUT))?;
         Ok(value(id))
     }
 
     /// Makes that many writes, as fast as the cluster takes them, and returns their values.
     pub fn write_many(&self, writes: usize) -> Result<Vec<Vec<u8>>, Failure> {
-        let write = |_| kv::call(&self.shared, self.shared.any_node(), Request::Note, CALL_TIMEOUT);
+        let write = |_| kv::call(&self.shared, self.shared.any_node(), Request::LedgerPut, CALL_TIMEOUT);
         let answers = stream::iter(0..writes).map(write).buffered(BULK_IN_FLIGHT);
         BACKGROUND.block_on(answers.map_ok(|(id, _)| value(id)).try_collect())
     }
@@ -180,8 +180,8 @@ impl Clients {
         leases::expect_all_expired(shared, &nodes[0]).await;
         for (node, pool) in nodes.iter().enumerate() {
             let failed = || format!("reading back from node {node}");
-            insist(async || kv::read_back(shared, node, pool).await).await.with_context(failed)?;
-            insist(async || log::read_back(shared, node, pool).await).await.with_context(failed)?;
+            retry(async || kv::read_back(shared, node, pool).await).await.with_context(failed)?;
+            retry(async || log::read_back(shared, node, pool).await).await.with_context(failed)?;
         }
         Ok(())
     }
@@ -202,7 +202,7 @@ impl Shared {
 
     /// Calls any node, and gives up on it soon.
     async fn call_any<R: GrpcRequest>(&self, request: R) -> Result<R::Response, Failure> {
-        self.answer(IMPATIENCE, self.node(self.any_node()).call(&request)).await
+        self.answer(SHORT_TIMEOUT, self.node(self.any_node()).call(&request)).await
     }
 
     async fn rest(&self) {
@@ -249,7 +249,7 @@ fn connect(endpoint: String) -> Result<Arc<Pool>> {
 }
 
 /// Tries again for as long as service may take to resume.
-async fn insist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+async fn retry<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     let start = Instant::now();
     loop {
         match attempt().await {

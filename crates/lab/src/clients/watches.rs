@@ -2,7 +2,7 @@
 
 use super::keys::{self, RECORDED};
 use super::kv::PAST;
-use super::{IMPATIENCE, Shared, insist};
+use super::{SHORT_TIMEOUT, Shared, retry};
 use crate::grpc::{WatchChecker, WatchStream};
 use crate::history::{Event, Key, Revision, Watch};
 use anyhow::{Context, Result, ensure};
@@ -40,7 +40,7 @@ pub async fn expect_caught_up(shared: &Shared) {
         ensure!(progress.watched > progress.last_written, "{progress:?}");
         Ok(())
     };
-    if let Err(error) = insist(caught_up).await {
+    if let Err(error) = retry(caught_up).await {
         shared.complain(format!("the watcher never saw the last write, {error}"));
     }
 }
@@ -58,13 +58,13 @@ async fn watch(shared: &Shared, from: Revision, mut go_on: impl FnMut(Revision) 
         ..Default::default()
     };
     let (pool, mut checker) = (shared.node(node), WatchChecker::after(from - 1));
-    let mut stream = shared.answer(IMPATIENCE, WatchStream::open(&pool, vec![create])).await?;
+    let mut stream = shared.answer(SHORT_TIMEOUT, WatchStream::open(&pool, vec![create])).await?;
     let slot = {
         let watches = &mut shared.history.lock().watches;
         watches.push(Watch { node, from, events: Vec::new() });
         watches.len() - 1
     };
-    while let Some((_, response)) = timeout(IMPATIENCE, stream.next()).await?? {
+    while let Some((_, response)) = timeout(SHORT_TIMEOUT, stream.next()).await?? {
         if response.canceled {
             go_on(response.compact_revision.max(from));
             break;

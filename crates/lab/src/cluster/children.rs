@@ -14,47 +14,52 @@ use std::sync::LazyLock;
 /// The kernel sends SIGHUP to an orphaned group that has a paused member, and the shell must survive that.
 const REAPER_SCRIPT: &str = "trap '' HUP; read -r _; kill -s KILL 0";
 
-static MAINS: LazyLock<Circuit> = LazyLock::new(Circuit::default);
+static DEFAULT_GROUP: LazyLock<ProcessGroup> = LazyLock::new(ProcessGroup::default);
 
 /// A group of processes that can all be killed in one system call. One call each would take seconds on a busy
 /// machine, where every process that dies takes the processor from its killer.
-pub struct Circuit {
+pub struct ProcessGroup {
     reaper: Child,
 }
 
-impl Default for Circuit {
-    fn default() -> Circuit {
+impl Default for ProcessGroup {
+    fn default() -> ProcessGroup {
         let mut shell = Command::new("sh");
         shell.args(["-c", REAPER_SCRIPT]).process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        Circuit { reaper: shell.spawn().expect("the lab needs `sh`") }
+        ProcessGroup { reaper: shell.spawn().expect("the lab needs `sh`") }
     }
 }
 
-impl Circuit {
-    /// SIGKILL. Nothing may be started on this circuit afterwards.
-    pub fn cut(&self) {
+impl ProcessGroup {
+    /// SIGKILL. Nothing may be started in this group afterwards.
+    pub fn kill(&self) {
         // The group keeps its id until the shell has been waited for. It fails only if it has been cut already.
         let _ = kill_process_group(Pid::from_child(&self.reaper), Signal::KILL);
     }
 }
 
-impl Drop for Circuit {
+impl Drop for ProcessGroup {
     fn drop(&mut self) {
-        self.cut();
+        self.kill();
         let _ = self.reaper.wait();
     }
 }
 
 /// A command whose process ends when this one does. `name` is `caulk` or `caulk-lab`.
 pub fn program(name: &str) -> Result<Command> {
-    tethered(built(name)?, None)
+    child_command(built(name)?, None)
 }
 
 /// The same, for any program.
-pub(super) fn tethered(program: impl AsRef<OsStr>, circuit: Option<&Circuit>) -> Result<Command> {
+pub(super) fn child_command(
+    program: impl AsRef<OsStr>,
+    process_group: Option<&ProcessGroup>,
+) -> Result<Command> {
     let mut command = Command::new(program);
-    command.process_group(i32::try_from(circuit.unwrap_or(&MAINS).reaper.id())?).stdin(Stdio::null());
+    command
+        .process_group(i32::try_from(process_group.unwrap_or(&DEFAULT_GROUP).reaper.id())?)
+        .stdin(Stdio::null());
     Ok(command)
 }
 

@@ -10,7 +10,7 @@ pub mod tls;
 
 pub use crate::proxy::Link;
 pub use address::Subnet;
-pub use children::{Circuit, caulk, program};
+pub use children::{ProcessGroup, caulk, program};
 pub use node::{Node, Program, empty, status_at};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
@@ -129,7 +129,7 @@ impl Cluster {
     pub fn init(&self) -> Result<()> {
         self.wait_for(&self.all(), "an answer", PROMISED_RECOVERY, |_| true)?;
         let mut init = match &self[0].program {
-            Program::CaulkAt(path) => children::tethered(path, None)?,
+            Program::CaulkAt(path) => children::child_command(path, None)?,
             _ => program("caulk")?,
         };
         let output = init.args(["init", "--endpoints", &self.endpoints().join(",")]).output()?;

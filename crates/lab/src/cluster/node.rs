@@ -1,6 +1,6 @@
 //! One member's machine: its addresses, its directories, and its process while there is one.
 
-use super::children::{Circuit, built, caulk, tethered};
+use super::children::{ProcessGroup, built, caulk, child_command};
 use super::{BACKGROUND, poll};
 use crate::disk::damage::{self, Backup, Files, Harm, Spot};
 use crate::disk::{Aftermath, Faults, Folder, PowerLoss, Remains, Rng, lose_power, wall_clock};
@@ -51,7 +51,7 @@ pub struct Node {
     /// Words to put before the command, such as `env A=b`. They must leave the program with their own process id.
     pub launcher: Vec<String>,
     /// For a process that is to die at one moment with many others.
-    pub circuit: Option<Arc<Circuit>>,
+    pub process_group: Option<Arc<ProcessGroup>>,
     pub data_dir: PathBuf,
     pub run_dir: PathBuf,
     /// Where the faulty disk keeps its journal and takes its orders.
@@ -77,7 +77,7 @@ impl Node {
             program: Program::Caulk,
             args: Vec::new(),
             launcher: Vec::new(),
-            circuit: None,
+            process_group: None,
             data_dir: home.join("data"),
             run_dir: home.join("run"),
             side_dir: home.join("side"),
@@ -113,7 +113,7 @@ impl Node {
         let (client, peer) = (self.endpoint(), format!("{}://{}", self.scheme, self.peer_address));
         let peers: Vec<_> =
             self.peers.iter().map(|(name, at)| format!("{name}={}://{at}", self.scheme)).collect();
-        let mut command = tethered(&words[0], self.circuit.as_deref())?;
+        let mut command = child_command(&words[0], self.process_group.as_deref())?;
         command.args(&words[1..]).args(["--name", &self.name, "--initial-cluster", &peers.join(",")]);
         command.arg("--data-dir").arg(&self.data_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);

@@ -146,7 +146,7 @@ impl Scenario {
         let pids: Vec<_> = spared.iter().filter_map(|&i| cluster[i].pid()).collect();
         let spared: Vec<_> = spared.iter().map(|&i| endpoints[i].clone()).collect();
         let used = if self == Scenario::LeaderKilled { &endpoints } else { &spared };
-        let plan = Plan { blend: self.mix().blend(), ..Plan::new(self.pace(args)) };
+        let plan = Plan { workload: self.mix().workload(), ..Plan::new(self.pace(args)) };
         let mut load = Load::start(used, &keys, plan, threads).await;
         sleep(WARM_UP).await;
 

@@ -1,10 +1,10 @@
 //! `caulk-lab full-log`: what a full log costs in restarts, memory, disk and repair, beside the limits that
 //! caulk is designed to keep.
 
+mod probes;
 mod restart;
 mod soak;
 mod transfer;
-mod witness;
 
 use crate::Findings;
 use crate::cluster::{Cluster, Options};

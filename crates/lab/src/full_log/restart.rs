@@ -94,8 +94,8 @@ fn flip_and_repair(subject: &mut Subject, kind: Files) -> Result<u64> {
     cluster[victim].harm(&Harm::Flip(0), &Spot { file: file.clone(), offset: length * 7 / 8 })?;
 
     cluster[victim].start()?;
-    let mended =
+    let repaired =
         |status: &Status| status.verified && status.counters.damage_found > 0 && status.damage.is_empty();
-    cluster.wait_for(&[victim], "the flip found and repaired", PATIENCE, mended)?;
+    cluster.wait_for(&[victim], "the flip found and repaired", PATIENCE, repaired)?;
     Ok(cluster[victim].status()?.counters.bytes_fetched)
 }

@@ -1,6 +1,6 @@
 //! A long steady load: disk use and memory must level off, and no checkpoint or trim may hold up writes.
 
-use super::witness::Witness;
+use super::probes::Probes;
 use super::{Args, Figure, Subject};
 use crate::load::{NOTABLE_GAP, Pace, Window};
 use crate::page::{Page, Series};
@@ -23,7 +23,7 @@ struct Sample {
 pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Figure>> {
     let cluster = &subject.cluster;
     let mut load = subject.load(&subject.endpoints, Pace::Open { rate: args.rate }).await;
-    let mut witness = Witness::start(&args.dir)?;
+    let mut probes = Probes::start(&args.dir)?;
     // The filling ran at full speed, and has left work behind.
     load.measure(Duration::from_secs(3)).await;
     load.take_gaps();
@@ -31,7 +31,7 @@ pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Fi
     let (began, checkpoints_before, mut samples, mut gaps) =
         (Instant::now(), checkpoints()?, Vec::new(), Vec::new());
     while began.elapsed() < *args.soak {
-        witness.watch(&cluster[0], (*args.soak / SAMPLES).max(Duration::from_millis(200))).await;
+        probes.watch(&cluster[0], (*args.soak / SAMPLES).max(Duration::from_millis(200))).await;
         for gap in load.take_gaps() {
             eprintln!("a gap of {:.0?} ended at {}", gap.until - gap.from, gap.ended());
             gaps.push(gap);
@@ -47,11 +47,11 @@ pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Fi
     }
     // Only now is it known what came after each.
     for gap in &gaps {
-        eprintln!("in the gap that ended at {}: {}", gap.ended(), witness.explain(gap));
+        eprintln!("in the gap that ended at {}: {}", gap.ended(), probes.explain(gap));
     }
     let mut figures = summarise(&samples);
     figures.push(Figure::new(format!("gaps of {NOTABLE_GAP:?} or more"), gaps.len() as f64).at_most(0.0));
-    figures.extend(witness.figures());
+    figures.extend(probes.figures());
     figures.push(Figure::new("checkpoints written", (checkpoints()? - checkpoints_before) as f64));
     subject.checks.watchers_behind += load.stop().await;
     if let Some(path) = &args.report {

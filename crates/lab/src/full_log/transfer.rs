@@ -21,7 +21,7 @@ enum Need {
 }
 
 #[derive(Clone, Copy)]
-enum Mishap {
+enum Interruption {
     SourceDies,
     ReceiverLosesPower,
 }
@@ -31,16 +31,16 @@ pub(super) async fn measure(subject: &mut Subject, args: &Args) -> Result<Vec<Fi
     let mut load = subject.load(&subject.endpoints[RECEIVER + 1..], Pace::Open { rate: args.rate }).await;
     let link = Link::Slow { bytes_per_second: args.link.try_into().context("--link is too fast")? };
     for (need, what) in [(Need::Repair, "three segments missing"), (Need::Transfer, "wiped")] {
-        for (mishap, how) in [
+        for (interruption, how) in [
             (None, ""),
-            (Some(Mishap::SourceDies), ", source dies"),
-            (Some(Mishap::ReceiverLosesPower), ", receiver loses power"),
+            (Some(Interruption::SourceDies), ", source dies"),
+            (Some(Interruption::ReceiverLosesPower), ", receiver loses power"),
         ] {
             let (cluster, name) = (&mut subject.cluster, format!("{what}{how}"));
             settle(cluster)?;
             cluster.set_border(&[RECEIVER], link);
             load.take_window();
-            let (took, trimmed) = race(cluster, need, mishap).context(name.clone())?;
+            let (took, trimmed) = race(cluster, need, interruption).context(name.clone())?;
             eprintln!("{name}: {took:.1?}");
             figures.extend([
                 Figure::new(format!("{name}: finished in, s"), took.as_secs_f64()),
@@ -66,7 +66,7 @@ fn settle(cluster: &mut Cluster) -> Result<()> {
 }
 
 /// Returns how long the receiver took to become whole, and how many entries its peers trimmed in that time.
-fn race(cluster: &mut Cluster, need: Need, mishap: Option<Mishap>) -> Result<(Duration, u64)> {
+fn race(cluster: &mut Cluster, need: Need, interruption: Option<Interruption>) -> Result<(Duration, u64)> {
     cluster.power_loss(&[RECEIVER])?;
     match need {
         Need::Transfer => cluster[RECEIVER].wipe()?,
@@ -86,14 +86,14 @@ fn race(cluster: &mut Cluster, need: Need, mishap: Option<Mishap>) -> Result<(Du
     };
     let began = Instant::now();
     cluster.start(&[RECEIVER])?;
-    if let Some(mishap) = mishap {
+    if let Some(interruption) = interruption {
         let midway = |status: &Status| status.counters.bytes_fetched >= MIDWAY_BYTES;
         cluster.wait_for(&[RECEIVER], "a transfer under way", PATIENCE, midway)?;
-        match mishap {
-            Mishap::SourceDies => {
+        match interruption {
+            Interruption::SourceDies => {
                 cluster.crash(&[progress(cluster, |status| status.counters.bytes_served)?.1])
             }
-            Mishap::ReceiverLosesPower => {
+            Interruption::ReceiverLosesPower => {
                 cluster.power_loss(&[RECEIVER])?;
                 cluster.start(&[RECEIVER])?;
             }

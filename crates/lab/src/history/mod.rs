@@ -46,7 +46,7 @@ impl Cell {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
     /// A plain put of the call's ledger key.
-    Note,
+    LedgerPut,
     /// With a `guard`, only if the register was last modified then; zero means that it is absent.
     Write {
         register: u8,

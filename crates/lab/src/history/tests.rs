@@ -114,7 +114,9 @@ fn a_guard_that_was_ignored() {
 
 #[test]
 fn a_lost_write() {
-    assert_rejected(&["write 3 is lost"], |history| history.calls.push(call(30, Request::Note, 4, None)));
+    assert_rejected(&["write 3 is lost"], |history| {
+        history.calls.push(call(30, Request::LedgerPut, 4, None))
+    });
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Timeline {
             return None;
         };
         let (register, at) = match call.request {
-            Request::Note => return None,
+            Request::LedgerPut => return None,
             Request::Read { register, mode: ReadMode::At(at) } => (register, at),
             Request::Read { register, .. } => (register, revision),
             Request::Write { register, .. } => (register, revision - Revision::from(wrote)),

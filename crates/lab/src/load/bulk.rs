@@ -25,7 +25,7 @@ async fn connect(endpoints: &[Endpoint]) -> Pool {
     pool
 }
 
-async fn insist<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T, Failure> {
+async fn retry<T, F: Future<Output = Result<T, Failure>>>(attempt: impl Fn() -> F) -> Result<T, Failure> {
     let began = Instant::now();
     loop {
         match attempt().await {
@@ -71,14 +71,14 @@ pub async fn leader(endpoints: &[Endpoint]) -> Result<usize> {
         }
         leader.ok_or(Failure::TimedOut)
     };
-    insist(ask).await.context("found no leader")
+    retry(ask).await.context("found no leader")
 }
 
 /// Gives every key a fresh value.
 pub async fn populate(endpoints: &[Endpoint], keys: &Keys) -> Result<()> {
     let pool = &connect(endpoints).await;
     stream::iter(batches(keys, BATCH_KEYS))
-        .map(|run| insist(move || put_batch(pool, keys, run.clone())))
+        .map(|run| retry(move || put_batch(pool, keys, run.clone())))
         .buffer_unordered(CALLS_AT_ONCE)
         .try_collect()
         .await
@@ -113,24 +113,24 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
     // A small log should still be made of many entries.
     let value_bytes = (bytes / 256).clamp(1, BATCH_BYTES as u64);
     let filled = stream::iter(0..bytes / value_bytes)
-        .map(|_| insist(move || put(value_bytes as usize)))
+        .map(|_| retry(move || put(value_bytes as usize)))
         .buffer_unordered(CALLS_AT_ONCE)
         .try_collect::<()>();
-    filled.await.and(insist(|| put(0)).await).context("could not fill the log")
+    filled.await.and(retry(|| put(0)).await).context("could not fill the log")
 }
 
 /// Puts a value that can be searched for in the log, where it may then be more than once.
 pub async fn plant(endpoints: &[Endpoint], value: String) -> Result<()> {
     let request = pb::PutRequest { key: "/bench/planted".into(), value: value.into(), ..Default::default() };
     let pool = connect(endpoints).await;
-    insist(|| pool.call(&request)).await.map(drop).context("could not plant a value")
+    retry(|| pool.call(&request)).await.map(drop).context("could not plant a value")
 }
 
 /// Reads every key through one endpoint. Returns how many of them lack an acknowledged write.
 pub async fn read_back(endpoint: &Endpoint, keys: &Keys) -> Result<u64> {
     let pool = &connect(std::slice::from_ref(endpoint)).await;
     stream::iter(batches(keys, usize::MAX))
-        .map(|run| insist(move || read_keys(pool, keys, run.clone())))
+        .map(|run| retry(move || read_keys(pool, keys, run.clone())))
         .buffer_unordered(CALLS_AT_ONCE)
         .try_fold(0, |lost, more| async move { Ok(lost + more) })
         .await
@@ -140,5 +140,5 @@ pub async fn read_back(endpoint: &Endpoint, keys: &Keys) -> Result<u64> {
 /// Returns as soon as a linearizable read succeeds.
 pub async fn first_read(endpoints: &[Endpoint], keys: &Keys) -> Result<()> {
     let pool = Pool::new(endpoints.iter().cloned(), TIMEOUT, &Handle::current());
-    insist(|| read_keys(&pool, keys, 0..1)).await.map(drop).context("no read succeeded")
+    retry(|| read_keys(&pool, keys, 0..1)).await.map(drop).context("no read succeeded")
 }

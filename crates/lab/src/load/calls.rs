@@ -1,7 +1,7 @@
 //! The etcd calls that a load makes, each with the check of its answer.
 
 use super::keys::{Keys, Outcome, Write};
-use super::meter::{Pulse, Tally};
+use super::meter::{GapMeter, Tally};
 use super::mix::Operation;
 use crate::grpc::{Failure, Pool};
 use bytes::Bytes;
@@ -21,7 +21,7 @@ pub(super) struct Client {
     pub thread: Handle,
     pub pool: Pool,
     pub keys: Arc<Keys>,
-    pub pulse: Arc<Pulse>,
+    pub gaps: Arc<GapMeter>,
     pub tally: Mutex<Tally>,
 }
 
@@ -67,8 +67,8 @@ pub(super) async fn read_keys(pool: &Pool, keys: &Keys, run: Range<u32>) -> Resu
         };
         lost += u64::from(!intact);
     }
-    if let Some(stray) = shown.next() {
-        keys.wrong(format!("a range shows {:?}, which does not belong there", stray.key));
+    if let Some(unexpected) = shown.next() {
+        keys.wrong(format!("a range shows {:?}, which does not belong there", unexpected.key));
     }
     Ok(lost)
 }
@@ -96,7 +96,7 @@ impl Client {
 
     fn wrote(&self, payload_bytes: usize, due: Instant) {
         let now = Instant::now();
-        self.pulse.beat(due, now);
+        self.gaps.record_write(due, now);
         let mut tally = self.tally.lock();
         tally.writes.record(now - due);
         tally.payload_bytes += payload_bytes as u64;
@@ -125,7 +125,7 @@ impl Client {
             result: CompareResult::Equal.into(),
             target: CompareTarget::Mod.into(),
             key: name.clone(),
-            target_union: Some(TargetUnion::ModRevision(write.floor.key)),
+            target_union: Some(TargetUnion::ModRevision(write.known.key)),
             ..Default::default()
         };
         let request = pb::TxnRequest {
@@ -150,12 +150,12 @@ impl Client {
 
     /// A guard may fail only because of a later write.
     fn check_conflict(&self, write: &Write, answer: &pb::TxnResponse) {
-        self.keys.check_revision(revision_of(&answer.header), write.floor.store);
+        self.keys.check_revision(revision_of(&answer.header), write.known.store);
         self.keys.end_write(write, Outcome::DidNotHappen);
         match answer.responses.first().and_then(|first| first.response.as_ref()) {
             Some(response_op::Response::ResponseRange(range)) if range.kvs.len() == 1 => {
                 let kv = &range.kvs[0];
-                self.keys.check_version(write.key, kv.mod_revision, &kv.value, write.floor.key + 1);
+                self.keys.check_version(write.key, kv.mod_revision, &kv.value, write.known.key + 1);
             }
             other => self.keys.wrong(format!("the guard on key {} failed, and read {other:?}", write.key)),
         }

@@ -54,7 +54,7 @@ struct Version {
 
 /// What was known when a call was sent. Its answer may show nothing older.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Floor {
+pub(super) struct KnownRevisions {
     pub store: i64,
     pub key: i64,
 }
@@ -62,7 +62,7 @@ pub(super) struct Floor {
 pub(super) struct Write {
     pub key: u32,
     pub value: Bytes,
-    pub floor: Floor,
+    pub known: KnownRevisions,
     digest: u64,
 }
 
@@ -169,7 +169,7 @@ impl Keys {
         Write {
             key,
             value: value.into(),
-            floor: Floor { store: self.revision(), key: state.revision() },
+            known: KnownRevisions { store: self.revision(), key: state.revision() },
             digest,
         }
     }
@@ -184,8 +184,8 @@ impl Keys {
         let checked = match outcome {
             Outcome::Acknowledged { revision, guarded } => {
                 state.acknowledged += 1;
-                self.check_revision(revision, write.floor.store.max(write.floor.key) + 1);
-                let replaced = if guarded { write.floor.key } else { revision };
+                self.check_revision(revision, write.known.store.max(write.known.key) + 1);
+                let replaced = if guarded { write.known.key } else { revision };
                 state.learn(Version { revision, digest: write.digest, replaced })
             }
             Outcome::DidNotHappen if state.versions.iter().any(|seen| seen.digest == write.digest) => {

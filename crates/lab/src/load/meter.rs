@@ -145,7 +145,7 @@ impl Gap {
 }
 
 /// Times are nanoseconds since `epoch`.
-pub(super) struct Pulse {
+pub(super) struct GapMeter {
     epoch: Instant,
     last: AtomicU64,
     longest: AtomicU64,
@@ -155,10 +155,10 @@ pub(super) struct Pulse {
     deadline: AtomicU64,
 }
 
-impl Pulse {
-    pub fn new() -> Pulse {
+impl GapMeter {
+    pub fn new() -> GapMeter {
         let (last, longest, notable, newest_in_time, deadline) = Default::default();
-        Pulse { epoch: Instant::now(), last, longest, notable, newest_in_time, deadline }
+        GapMeter { epoch: Instant::now(), last, longest, notable, newest_in_time, deadline }
     }
 
     fn nanos(&self, moment: Instant) -> u64 {
@@ -174,7 +174,7 @@ impl Pulse {
     }
 
     /// A write that was `due`, and so sent no sooner, has been acknowledged.
-    pub fn beat(&self, due: Instant, now: Instant) {
+    pub fn record_write(&self, due: Instant, now: Instant) {
         let nanos = self.nanos(now);
         if nanos < self.deadline.load(Relaxed) {
             self.newest_in_time.fetch_max(self.nanos(due), Relaxed);

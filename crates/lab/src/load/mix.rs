@@ -1,4 +1,4 @@
-//! What a load is made of: the state that it works on, and the blend of its calls.
+//! What a load is made of: the state that it works on, and how often it makes each call.
 
 use super::keys::{Keys, Shape};
 use clap::ValueEnum;
@@ -45,18 +45,18 @@ impl Mix {
         }
     }
 
-    pub fn blend(self) -> Blend {
-        let usual = Blend::default();
+    pub fn workload(self) -> Workload {
+        let usual = Workload::default();
         match self {
             Mix::Usual | Mix::LargeValues => usual,
-            Mix::ReadHeavy => Blend { reads_per_write: 10.0, ..usual },
-            Mix::Watchers => Blend { watchers: 5_000, watchers_per_key: 10, ..usual },
+            Mix::ReadHeavy => Workload { reads_per_write: 10.0, ..usual },
+            Mix::Watchers => Workload { watchers: 5_000, watchers_per_key: 10, ..usual },
         }
     }
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Blend {
+pub struct Workload {
     pub reads_per_write: f64,
     pub watchers: u32,
     pub watchers_per_key: u32,
@@ -64,9 +64,9 @@ pub struct Blend {
     pub compact_every: Duration,
 }
 
-impl Default for Blend {
-    fn default() -> Blend {
-        Blend {
+impl Default for Workload {
+    fn default() -> Workload {
+        Workload {
             reads_per_write: 0.2,
             watchers: 10,
             watchers_per_key: 1,
@@ -102,7 +102,7 @@ const LEASE_SHARE: f64 = 0.01;
 const LIST_SHARE: f64 = 0.05;
 const LIST_KEYS: u32 = 20;
 
-impl Blend {
+impl Workload {
     /// How many operations make one write, on average.
     pub(super) fn operations_per_write(&self) -> f64 {
         (1.0 + self.reads_per_write) / (1.0 + 2.0 * LEASE_SHARE)

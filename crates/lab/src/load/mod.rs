@@ -16,12 +16,12 @@ pub use bulk::{fill_log, first_read, gather, leader, plant, populate, reachable}
 pub use checks::Checks;
 pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};
-pub use mix::{Blend, Mix, State};
+pub use mix::{Mix, State, Workload};
 pub use threads::Threads;
 
 use crate::grpc::{Endpoint, Pool};
 use calls::Client;
-use meter::{Pulse, Tally};
+use meter::{GapMeter, Tally};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use threads::FineTimer;
@@ -48,7 +48,7 @@ pub enum Pace {
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
     pub pace: Pace,
-    pub blend: Blend,
+    pub workload: Workload,
     /// Raised, if need be, until each thread has the same number to every endpoint.
     pub connections: usize,
     pub timeout: Duration,
@@ -56,14 +56,14 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(pace: Pace) -> Plan {
-        Plan { pace, blend: Blend::default(), connections: 40, timeout: Duration::from_secs(10) }
+        Plan { pace, workload: Workload::default(), connections: 40, timeout: Duration::from_secs(10) }
     }
 
     fn threads_wanted(&self) -> usize {
         match self.pace {
-            Pace::Open { rate } => {
-                (f64::from(rate) * self.blend.operations_per_write() / OPERATIONS_PER_THREAD).ceil() as usize
-            }
+            Pace::Open { rate } => (f64::from(rate) * self.workload.operations_per_write()
+                / OPERATIONS_PER_THREAD)
+                .ceil() as usize,
             Pace::Closed { clients } => clients as usize,
         }
     }
@@ -72,7 +72,7 @@ impl Plan {
 pub struct Load {
     clients: Vec<Arc<Client>>,
     streams: Vec<Arc<watch::Stream>>,
-    pulse: Arc<Pulse>,
+    gaps: Arc<GapMeter>,
     /// Every call under way holds a permit of its client's.
     calls: Vec<Arc<Semaphore>>,
     drivers: JoinSet<()>,
@@ -85,32 +85,32 @@ impl Load {
     pub async fn start(endpoints: &[Endpoint], keys: &Arc<Keys>, plan: Plan, threads: &Threads) -> Load {
         let count = plan.threads_wanted().clamp(1, threads.count());
         let links = plan.connections.div_ceil(count * endpoints.len()) * endpoints.len();
-        let pulse = Arc::new(Pulse::new());
+        let gaps = Arc::new(GapMeter::new());
         let mut clients = Vec::new();
         for number in 0..count {
             let thread = threads.next().clone();
             let endpoints = endpoints.iter().cloned().cycle().skip(number).take(links);
             let pool = Pool::new(endpoints, plan.timeout, &thread);
-            let (keys, pulse) = (keys.clone(), pulse.clone());
-            clients.push(Arc::new(Client { thread, pool, keys, pulse, tally: Default::default() }));
+            let (keys, gaps) = (keys.clone(), gaps.clone());
+            clients.push(Arc::new(Client { thread, pool, keys, gaps, tally: Default::default() }));
         }
         futures_util::future::join_all(clients.iter().map(|client| client.pool.settle())).await;
 
-        let streams = watch::Stream::plan(&plan.blend, &clients, endpoints.len() as u32);
+        let streams = watch::Stream::plan(&plan.workload, &clients, endpoints.len() as u32);
         let (mut drivers, mut watching) = (JoinSet::new(), JoinSet::new());
         for stream in &streams {
             watching.spawn_on(stream.clone().run(), stream.thread());
         }
-        let compaction = compact(clients[0].clone(), streams.clone(), plan.blend.compact_every);
+        let compaction = compact(clients[0].clone(), streams.clone(), plan.workload.compact_every);
         drivers.spawn_on(compaction, &clients[0].thread);
         let mut calls = Vec::new();
         for (number, client) in clients.iter().enumerate() {
             let permits = Arc::new(Semaphore::new(OPEN_CALLS as usize));
-            let driver = Driver { client: client.clone(), blend: plan.blend, permits: permits.clone() };
+            let driver = Driver { client: client.clone(), workload: plan.workload, permits: permits.clone() };
             drivers.spawn_on(driver.run(plan.pace, number as u32, count as u32), &client.thread);
             calls.push(permits);
         }
-        Load { clients, streams, pulse, calls, drivers, _watching: watching, window_began: Instant::now() }
+        Load { clients, streams, gaps, calls, drivers, _watching: watching, window_began: Instant::now() }
     }
 
     /// The figures since the last window was taken.
@@ -121,7 +121,7 @@ impl Load {
             total.add(tally);
         }
         let length = std::mem::replace(&mut self.window_began, Instant::now()).elapsed();
-        total.summarise(length, self.pulse.take_longest())
+        total.summarise(length, self.gaps.take_longest())
     }
 
     /// Discards the figures so far, and returns those of the next `length` of time.
@@ -133,22 +133,22 @@ impl Load {
 
     /// The gaps of [`NOTABLE_GAP`] or more that have ended since this was last called.
     pub fn take_gaps(&self) -> Vec<Gap> {
-        self.pulse.take_notable()
+        self.gaps.take_notable()
     }
 
     /// Waits for `deadline`. Of the writes that are acknowledged until then, returns when the newest was due.
     pub fn newest_write_by(&self, deadline: Instant) -> impl Future<Output = Instant> + use<> {
-        let pulse = self.pulse.clone();
-        pulse.set_deadline(deadline);
+        let gaps = self.gaps.clone();
+        gaps.set_deadline(deadline);
         async move {
             tokio::time::sleep_until(deadline.into()).await;
-            pulse.newest_in_time()
+            gaps.newest_in_time()
         }
     }
 
     /// How long ago the last write was acknowledged.
     pub fn since_last_write(&self) -> Duration {
-        self.pulse.open_gap()
+        self.gaps.open_gap()
     }
 
     /// Makes no more calls, and waits for those under way to end.
@@ -188,7 +188,7 @@ impl Drop for Load {
 #[derive(Clone)]
 struct Driver {
     client: Arc<Client>,
-    blend: Blend,
+    workload: Workload,
     permits: Arc<Semaphore>,
 }
 
@@ -208,7 +208,7 @@ impl Driver {
 
     async fn open_loop(&self, rate: f64) -> std::io::Result<()> {
         let (mut timer, mut random, mut due) = (FineTimer::new()?, fastrand::Rng::new(), Instant::now());
-        let operations_per_s = rate * self.blend.operations_per_write();
+        let operations_per_s = rate * self.workload.operations_per_write();
         loop {
             due += Duration::from_secs_f64(-(1.0 - random.f64()).ln() / operations_per_s);
             timer.sleep_until(due).await?;
@@ -218,7 +218,7 @@ impl Driver {
                 self.client.tally.lock().count_failures("too many calls were under way to send it".into(), 1);
                 continue;
             };
-            let operation = self.blend.draw(self.client.keys.shape.keys, &mut random);
+            let operation = self.workload.draw(self.client.keys.shape.keys, &mut random);
             let (client, random) = (self.client.clone(), random.fork());
             tokio::spawn(async move {
                 client.perform(operation, due, random).await;
@@ -230,7 +230,7 @@ impl Driver {
     async fn closed_loop(self) {
         let mut random = fastrand::Rng::new();
         while let Ok(_permit) = self.permits.acquire().await {
-            let operation = self.blend.draw(self.client.keys.shape.keys, &mut random);
+            let operation = self.workload.draw(self.client.keys.shape.keys, &mut random);
             if !self.client.perform(operation, Instant::now(), random.fork()).await {
                 tokio::time::sleep(BACK_OFF).await;
             }

@@ -2,7 +2,7 @@
 
 use super::calls::Client;
 use super::keys::Keys;
-use super::mix::Blend;
+use super::mix::Workload;
 use crate::grpc::{Failure, WatchChecker, WatchStream};
 use caulk_server::proto::etcdserverpb::WatchCreateRequest;
 use caulk_server::proto::mvccpb::Event;
@@ -31,19 +31,19 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// Shares out the blend's watchers, on at least `at_least` streams if there are that many.
-    pub fn plan(blend: &Blend, clients: &[Arc<Client>], at_least: u32) -> Vec<Arc<Stream>> {
+    /// Shares out the workload's watchers, on at least `at_least` streams if there are that many.
+    pub fn plan(workload: &Workload, clients: &[Arc<Client>], at_least: u32) -> Vec<Arc<Stream>> {
         let keys = &clients[0].keys;
-        let runs = u64::from((blend.watchers / blend.watchers_per_key).max(1));
+        let runs = u64::from((workload.watchers / workload.watchers_per_key).max(1));
         let edge = |run: u64| (run * u64::from(keys.shape.keys) / runs) as u32;
         let watcher = |number: u32| {
             let (run, start) = (u64::from(number) % runs, keys.revision());
             let run = edge(run)..edge(run + 1);
             Watcher { run, start, checker: WatchChecker::after(start), cancelled: false }
         };
-        let streams = blend.watchers.div_ceil(WATCHERS_PER_STREAM).max(at_least).min(blend.watchers);
+        let streams = workload.watchers.div_ceil(WATCHERS_PER_STREAM).max(at_least).min(workload.watchers);
         let stream = |first: u32| {
-            let watchers = (first..blend.watchers).step_by(streams as usize).map(watcher).collect();
+            let watchers = (first..workload.watchers).step_by(streams as usize).map(watcher).collect();
             Arc::new(Stream {
                 client: clients[first as usize % clients.len()].clone(),
                 watchers: Mutex::new(watchers),

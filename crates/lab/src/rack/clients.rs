@@ -1,9 +1,9 @@
 //! The clients of the clusters that this machine drives: they found them, fill them, load them and check them.
 
+use super::layout::Layout;
 use super::plan::Plan;
 use super::progress::Progress;
 use super::record::ClientRecord;
-use super::site::Site;
 use crate::grpc::{self, Endpoint};
 use crate::load::{self, Checks, Keys, Load, Pace, Threads, Window};
 use anyhow::{Context, Result};
@@ -46,9 +46,9 @@ pub struct Clients<'a> {
 }
 
 impl<'a> Clients<'a> {
-    pub fn new(plan: &'a Plan, site: &Site) -> Result<Clients<'a>> {
+    pub fn new(plan: &'a Plan, layout: &Layout) -> Result<Clients<'a>> {
         let client = |cluster| {
-            let (dial, keys) = (grpc::plain(&site.endpoints(cluster))?, Arc::new(Keys::new(plan.shape())));
+            let (dial, keys) = (grpc::plain(&layout.endpoints(cluster))?, Arc::new(Keys::new(plan.shape())));
             Ok(Client {
                 cluster,
                 endpoints: Endpoint::all(&dial)?,
@@ -57,10 +57,10 @@ impl<'a> Clients<'a> {
                 record: Mutex::default(),
             })
         };
-        let clients = plan.all_clusters().filter(|&cluster| site.drives(cluster)).map(client);
+        let clients = plan.all_clusters().filter(|&cluster| layout.drives(cluster)).map(client);
         Ok(Clients {
             plan,
-            skew: site.skew(),
+            skew: layout.skew(),
             clients: clients.collect::<Result<_>>()?,
             threads: Threads::new(Threads::usual_count())?,
         })
@@ -168,7 +168,7 @@ impl Client {
         loop {
             sleep(WINDOW).await;
             let (window, mut record) = (load.take_window(), self.record.lock());
-            // Acknowledgements that were on their way at the cut have long arrived by late in the dark.
+            // Acknowledgements that were on their way at the cut have long arrived when the power has been off for a while.
             let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark * 3 / 4);
             record.first_write = record.first_write.or(resumed.map(|gap| (gap.until - cut).as_secs_f64()));
             let full = record.first_write.is_some() && is_full(&window, &record);

@@ -4,12 +4,12 @@
 //! all keep to a timetable that follows from the plan and the time of the first cut.
 
 use super::clients::Clients;
-use super::company::Company;
+use super::coordination::Coordination;
 use super::hosts::Hosts;
+use super::layout::{Layout, SKEW};
 use super::plan::Plan;
 use super::progress::Progress;
 use super::record::{Outage, Share};
-use super::site::{SKEW, Site};
 use super::verdict::{Outcome, judge_all};
 use crate::cluster::PROMISED_RECOVERY;
 use anyhow::{Result, ensure};
@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-/// How long before the first switch may fail the nodes are asked for their standing.
+/// The nodes are asked for their status this long before the first switch may fail.
 const LAST_LOOK: Duration = Duration::from_secs(3);
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough for a cluster that should refuse to show that it does not.
@@ -40,18 +40,18 @@ struct Drill<'a> {
 
 pub fn run(
     plan: &Plan,
-    site: &Site,
-    company: Option<&Company>,
+    layout: &Layout,
+    coordination: Option<&Coordination>,
     dirs: &[&Path],
     memory: &Path,
 ) -> Result<Share> {
-    site.check(plan)?;
+    layout.check(plan)?;
     let runtime = &tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let (clients, progress) = (&Clients::new(plan, site)?, Progress::new());
-    let hosts = Hosts::start(plan, site, dirs, memory)?;
+    let (clients, progress) = (&Clients::new(plan, layout)?, Progress::new());
+    let hosts = Hosts::start(plan, layout, dirs, memory)?;
     runtime.block_on(clients.found_and_fill(&progress))?;
     progress.begin("filled", 0);
-    let first_cut = company.map(Company::first_cut).transpose()?;
+    let first_cut = coordination.map(Coordination::first_cut).transpose()?;
 
     let mut drill = Drill { plan, first_cut, hosts, clients, runtime, progress, dir: dirs[0] };
     let mut outages = vec![drill.outage(0)?];
@@ -65,8 +65,8 @@ pub fn run(
             }
         }
     }
-    let share = Share { plan: plan.clone(), machine: site.here, machines: site.machines.len(), outages };
-    company.map(|company| company.leave(&share)).transpose()?;
+    let share = Share { plan: plan.clone(), machine: layout.here, machines: layout.machines.len(), outages };
+    coordination.map(|coordination| coordination.save_share(&share)).transpose()?;
     // Other machines may still be reading back from this one's nodes.
     drill.timetabled(plan.outages).inspect(|&end| sleep_until(end - plan.warm_up()));
     Ok(share)
@@ -106,7 +106,7 @@ impl Drill<'_> {
         let (runtime, clients, (end, ended)) = (self.runtime, self.clients, watch::channel(false));
         let (outage, loads) = std::thread::scope(|scope| {
             let driving = scope.spawn(|| runtime.block_on(clients.drive(number, cut, &ended)));
-            let outage = self.strike(number, cut).and_then(|()| self.watch(number, cut));
+            let outage = self.cut_and_restore(number, cut).and_then(|()| self.watch(number, cut));
             end.send_replace(true);
             (outage, driving.join().expect("the clients panicked"))
         });
@@ -124,7 +124,7 @@ impl Drill<'_> {
         Ok(outage)
     }
 
-    fn strike(&mut self, number: u32, cut: Instant) -> Result<()> {
+    fn cut_and_restore(&mut self, number: u32, cut: Instant) -> Result<()> {
         sleep_until(cut - self.plan.switch_first - LAST_LOOK);
         let at = self.hosts.cut_power(number, cut)?;
         self.progress.begin("dealing damage", 0);
@@ -180,7 +180,7 @@ impl Drill<'_> {
             Outcome::Recovered => {
                 verdict.full_rate_s.is_some() && (verdict.whole_s.is_some() || !self.plan.is_last(number))
             }
-            Outcome::CorrectRefusal | Outcome::ShouldHaveRefused | Outcome::WroteInTheDark => true,
+            Outcome::CorrectRefusal | Outcome::ShouldHaveRefused | Outcome::WroteWithoutQuorum => true,
             Outcome::NeedlessRefusal | Outcome::UnreportedLoss => false,
         })
     }

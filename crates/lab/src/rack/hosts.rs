@@ -1,12 +1,12 @@
 //! The nodes that run on this machine, grouped into the smaller machines that the drill pretends they stand in.
 
+use super::damage::{Damager, ruin_recent};
+use super::layout::Layout;
 use super::network::{Network, peer_address};
 use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
 use super::record::{Metadata, NodeRecord, Stalled, Traffic};
-use super::site::Site;
-use super::strike::{Strike, ruin_recent};
 use crate::cap::{Cap, Rates};
-use crate::cluster::{Circuit, Node, Program, empty, poll};
+use crate::cluster::{Node, ProcessGroup, Program, empty, poll};
 use crate::disk::{Faults, wall_clock};
 use crate::usage::evict;
 use anyhow::{Context, Result, bail, ensure};
@@ -50,15 +50,15 @@ pub struct Hosts<'a> {
     groups: Vec<Group>,
     network: Network,
     /// Has the nodes that will die at the next cut, and no others.
-    circuit: Arc<Circuit>,
+    process_group: Arc<ProcessGroup>,
 }
 
 fn name(member: usize) -> String {
     format!("n{}", member + 1)
 }
 
-fn new_node(plan: &Plan, site: &Site, dir: &Path, cluster: usize, member: usize) -> Result<Node> {
-    let ports = site.ports(cluster, member);
+fn new_node(plan: &Plan, layout: &Layout, dir: &Path, cluster: usize, member: usize) -> Result<Node> {
+    let ports = layout.ports(cluster, member);
     let mut node =
         Node::new(&name(member), &dir.join(format!("c{cluster}-{}", name(member))), ports.client())?;
     node.args = vec![
@@ -68,13 +68,13 @@ fn new_node(plan: &Plan, site: &Site, dir: &Path, cluster: usize, member: usize)
     ];
     node.args.extend(plan.label(cluster, member).map(|rack| format!("--rack={rack}")));
     node.peers =
-        (0..MEMBERS).map(|other| (name(other), peer_address(plan, site, cluster, member, other))).collect();
+        (0..MEMBERS).map(|other| (name(other), peer_address(plan, layout, cluster, member, other))).collect();
     Ok(node)
 }
 
 impl<'a> Hosts<'a> {
     /// Starts every node. Data goes under `dirs`, and all that a power loss erases under `memory`.
-    pub fn start(plan: &'a Plan, site: &Site, dirs: &[&Path], memory: &Path) -> Result<Hosts<'a>> {
+    pub fn start(plan: &'a Plan, layout: &Layout, dirs: &[&Path], memory: &Path) -> Result<Hosts<'a>> {
         let room = |&dir| rustix::fs::statvfs(dir).map(|disk| (disk.f_bavail * disk.f_frsize, 0, dir));
         let mut disks: Vec<(u64, u64, &Path)> = dirs.iter().map(room).collect::<Result<_, _>>()?;
         let (mut hosts, mut in_rack, mut elsewhere) = (Vec::new(), 0.., 0..);
@@ -83,11 +83,11 @@ impl<'a> Hosts<'a> {
         let cap_file = |group: usize| memory.join(format!("cap-{group}"));
         let members =
             plan.all_clusters().flat_map(|cluster| (0..MEMBERS).map(move |member| (cluster, member)));
-        for (cluster, member) in members.filter(|&(cluster, member)| site.hosts(cluster, member)) {
+        for (cluster, member) in members.filter(|&(cluster, member)| layout.hosts(cluster, member)) {
             let roomiest = disks.iter_mut().max_by_key(|(room, nodes, _)| room / (nodes + 1));
             let (_, nodes, dir) = roomiest.context("no --dir")?;
             *nodes += 1;
-            let mut node = new_node(plan, site, dir, cluster, member)?;
+            let mut node = new_node(plan, layout, dir, cluster, member)?;
             let (place, machine, group) = if !plan.in_rack(cluster).contains(&member) {
                 (Place::Elsewhere, "elsewhere", next_group(&mut elsewhere))
             } else if plan.is_bystander(cluster) {
@@ -114,10 +114,10 @@ impl<'a> Hosts<'a> {
         let mut network = Network::start((0..groups.len()).map(cap_file))?;
         for host in &hosts {
             if let Some(group) = host.group() {
-                network.wire(plan, site, group, host.record.cluster, host.record.member)?;
+                network.wire(plan, layout, group, host.record.cluster, host.record.member)?;
             }
         }
-        let mut hosts = Hosts { plan, hosts, groups, network, circuit: Arc::default() };
+        let mut hosts = Hosts { plan, hosts, groups, network, process_group: Arc::default() };
         hosts.start_where(|_| true, false, Instant::now())?;
         Ok(hosts)
     }
@@ -142,7 +142,7 @@ impl<'a> Hosts<'a> {
     ) -> Result<()> {
         let (plan, run_dirs) = (self.plan, self.hosts.iter().filter(|host| wanted(host)));
         let run_dirs: Vec<_> = run_dirs.map(|host| host.node.run_dir.clone()).collect();
-        let circuit = self.circuit.clone();
+        let process_group = self.process_group.clone();
         each(&mut self.hosts, |host| {
             if host.node.pid().is_some() || !wanted(host) {
                 return Ok(());
@@ -153,7 +153,7 @@ impl<'a> Hosts<'a> {
             host.node
                 .args
                 .extend([format!("--verify-on-start={verify}"), format!("--recovery-budget={budget}")]);
-            host.node.circuit = host.falls().then(|| circuit.clone());
+            host.node.process_group = host.loses_power().then(|| process_group.clone());
             host.record.started = Some(cut.elapsed().as_secs_f64());
             let NodeRecord { cluster, member, .. } = host.record;
             let down_before =
@@ -179,26 +179,27 @@ impl<'a> Hosts<'a> {
                 host.node.check_alive()?;
                 host.node.crash();
             }
-            let drops = plan.fate(outage, cluster, member).dropped_fsyncs;
+            let drops = plan.planned_damage(outage, cluster, member).dropped_fsyncs;
             let faults = Faults { dropped_syncs: drops.into(), ..Faults::default() };
-            if host.falls() { host.node.steer(faults) } else { Ok(()) }
+            if host.loses_power() { host.node.steer(faults) } else { Ok(()) }
         })
     }
 
     /// Takes a last look at the nodes, and cuts the power when it is `due`, however long that look takes.
     /// Returns when that was, by the wall clock.
     pub fn cut_power(&mut self, outage: u32, due: Instant) -> Result<Duration> {
-        let (plan, circuit, network) = (self.plan, std::mem::take(&mut self.circuit), &mut self.network);
+        let (plan, process_group, network) =
+            (self.plan, std::mem::take(&mut self.process_group), &mut self.network);
         let (standing, cut) = std::thread::scope(|scope| {
             let cutting = scope.spawn(|| {
                 network.fail_switches(plan, outage, due)?;
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
                 network.cut_power(plan, || {
-                    circuit.cut();
+                    process_group.kill();
                     (wall_clock(), due.elapsed())
                 })
             });
-            let standing = each(&mut self.hosts, |host| host.note_standing(plan, outage, due));
+            let standing = each(&mut self.hosts, |host| host.check_before_outage(plan, outage, due));
             (standing, cutting.join().expect("cutting the power panicked"))
         });
         let (cut, late) = cut?;
@@ -211,7 +212,7 @@ impl<'a> Hosts<'a> {
     /// A doomed cluster's survivors crash as well, so that no copy of the entry is left in their memory.
     pub fn deal_damage(&mut self, outage: u32, cut: Duration) -> Result<()> {
         let plan = self.plan;
-        let dies = |host: &Host| host.falls() || plan.is_doomed(outage, host.record.cluster);
+        let dies = |host: &Host| host.loses_power() || plan.is_doomed(outage, host.record.cluster);
         self.hosts.iter_mut().filter(|host| dies(host)).for_each(|host| host.node.kill());
         each(&mut self.hosts, |host| {
             let NodeRecord { cluster, member, .. } = host.record;
@@ -220,10 +221,10 @@ impl<'a> Hosts<'a> {
             }
             host.node.crash();
             let disk = host.node.disk()?;
-            if host.falls() {
+            if host.loses_power() {
                 let random = plan.random("damage", [outage as usize, cluster, member]);
                 let (damage, metadata) =
-                    Strike::deal(&disk, plan.fate(outage, cluster, member), cut, random)?;
+                    Damager::deal(&disk, plan.planned_damage(outage, cluster, member), cut, random)?;
                 host.record.damage.extend(damage);
                 host.record.metadata = metadata;
             }
@@ -251,7 +252,7 @@ impl<'a> Hosts<'a> {
     /// Asks each returned node how it is, until it is whole. One that does not answer is asked next time.
     pub fn observe(&mut self, cut: Instant) -> Result<()> {
         each(&mut self.hosts, |host| {
-            if host.falls()
+            if host.loses_power()
                 && host.record.whole.is_none()
                 && let Ok(status) = host.node.status()
             {
@@ -281,7 +282,7 @@ impl<'a> Hosts<'a> {
     }
 
     pub fn records(&self) -> Vec<NodeRecord> {
-        self.hosts.iter().filter(|host| host.falls()).map(|host| host.record.clone()).collect()
+        self.hosts.iter().filter(|host| host.loses_power()).map(|host| host.record.clone()).collect()
     }
 
     pub fn traffic(&self, cut: Instant) -> Result<Traffic> {
@@ -363,21 +364,21 @@ impl Host {
         }
     }
 
-    fn falls(&self) -> bool {
+    fn loses_power(&self) -> bool {
         matches!(self.place, Place::Rack(_))
     }
 
     /// The verdicts assume that every running member was serving. Two things are noted, but excuse nothing: a permit
     /// for the rack's own trio, and the repair of damage from an earlier outage.
-    fn note_standing(&mut self, plan: &Plan, outage: u32, cut: Instant) -> Result<()> {
+    fn check_before_outage(&mut self, plan: &Plan, outage: u32, cut: Instant) -> Result<()> {
         let status = match self.node.status() {
             Err(_) if plan.is_already_down(self.record.cluster, self.record.member) => return Ok(()),
-            Err(_) if Instant::now() >= cut && self.falls() => return Ok(()),
+            Err(_) if Instant::now() >= cut && self.loses_power() => return Ok(()),
             status => status?,
         };
         match status.state {
             State::Serving => {}
-            State::Repairing if self.falls() && outage > 0 => {
+            State::Repairing if self.loses_power() && outage > 0 => {
                 self.record.damage.push("was repairing older damage".into())
             }
             _ => bail!("before the outage it is {}", self.node.describe()),

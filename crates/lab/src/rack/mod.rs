@@ -5,16 +5,16 @@
 //! and `rack-merge` judges the files that they leave. The machines never talk, except as nodes and clients.
 
 mod clients;
-mod company;
+mod coordination;
+mod damage;
 mod drill;
 mod hosts;
+mod layout;
 mod network;
 mod plan;
 mod progress;
 mod record;
 mod report;
-mod site;
-mod strike;
 mod switch;
 mod verdict;
 
@@ -23,11 +23,11 @@ pub use switch::{SwitchArgs, run_switch};
 use crate::Findings;
 use crate::cluster::{Subnet, memory_dir};
 use anyhow::{Context, Result};
-use company::Company;
+use coordination::Coordination;
+use layout::Layout;
 use plan::Plan;
 use record::Share;
 use report::Report;
-use site::Site;
 use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -71,7 +71,7 @@ pub struct ShareArgs {
     #[arg(long, default_value_t = FIRST_PORT)]
     first_port: u16,
     #[command(flatten)]
-    company: Company,
+    coordination: Coordination,
 }
 
 /// Judge a rack outage from the records of all its machines
@@ -86,8 +86,8 @@ pub struct MergeArgs {
 
 pub fn run_outage(args: OutageArgs) -> Result<Report> {
     let mut subnet = Subnet::claim()?;
-    let site = Site { machines: vec![subnet.next_host()?.ip()], here: 0, first_port: FIRST_PORT };
-    let (share, dirs) = args.local.run(&site, None)?;
+    let layout = Layout { machines: vec![subnet.next_host()?.ip()], here: 0, first_port: FIRST_PORT };
+    let (share, dirs) = args.local.run(&layout, None)?;
     let report = judge(vec![share], args.report.as_deref())?;
     if !report.held() {
         eprintln!("{}", keep_logs(dirs));
@@ -97,8 +97,8 @@ pub fn run_outage(args: OutageArgs) -> Result<Report> {
 
 /// Whether anything went wrong shows only when the shares are merged, so the logs are always kept.
 pub fn run_share(args: ShareArgs) -> Result<()> {
-    let site = Site { machines: args.machines, here: args.machine, first_port: args.first_port };
-    let (_, dirs) = args.local.run(&site, Some(&args.company))?;
+    let layout = Layout { machines: args.machines, here: args.machine, first_port: args.first_port };
+    let (_, dirs) = args.local.run(&layout, Some(&args.coordination))?;
     eprintln!("{}", keep_logs(dirs));
     Ok(())
 }
@@ -119,7 +119,7 @@ fn judge(shares: Vec<Share>, page: Option<&Path>) -> Result<Report> {
 }
 
 impl Local {
-    fn run(&self, site: &Site, company: Option<&Company>) -> Result<(Share, Vec<TempDir>)> {
+    fn run(&self, layout: &Layout, coordination: Option<&Coordination>) -> Result<(Share, Vec<TempDir>)> {
         caulk_server::process::raise_file_limit();
         let make = |dir: &PathBuf| {
             fs::create_dir_all(dir)?;
@@ -127,7 +127,7 @@ impl Local {
         };
         let (dirs, memory) = (self.dir.iter().map(make).collect::<Result<Vec<_>, _>>()?, memory_dir()?);
         let paths: Vec<_> = dirs.iter().map(TempDir::path).collect();
-        match drill::run(&self.plan, site, company, &paths, memory.path()) {
+        match drill::run(&self.plan, layout, coordination, &paths, memory.path()) {
             Ok(share) => Ok((share, dirs)),
             Err(error) => Err(error.context(keep_logs(dirs))),
         }

@@ -4,8 +4,8 @@
 //! [`Switch`]. Callers from inside the rack and from outside it use different proxies, so that the rack can be
 //! cut off while its own nodes still reach each other. Clients connect directly.
 
+use super::layout::Layout;
 use super::plan::{MEMBERS, Plan};
-use super::site::Site;
 use super::switch::{Route, Switch};
 use crate::proxy::Link;
 use anyhow::Result;
@@ -54,11 +54,11 @@ fn has_proxies(plan: &Plan, cluster: usize, member: usize) -> bool {
 }
 
 /// The address that `from` is given for `to`.
-pub fn peer_address(plan: &Plan, site: &Site, cluster: usize, from: usize, to: usize) -> SocketAddr {
+pub fn peer_address(plan: &Plan, layout: &Layout, cluster: usize, from: usize, to: usize) -> SocketAddr {
     match [from, to].map(|member| has_proxies(plan, cluster, member)) {
-        [true, _] if from != to => site.ports(cluster, from).proxy_to(to),
-        [false, true] => site.ports(cluster, to).proxy_from_outside(),
-        _ => site.ports(cluster, to).peer(),
+        [true, _] if from != to => layout.ports(cluster, from).proxy_to(to),
+        [false, true] => layout.ports(cluster, to).proxy_from_outside(),
+        _ => layout.ports(cluster, to).peer(),
     }
 }
 
@@ -73,7 +73,7 @@ impl Network {
     pub fn wire(
         &mut self,
         plan: &Plan,
-        site: &Site,
+        layout: &Layout,
         group: usize,
         cluster: usize,
         member: usize,
@@ -81,14 +81,14 @@ impl Network {
         if !has_proxies(plan, cluster, member) {
             return Ok(());
         }
-        let ports = site.ports(cluster, member);
+        let ports = layout.ports(cluster, member);
         let inward = |listen| Route { listen, target: ports.peer(), inward: true };
         let mut routes = vec![
             (FarEnd::RackCallers, inward(ports.proxy_from_rack())),
             (FarEnd::OutsideCallers, inward(ports.proxy_from_outside())),
         ];
         for other in (0..MEMBERS).filter(|&other| other != member) {
-            let theirs = site.ports(cluster, other);
+            let theirs = layout.ports(cluster, other);
             let target =
                 if has_proxies(plan, cluster, other) { theirs.proxy_from_rack() } else { theirs.peer() };
             routes.push((

@@ -39,7 +39,7 @@ pub struct Plan {
     /// How many clusters are busy
     #[arg(long, default_value_t = 4)]
     pub busy: usize,
-    /// Chooses the nodes that fall and their damage
+    /// Chooses the nodes that lose power, and their damage
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// One after the other, on the same clusters
@@ -92,7 +92,7 @@ pub struct Plan {
 
 /// What an outage does to one node of the rack.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Fate {
+pub struct PlannedDamage {
     pub torn_tail: bool,
     pub dropped_fsyncs: bool,
     /// If it dropped any, it forgets at least this much.
@@ -175,7 +175,8 @@ impl Plan {
 
     /// Whether a member runs once the power is back.
     pub fn runs_after(&self, outage: u32, cluster: usize, member: usize) -> bool {
-        let stays_down = self.loses_power(cluster, member) && self.fate(outage, cluster, member).stays_down;
+        let stays_down =
+            self.loses_power(cluster, member) && self.planned_damage(outage, cluster, member).stays_down;
         !stays_down && !self.is_already_down(cluster, member)
     }
 
@@ -247,26 +248,30 @@ impl Plan {
     }
 
     /// Of a node in the rack.
-    pub fn fate(&self, outage: u32, cluster: usize, member: usize) -> Fate {
+    pub fn planned_damage(&self, outage: u32, cluster: usize, member: usize) -> PlannedDamage {
         if self.is_doomed(outage, cluster) {
             // Only all five together can prove a loss.
-            return Fate::default();
+            return PlannedDamage::default();
         } else if self.is_already_down(cluster, member) {
-            return Fate { stays_down: true, ..Fate::default() };
+            return PlannedDamage { stays_down: true, ..PlannedDamage::default() };
         } else if self.all_drop_fsyncs {
-            return Fate { dropped_fsyncs: true, forgets_at_least_ms: 1000, ..Fate::default() };
+            return PlannedDamage {
+                dropped_fsyncs: true,
+                forgets_at_least_ms: 1000,
+                ..PlannedDamage::default()
+            };
         } else if self.worst_case {
             let returns = self.in_rack(cluster)[outage as usize % 3] == member;
-            return Fate {
+            return PlannedDamage {
                 missing_segments: if returns { 3 } else { 0 },
                 stays_down: !returns,
-                ..Fate::default()
+                ..PlannedDamage::default()
             };
         }
         let mut random = self.random("fate", [outage as usize, cluster, member]);
         let (flips, segments) = (random.u32(1..=10), random.usize(1..=3));
         let mut percent = |chance| random.u32(..100) < chance;
-        Fate {
+        PlannedDamage {
             torn_tail: percent(50),
             dropped_fsyncs: percent(20),
             forgets_at_least_ms: 0,

@@ -163,7 +163,7 @@ impl Report {
             needless_refusals: count(Outcome::NeedlessRefusal),
             correct_refusals: count(Outcome::CorrectRefusal),
             violations: count(Outcome::ShouldHaveRefused)
-                + count(Outcome::WroteInTheDark)
+                + count(Outcome::WroteWithoutQuorum)
                 + count(Outcome::UnreportedLoss),
             checks: all_checks(&outages),
             bystander: bystander.max_by(|a, b| a.rise().total_cmp(&b.rise())),

@@ -26,7 +26,7 @@ pub enum Outcome {
     /// It took writes although it could not prove its history.
     ShouldHaveRefused,
     /// The survivors alone acknowledged a write.
-    WroteInTheDark,
+    WroteWithoutQuorum,
     /// It lost every copy of an entry and took no writes, but no node said why.
     UnreportedLoss,
 }
@@ -97,7 +97,7 @@ fn judge(
     // The start that made three, or else the last.
     let possible_at = perhaps_readable.get(MAJORITY - survivors - 1).or(all.last()).copied().unwrap_or(0.0);
     let outcome = match client.first_write {
-        _ if nodes.iter().all(|node| node.killed < client.last_sent) => Outcome::WroteInTheDark,
+        _ if nodes.iter().all(|node| node.killed < client.last_sent) => Outcome::WroteWithoutQuorum,
         Some(_) if doomed || must_refuse => Outcome::ShouldHaveRefused,
         Some(_) => Outcome::Recovered,
         None if doomed && !reports_loss => Outcome::UnreportedLoss,
@@ -225,7 +225,7 @@ mod tests {
             judge(0, &ClientRecord { last_sent, ..ClientRecord::default() }, &nodes.each_ref(), 2, false)
                 .outcome
         };
-        assert_eq!([0.2, 0.4].map(outcome), [Outcome::CorrectRefusal, Outcome::WroteInTheDark]);
+        assert_eq!([0.2, 0.4].map(outcome), [Outcome::CorrectRefusal, Outcome::WroteWithoutQuorum]);
     }
 
     #[test]

@@ -4,14 +4,14 @@
 //! the faults. So it allows no gap in the writes beyond promise 5's time, however long a fault lasted, and it
 //! prints every gap with the time of day, to be laid beside the faults.
 
-mod lookout;
+mod monitor;
 
 use crate::Findings;
 use crate::clients::Clients;
 use crate::cluster::{PROMISED_RECOVERY, poll, status_at};
 use anyhow::{Context, Result, ensure};
 use caulk_node::State;
-use lookout::{Lookout, Spell};
+use monitor::{Monitor, Period};
 use serde::Serialize;
 use std::fmt;
 use std::ops::Range;
@@ -66,7 +66,7 @@ struct Gap {
 pub fn run(args: &Args) -> Result<Report> {
     let mut clients = Clients::idle_at(args.endpoints.clone(), args.rest)?;
     clients.compacts = !args.no_compaction;
-    let lookout = Lookout::post(&args.endpoints);
+    let monitor = Monitor::start(&args.endpoints);
     let start = Instant::now();
     clients.start();
     std::thread::sleep(Duration::from_secs(args.seconds));
@@ -74,13 +74,13 @@ pub fn run(args: &Args) -> Result<Report> {
 
     let serves = |endpoint: &String| status_at(endpoint).is_ok_and(|status| status.state == State::Serving);
     let all_serve = poll(PROMISED_RECOVERY, || args.endpoints.iter().all(serves).then_some(()));
-    let (spells, mut violations) = lookout.leave();
+    let (periods, mut violations) = monitor.stop();
     all_serve.context("not every node was serving at the end")?;
     violations.extend(clients.finish_at(args.endpoints.clone(), &args.evidence)?);
 
     let (writes, progress) = (clients.acknowledged(), clients.progress());
     ensure!(!writes.is_empty(), "no write was acknowledged; the last error: {}", progress.last_error);
-    let losses: Vec<_> = spells.iter().filter(|spell| spell.state == Some(State::Lost)).collect();
+    let losses: Vec<_> = periods.iter().filter(|period| period.state == Some(State::Lost)).collect();
     let gaps = gaps(span, &writes, &losses);
     violations.extend(judge_gaps(&gaps, args.losses));
     violations.extend(losses.iter().filter_map(|loss| judge_loss(loss, &writes)));
@@ -91,7 +91,7 @@ pub fn run(args: &Args) -> Result<Report> {
     Ok(Report { operations, acknowledged_writes, gaps, violations })
 }
 
-fn gaps(span: Range<Instant>, writes: &[Range<Instant>], losses: &[&Spell]) -> Vec<Gap> {
+fn gaps(span: Range<Instant>, writes: &[Range<Instant>], losses: &[&Period]) -> Vec<Gap> {
     let mut moments: Vec<_> = writes.iter().map(|write| write.end).chain([span.start, span.end]).collect();
     moments.sort_unstable();
     let gap = |pair: &[Instant]| Gap {
@@ -114,7 +114,7 @@ fn judge_gaps(gaps: &[Gap], losses_meant: usize) -> Vec<String> {
 }
 
 /// The stopping in promise 2.
-fn judge_loss(loss: &Spell, writes: &[Range<Instant>]) -> Option<String> {
+fn judge_loss(loss: &Period, writes: &[Range<Instant>]) -> Option<String> {
     let write = writes.iter().find(|write| loss.span.start < write.start && write.end < loss.span.end)?;
     Some(format!("a write was taken at {}, while {} was lost", time_of_day(write.end), loss.endpoint))
 }
@@ -154,10 +154,10 @@ mod tests {
     fn long_gaps_wrong_counts_of_losses_and_writes_during_a_loss_are_violations() {
         let start = Instant::now();
         let span = |from, to| start + Duration::from_secs(from)..start + Duration::from_secs(to);
-        let lost = |span| Spell { endpoint: "n1".into(), state: Some(State::Lost), span };
+        let lost = |span| Period { endpoint: "n1".into(), state: Some(State::Lost), span };
         let writes = [span(0, 1), span(10, 11)];
         let violations =
-            |end, losses: &[&Spell], meant| judge_gaps(&gaps(span(0, end), &writes, losses), meant).len();
+            |end, losses: &[&Period], meant| judge_gaps(&gaps(span(0, end), &writes, losses), meant).len();
 
         assert_eq!(violations(41, &[], 0), 0);
         assert_eq!(violations(42, &[], 0), 1);

@@ -33,7 +33,7 @@ enum Probe {
 type Stalls = Mutex<Vec<(Probe, Gap)>>;
 
 /// Its threads end when it is dropped.
-pub(super) struct Witness {
+pub(super) struct Probes {
     processors: u32,
     stalls: Arc<Stalls>,
     checkpoints: Changes,
@@ -47,8 +47,8 @@ struct Changes {
     times: Vec<Instant>,
 }
 
-impl Witness {
-    pub fn start(dir: &Path) -> Result<Witness> {
+impl Probes {
+    pub fn start(dir: &Path) -> Result<Probes> {
         let (stalls, allowed) = (Arc::default(), sched_getaffinity(None)?);
         for processor in (0..CpuSet::MAX_CPU).filter(|&processor| allowed.is_set(processor)) {
             let (stalls, mut only) = (Arc::downgrade(&stalls), CpuSet::new());
@@ -60,7 +60,7 @@ impl Witness {
         let (file, weak) = (tempfile::tempfile_in(dir)?, Arc::downgrade(&stalls));
         spawn(move || repeat(Probe::Disk, weak, || file.write_all_at(&[1; 4096], 0).and(file.sync_data())));
         let (checkpoints, trims) = Default::default();
-        Ok(Witness { processors: allowed.count(), stalls, checkpoints, trims })
+        Ok(Probes { processors: allowed.count(), stalls, checkpoints, trims })
     }
 
     /// One node will do, since all take their checkpoints and trim at the same entries.

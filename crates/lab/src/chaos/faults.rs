@@ -1,6 +1,6 @@
-//! All that can be done to one node: ailments, which pass, and harms, which destroy some of what it stored.
+//! All that can be done to one node: faults, which pass, and harm, which destroys some of what it stored.
 
-use super::life::{Life, pick};
+use super::trial::{Trial, pick};
 use crate::cluster::Link;
 use crate::disk::damage::{Files, Harm, Spot};
 use crate::disk::{Faults, PowerLoss, Remains, wall_clock};
@@ -23,15 +23,15 @@ const USUAL_DISK: Faults = Faults {
 
 /// What a node still knows after a harm.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Left {
+pub enum Kept {
     /// A copy of its own metadata, so it can show which permits it held.
     Metadata,
-    Less,
+    Nothing,
 }
 
-impl Life<'_> {
+impl Trial<'_> {
     /// Makes a node useless to the others, or nearly, without touching anything that it has synced.
-    pub fn afflict(&mut self, node: usize) -> Result<()> {
+    pub fn disable(&mut self, node: usize) -> Result<()> {
         match self.rng.u8(..17) {
             0..3 => {
                 self.tally("crash");
@@ -45,10 +45,10 @@ impl Life<'_> {
                 Ok(())
             }
             8..13 => {
-                self.spoil_links(node);
+                self.fail_links(node);
                 Ok(())
             }
-            13..16 => self.spoil_disk(node),
+            13..16 => self.fail_disk(node),
             _ => {
                 self.tally("clean stop");
                 let machine = &mut self.cluster[node];
@@ -63,7 +63,7 @@ impl Life<'_> {
         }
     }
 
-    fn spoil_links(&mut self, node: usize) {
+    fn fail_links(&mut self, node: usize) {
         let (one, others) = (vec![node], self.cluster.all_but(&[node]));
         let link = pick(&mut self.rng, &[Link::Cut, Link::Cut, Link::Stalled, Link::Stalled, SLOW]);
         let (outward, inward) =
@@ -78,7 +78,7 @@ impl Life<'_> {
         }
     }
 
-    fn spoil_disk(&mut self, node: usize) -> Result<()> {
+    fn fail_disk(&mut self, node: usize) -> Result<()> {
         let share = pick(&mut self.rng, &[0.02, 1.0]);
         let choices = [
             ("stalled disk", Faults { stalled: true, ..USUAL_DISK }),
@@ -93,10 +93,10 @@ impl Life<'_> {
         self.cluster[node].steer(faults)
     }
 
-    /// Ends a node's ailments, apart from those of its links.
-    pub fn cure(&mut self, node: usize) -> Result<()> {
+    /// Ends a node's faults, apart from those of its links.
+    pub fn bring_back(&mut self, node: usize) -> Result<()> {
         let machine = &mut self.cluster[node];
-        machine.disk()?.steer(&USUAL_DISK).map(|()| machine.note("cure"))?;
+        machine.disk()?.steer(&USUAL_DISK).map(|()| machine.note("its faults end"))?;
         machine.resume();
         if machine.pid().is_none() { machine.start() } else { machine.check_alive() }
     }
@@ -134,7 +134,7 @@ impl Life<'_> {
     }
 
     /// Does anything at all to the disk of a node that is down, short of a wipe unless `may_wipe`.
-    pub fn harm(&mut self, node: usize, may_wipe: bool) -> Result<Left> {
+    pub fn harm(&mut self, node: usize, may_wipe: bool) -> Result<Kept> {
         self.round.harmed.insert(node);
         let machine = &self.cluster[node];
         match (self.rng.u8(..10), self.backups.get(&node)) {
@@ -143,9 +143,9 @@ impl Life<'_> {
             (2, _) if may_wipe => {
                 machine.ruin_metadata(&mut self.rng.fork()).map(|()| self.tally("all metadata"))?
             }
-            _ => return self.harm_files(node).map(|()| Left::Metadata),
+            _ => return self.harm_files(node).map(|()| Kept::Metadata),
         }
-        Ok(Left::Less)
+        Ok(Kept::Nothing)
     }
 
     /// A few flips, zeroed or misplaced blocks and cut or missing files, in at most one copy of the metadata.

@@ -1,6 +1,6 @@
-//! Deals a dead node the damage that its fate calls for, and says what it hit.
+//! Deals a dead node the damage that the plan has for it, and says what it hit.
 
-use super::plan::Fate;
+use super::plan::PlannedDamage;
 use super::record::Metadata;
 use crate::disk::damage::{self, Files, Harm, Spot};
 use crate::disk::{Change, Folder, Medium, PowerLoss, Remains, lose_power};
@@ -16,54 +16,59 @@ const METADATA_COPIES: usize = 4;
 /// How far back from the log's end a doomed entry is looked for.
 const SEARCH_BYTES: u64 = 64 << 20;
 
-pub struct Strike<'a> {
+pub struct Damager<'a> {
     disk: &'a Folder,
     random: Rng,
     dealt: Vec<String>,
     metadata_hit: BTreeSet<String>,
 }
 
-impl Strike<'_> {
+impl Damager<'_> {
     /// `cut` is when the node died, by the wall clock.
-    pub fn deal(disk: &Folder, fate: Fate, cut: Duration, random: Rng) -> Result<(Vec<String>, Metadata)> {
-        let mut strike = Strike { disk, random, dealt: Vec::new(), metadata_hit: BTreeSet::new() };
-        if fate.wiped {
+    pub fn deal(
+        disk: &Folder,
+        planned: PlannedDamage,
+        cut: Duration,
+        random: Rng,
+    ) -> Result<(Vec<String>, Metadata)> {
+        let mut damager = Damager { disk, random, dealt: Vec::new(), metadata_hit: BTreeSet::new() };
+        if planned.wiped {
             damage::wipe(disk)?;
             return Ok((vec!["wiped".into()], Metadata::Lost));
         }
-        let torn = strike.lose_power(fate, cut)?;
-        strike.lose_segments(fate.missing_segments)?;
-        for _ in 0..fate.flipped_bits {
-            let bit = strike.random.u8(..8);
-            strike.harm("flipped", Harm::Flip(bit))?;
+        let torn = damager.lose_power(planned, cut)?;
+        damager.lose_segments(planned.missing_segments)?;
+        for _ in 0..planned.flipped_bits {
+            let bit = damager.random.u8(..8);
+            damager.harm("flipped", Harm::Flip(bit))?;
         }
-        if fate.misplaced_block {
-            let source = strike.spot()?;
-            strike.harm("misplaced on", Harm::Misplace(source))?;
+        if planned.misplaced_block {
+            let source = damager.spot()?;
+            damager.harm("misplaced on", Harm::Misplace(source))?;
         }
-        let doubtful = strike.metadata_hit.len() + torn >= METADATA_COPIES;
-        Ok((strike.dealt, if doubtful { Metadata::Doubtful } else { Metadata::Readable }))
+        let doubtful = damager.metadata_hit.len() + torn >= METADATA_COPIES;
+        Ok((damager.dealt, if doubtful { Metadata::Doubtful } else { Metadata::Readable }))
     }
 
     /// Returns how many writes the power loss itself tore, in files that it does not name.
-    fn lose_power(&mut self, fate: Fate, at: Duration) -> Result<usize> {
+    fn lose_power(&mut self, planned: PlannedDamage, at: Duration) -> Result<usize> {
         let last_append = self.last_append()?;
-        let forget = if fate.dropped_fsyncs {
-            self.random.u64(fate.forgets_at_least_ms.max(1)..=LONGEST_FORGETTING_MS)
+        let forget = if planned.dropped_fsyncs {
+            self.random.u64(planned.forgets_at_least_ms.max(1)..=LONGEST_FORGETTING_MS)
         } else {
             0
         };
-        let remains = match (fate.torn_tail, fate.dropped_fsyncs) {
+        let remains = match (planned.torn_tail, planned.dropped_fsyncs) {
             (true, true) => Remains::Prefix,
             (true, false) => Remains::All,
             (false, _) => Remains::Nothing,
         };
         let loss = PowerLoss { at, forget: Duration::from_millis(forget), remains };
         let aftermath = lose_power(self.disk, loss, &mut self.random)?;
-        if fate.dropped_fsyncs {
+        if planned.dropped_fsyncs {
             let (changes, torn) = (aftermath.broken_promises, aftermath.torn);
             self.dealt.push(format!("forgot {changes} synced changes of its last {forget} ms, {torn} torn"));
-        } else if let Some((spot, old)) = last_append.filter(|_| fate.torn_tail) {
+        } else if let Some((spot, old)) = last_append.filter(|_| planned.torn_tail) {
             // A kill seldom falls inside a write, so the last one is torn even if its sync had returned.
             let point = self.random.usize(..old.len());
             self.disk.open(&spot.file)?.write(spot.offset + point as u64, &old[point..])?;

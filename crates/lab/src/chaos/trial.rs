@@ -23,7 +23,7 @@ impl From<anyhow::Error> for Failure {
     }
 }
 
-pub struct Life<'a> {
+pub struct Trial<'a> {
     pub cluster: Cluster,
     pub rng: Rng,
     /// `--fsync-window`.
@@ -50,9 +50,9 @@ pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
-impl Life<'_> {
+impl Trial<'_> {
     /// Promise 5 applies from this moment.
-    pub fn demand_writes(&mut self, when: &str) -> Result<(), Failure> {
+    pub fn require_writes(&mut self, when: &str) -> Result<(), Failure> {
         self.announce(format_args!("writes are due: {when}"));
         let due = Instant::now();
         let answer = || {
@@ -77,8 +77,8 @@ impl Life<'_> {
         Ok(())
     }
 
-    /// Lets up to this much time pass, and then looks for a damaged node that leads or stands, and for a loss.
-    pub fn linger(&mut self, most_millis: u64) -> Result<(), Failure> {
+    /// Lets up to this much time pass, and then looks for a damaged node that leads or campaigns, and for a loss.
+    pub fn wait_and_check(&mut self, most_millis: u64) -> Result<(), Failure> {
         std::thread::sleep(Duration::from_millis(self.rng.u64(..most_millis)));
         for node in self.cluster.all() {
             if let Ok(status) = self.cluster[node].status()

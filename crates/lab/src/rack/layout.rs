@@ -11,7 +11,7 @@ pub const SKEW: Duration = Duration::from_secs(1);
 const PORTS_PER_NODE: usize = 3 + MEMBERS;
 
 #[derive(Clone, Debug)]
-pub struct Site {
+pub struct Layout {
     pub machines: Vec<IpAddr>,
     pub here: usize,
     pub first_port: u16,
@@ -50,7 +50,7 @@ impl Ports {
     }
 }
 
-impl Site {
+impl Layout {
     pub fn check(&self, plan: &Plan) -> Result<()> {
         ensure!(self.here < self.machines.len(), "--machine counts from 0, within --machines");
         let ports = (plan.all_clusters().len() * MEMBERS).div_ceil(self.machines.len()) * PORTS_PER_NODE;

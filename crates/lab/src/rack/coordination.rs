@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
-pub struct Company {
+pub struct Coordination {
     /// When the power is first cut, as 2027-01-31T12:00:00Z. Leave time to fill the logs
     #[arg(long, value_parser = humantime::parse_rfc3339_weak, required_unless_present = "start_at_file")]
     start_at: Option<SystemTime>,
@@ -23,7 +23,7 @@ pub struct Company {
     out: PathBuf,
 }
 
-impl Company {
+impl Coordination {
     pub fn first_cut(&self) -> Result<Instant> {
         let written = || {
             let text = fs::read_to_string(self.start_at_file.as_ref()?).ok()?;
@@ -34,7 +34,7 @@ impl Company {
         Ok(Instant::now() + at.duration_since(SystemTime::now()).context("the start time has passed")?)
     }
 
-    pub fn leave(&self, share: &Share) -> Result<()> {
+    pub fn save_share(&self, share: &Share) -> Result<()> {
         fs::write(&self.out, serde_json::to_vec(share)?)
             .with_context(|| format!("writing {}", self.out.display()))
     }

@@ -1,6 +1,6 @@
-//! The course of one cluster's life: its founding, round after round, the check of its record, and a catastrophe.
+//! One cluster from start to end: its founding, round after round, the check of its record, and a catastrophe.
 
-use super::life::{Failure, Life, Round, pick};
+use super::trial::{Failure, Round, Trial, pick};
 use super::{Report, rounds};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
@@ -13,21 +13,21 @@ use std::time::{Duration, Instant};
 
 const CLIENT_REST: Duration = Duration::from_millis(50);
 
-pub fn live(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
+pub fn run(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
     let mut rng = Rng::with_seed(seed);
     let window = Duration::from_millis(pick(&mut rng, &[0, 300, 300, 300, 2000, 2000]));
     let cluster = Cluster::found(&options(&mut rng, window, dir))?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
     let (backups, round) = Default::default();
-    let mut life = Life { cluster, rng, window, backups, round, clients, report };
-    let result = life.play_until(end);
+    let mut trial = Trial { cluster, rng, window, backups, round, clients, report };
+    let result = trial.play_until(end);
 
-    let (progress, mut report) = (life.clients.progress(), report.lock());
+    let (progress, mut report) = (trial.clients.progress(), report.lock());
     report.clusters += 1;
     report.operations += progress.answered;
     report.acknowledged_writes += progress.writes_acknowledged;
     drop(report);
-    result.map_err(|failure| life.explain(failure))
+    result.map_err(|failure| trial.explain(failure))
 }
 
 /// Small segments and little retention, so that checkpoints and trimming never rest.
@@ -45,7 +45,7 @@ fn options(rng: &mut Rng, window: Duration, dir: &Path) -> Options {
     Options { nodes, program: Program::Lab, args, links: true, parent: dir.into(), ..Options::default() }
 }
 
-impl Life<'_> {
+impl Trial<'_> {
     fn play_until(&mut self, end: Instant) -> Result<(), Failure> {
         self.clients.start();
         self.settle()?;
@@ -57,7 +57,7 @@ impl Life<'_> {
             }
         }
         self.check_record()?;
-        self.face_catastrophe()
+        self.check_catastrophe()
     }
 
     fn check_record(&mut self) -> anyhow::Result<()> {
@@ -66,12 +66,12 @@ impl Life<'_> {
         self.cluster.stop_and_inspect()
     }
 
-    /// Promise 2. No one knows what has survived, so the cluster may mend itself, with every write, or report a
+    /// Promise 2. No one knows what has survived, so the cluster may repair itself, with every write, or report a
     /// loss. It may not go on without a write, or just wait.
-    fn face_catastrophe(&mut self) -> Result<(), Failure> {
+    fn check_catastrophe(&mut self) -> Result<(), Failure> {
         self.clients.start();
         self.settle()?;
-        self.linger(1000)?;
+        self.wait_and_check(1000)?;
         rounds::catastrophe(self)?;
         let is_lost = |node| self.cluster[node].status().is_ok_and(|status| status.state == State::Lost);
         let verdict = || match self.cluster.all().into_iter().all(is_lost) {
@@ -88,16 +88,16 @@ impl Life<'_> {
             }
             return Ok(());
         }
-        self.tally("catastrophe: mended");
-        self.demand_writes("it had mended itself")?;
+        self.tally("catastrophe: repaired");
+        self.require_writes("it had repaired itself")?;
         Ok(self.check_record()?)
     }
 
     /// Ends every fault, and demands that the cluster become whole. The next round can count on five good copies.
     fn settle(&mut self) -> Result<(), Failure> {
         self.cluster.heal();
-        self.cluster.all().into_iter().try_for_each(|node| self.cure(node))?;
-        self.demand_writes("all were back")?;
+        self.cluster.all().into_iter().try_for_each(|node| self.bring_back(node))?;
+        self.require_writes("all were back")?;
         let unaware = Vec::from_iter(self.round.unaware.iter().copied());
         self.crash(&unaware)?;
         self.cluster.start(&unaware)?;

@@ -8,53 +8,55 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
-const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-pub struct Lookout {
-    leaving: Arc<AtomicBool>,
+pub struct Monitor {
+    stopping: Arc<AtomicBool>,
     /// One for each node, so that a silent node hides nothing of the others.
-    watches: Vec<JoinHandle<(Vec<Spell>, Option<String>)>>,
+    watches: Vec<JoinHandle<(Vec<Period>, Option<String>)>>,
 }
 
 /// A time throughout which a node showed one state: from the first such answer to the last such question.
-pub struct Spell {
+pub struct Period {
     pub endpoint: String,
     /// `None` if it did not answer.
     pub state: Option<State>,
     pub span: Range<Instant>,
 }
 
-impl Lookout {
-    pub fn post(endpoints: &[String]) -> Lookout {
-        let leaving = Arc::new(AtomicBool::new(false));
-        let post = |endpoint: &String| {
-            let (endpoint, leaving) = (endpoint.clone(), leaving.clone());
-            std::thread::spawn(move || watch(&endpoint, &leaving))
+impl Monitor {
+    pub fn start(endpoints: &[String]) -> Monitor {
+        let stopping = Arc::new(AtomicBool::new(false));
+        let start = |endpoint: &String| {
+            let (endpoint, stopping) = (endpoint.clone(), stopping.clone());
+            std::thread::spawn(move || watch(&endpoint, &stopping))
         };
-        Lookout { watches: endpoints.iter().map(post).collect(), leaving }
+        Monitor { watches: endpoints.iter().map(start).collect(), stopping }
     }
 
     /// What was seen, and each node's first breach of promise 4.
-    pub fn leave(self) -> (Vec<Spell>, Vec<String>) {
-        self.leaving.store(true, Ordering::Relaxed);
-        let (mut spells, mut violations) = (Vec::new(), Vec::new());
+    pub fn stop(self) -> (Vec<Period>, Vec<String>) {
+        self.stopping.store(true, Ordering::Relaxed);
+        let (mut periods, mut violations) = (Vec::new(), Vec::new());
         for watch in self.watches {
             let (seen, violation) = watch.join().expect("a look does not panic");
-            spells.extend(seen);
+            periods.extend(seen);
             violations.extend(violation);
         }
-        (spells, violations)
+        (periods, violations)
     }
 }
 
-fn watch(endpoint: &str, leaving: &AtomicBool) -> (Vec<Spell>, Option<String>) {
-    let (mut spells, mut violation, mut before) = (Vec::<Spell>::new(), None, None);
-    while !leaving.load(Ordering::Relaxed) {
+fn watch(endpoint: &str, stopping: &AtomicBool) -> (Vec<Period>, Option<String>) {
+    let (mut periods, mut violation, mut before) = (Vec::<Period>::new(), None, None);
+    while !stopping.load(Ordering::Relaxed) {
         let (asked, status) = (Instant::now(), status_at(endpoint).ok());
         let state = status.as_ref().map(|status| status.state);
-        match spells.last_mut().filter(|spell| spell.state == state) {
-            Some(spell) => spell.span.end = asked,
-            None => spells.push(Spell { endpoint: endpoint.to_owned(), state, span: Instant::now()..asked }),
+        match periods.last_mut().filter(|period| period.state == state) {
+            Some(period) => period.span.end = asked,
+            None => {
+                periods.push(Period { endpoint: endpoint.to_owned(), state, span: Instant::now()..asked })
+            }
         }
         if describe(status.as_ref()) != describe(before.as_ref()) {
             let now = humantime::format_rfc3339_millis(SystemTime::now());
@@ -63,13 +65,14 @@ fn watch(endpoint: &str, leaving: &AtomicBool) -> (Vec<Spell>, Option<String>) {
         if let Some(status) =
             status.as_ref().filter(|status| takes_part_though_damaged(before.as_ref(), status))
         {
-            violation
-                .get_or_insert_with(|| format!("a node with known damage led, stood or voted: {status:?}"));
+            violation.get_or_insert_with(|| {
+                format!("a node with known damage led, campaigned or voted: {status:?}")
+            });
         }
         before = status;
-        std::thread::sleep(BETWEEN_LOOKS);
+        std::thread::sleep(POLL_INTERVAL);
     }
-    (spells, violation)
+    (periods, violation)
 }
 
 fn takes_part_though_damaged(before: Option<&Status>, now: &Status) -> bool {
