@@ -89,7 +89,7 @@ impl Proxy {
 
     /// From when this returns, a silent or stalled link passes nothing new on, not even that an end has closed.
     pub fn set(&self, link: Link) {
-        self.link.send_replace(link);
+        self.link.send_if_modified(|old| std::mem::replace(old, link) != link);
     }
 }
 

@@ -17,7 +17,8 @@ use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
 use crate::proxy::Proxy;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Role, State, Status};
-use std::collections::BTreeMap;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -69,7 +70,10 @@ impl Default for Options {
 /// Dropping it kills its nodes and removes its files. They stay after a panic or [`Cluster::keep`].
 pub struct Cluster {
     nodes: Vec<Node>,
-    proxies: BTreeMap<(usize, usize), Proxy>,
+    /// Each with the state that its link has while both ends have power.
+    proxies: BTreeMap<(usize, usize), (Proxy, Mutex<Link>)>,
+    /// Nodes that have crashed silently, and have not been started since.
+    powered_off: BTreeSet<usize>,
     subnet: Subnet,
     dir: TempDir,
     /// Holds the run directories. On a disk, the memo would slow every write.
@@ -84,6 +88,7 @@ impl Cluster {
         let mut cluster = Cluster {
             nodes: Vec::new(),
             proxies: BTreeMap::new(),
+            powered_off: BTreeSet::new(),
             subnet: Subnet::claim()?,
             dir,
             memory: memory_dir()?,
@@ -109,7 +114,7 @@ impl Cluster {
                         BACKGROUND.handle(),
                     )?;
                     address = proxy.address();
-                    cluster.proxies.insert((from, to), proxy);
+                    cluster.proxies.insert((from, to), (proxy, Mutex::new(Link::Open)));
                 }
                 let name = cluster[to].name.clone();
                 cluster[from].peers.insert(name, address);
@@ -170,6 +175,9 @@ impl Cluster {
     }
 
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
+        if self.powered_off.extract_if(.., |node| nodes.contains(node)).count() > 0 {
+            self.update_proxies();
+        }
         nodes.iter().try_for_each(|&i| self[i].start())
     }
 
@@ -179,10 +187,11 @@ impl Cluster {
         nodes.iter().for_each(|&i| self[i].crash());
     }
 
-    /// The same, but their peers see no connection close and no call refused, until the links are opened again.
+    /// The same, but their peers see no connection close and no call refused, until [`Cluster::start`].
     pub fn crash_silently(&mut self, nodes: &[usize]) {
-        self.set_links(nodes, nodes, Link::PoweredOff);
-        self.set_border(nodes, Link::PoweredOff);
+        assert!(!self.proxies.is_empty(), "the cluster must be made with links");
+        self.powered_off.extend(nodes);
+        self.update_proxies();
         self.crash(nodes);
     }
 
@@ -223,8 +232,16 @@ impl Cluster {
     pub fn set_links(&self, from: &[usize], to: &[usize], link: Link) {
         for &from in from {
             for &to in to.iter().filter(|&&to| to != from) {
-                self.proxies.get(&(from, to)).expect("the cluster was made with links").set(link);
+                *self.proxies.get(&(from, to)).expect("the cluster was made with links").1.lock() = link;
             }
+        }
+        self.update_proxies();
+    }
+
+    fn update_proxies(&self) {
+        for ((from, to), (proxy, link)) in &self.proxies {
+            let has_power = !self.powered_off.contains(from) && !self.powered_off.contains(to);
+            proxy.set(if has_power { *link.lock() } else { Link::PoweredOff });
         }
     }
 
@@ -241,7 +258,8 @@ impl Cluster {
     }
 
     pub fn heal(&self) {
-        self.proxies.values().for_each(|proxy| proxy.set(Link::Open));
+        self.proxies.values().for_each(|(_, link)| *link.lock() = Link::Open);
+        self.update_proxies();
     }
 
     /// The node that leads and takes writes, in the highest term if two believe that they do.

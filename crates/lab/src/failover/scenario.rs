@@ -203,9 +203,7 @@ impl Case {
         run.count(&load.take_window());
 
         // A call that the failure left hanging counts too, whenever it ends.
-        if matches!(self.failure, Failure::Partition(_)) {
-            cluster.heal();
-        }
+        cluster.heal();
         load.finish_calls().await;
         run.count(&Window { longest_gap_ms: 0.0, ..load.take_window() });
         testbed.end_failures()?;
@@ -303,12 +301,6 @@ impl Outage {
         ensure!(load.since_last_write() > POWER_OFF / 2, "writes were acknowledged while the power was off");
 
         load.take_gaps();
-        let running: Vec<_> = cluster
-            .all()
-            .into_iter()
-            .filter(|node| cluster[*node].pid().is_some() || self.returning.contains(node))
-            .collect();
-        cluster.set_links(&running, &running, Link::Open);
         let started = Instant::now();
         cluster.start(self.returning)?;
         while started.elapsed() <= PROMISED_RECOVERY {

@@ -56,10 +56,9 @@ impl Testbed {
     /// Opens every link, and has every node run.
     pub fn end_failures(&mut self) -> Result<()> {
         self.cluster.heal();
-        self.cluster.all().into_iter().try_for_each(|node| {
-            let node = &mut self.cluster[node];
-            node.resume();
-            if node.pid().is_none() { node.start() } else { node.check_alive() }
+        self.cluster.all().into_iter().try_for_each(|node| match self.cluster[node].pid() {
+            None => self.cluster.start(&[node]),
+            Some(_) => self.cluster[node].check_alive(),
         })
     }
 
