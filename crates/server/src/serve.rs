@@ -139,6 +139,7 @@ fn connection_limits(args: &ServeArgs) -> Result<ConnectionLimits> {
 fn api_settings(args: &ServeArgs, tls: Vec<Arc<Tls>>) -> api::Settings {
     api::Settings {
         max_request_bytes: args.tuning.max_request_bytes as usize,
+        max_txn_ops: args.tuning.max_txn_ops,
         election_timeout: args.tuning.election_timeout,
         request_timeout: args.tuning.request_timeout,
         slow_after: args.logging.warning_unary_request_duration,

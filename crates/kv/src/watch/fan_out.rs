@@ -11,8 +11,8 @@ use crate::record::Change;
 use std::sync::Arc;
 
 /// A pass's budget follows a stream's window, so that tests can shrink both. With the usual 4 MiB, a pass may look
-/// at watchers 65,536 times, and takes on two million events of large revisions.
-const WINDOW_BYTES_PER_LOOK: u64 = 64;
+/// at watchers 16,384 times, and takes on two million events of large revisions.
+const WINDOW_BYTES_PER_LOOK: u64 = 256;
 const WINDOW_BYTES_PER_LARGE_EVENT: u64 = 2;
 /// What it counts for to begin a message for a watcher.
 const LOOKS_PER_MESSAGE: usize = 8;

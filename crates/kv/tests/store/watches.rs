@@ -233,7 +233,7 @@ fn a_crowd_of_watchers_is_served_in_turns() {
     let watch = Watch { keys: keys("a", ""), ..Watch::default() };
     let passes = events_in_each_pass(&mut Cluster::new(), 50_000, watch, put("a", "1"));
     assert!(
-        passes.iter().sum::<usize>() == 50_000 && passes.iter().all(|&events| events < 16_000),
+        passes.iter().sum::<usize>() == 50_000 && passes.iter().all(|&events| events < 4000),
         "{passes:?}"
     );
 }

@@ -165,11 +165,12 @@ async fn a_response_too_large_to_forward_is_read_locally_or_refused_with_the_rea
         KvClient::new(connect(cluster[wiped].endpoint()).await).range(all.clone()).await.unwrap_err();
     assert!(refusal.message().contains("too large to pass from the leader"), "{refusal}");
 
-    let deletion = pb::DeleteRangeRequest { key: all.key, range_end: all.range_end, prev_kv: true };
+    let deletion =
+        pb::DeleteRangeRequest { key: all.key.clone(), range_end: all.range_end.clone(), prev_kv: true };
     let refusal = client.delete_range(deletion).await.unwrap_err();
     assert_eq!(refusal.code(), tonic::Code::ResourceExhausted);
     assert!(refusal.message().contains("had no effect: its answer would be too large"), "{refusal}");
-    assert_eq!(range(&follower, "large/", "large0").await.count, KEYS as i64);
+    assert_eq!(client.range(all).await.unwrap().into_inner().kvs.len(), KEYS);
 }
 
 #[tokio::test]

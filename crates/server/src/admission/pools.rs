@@ -31,6 +31,8 @@ pub(crate) enum Resource {
     Calls,
     /// Streaming calls that are open.
     Streams,
+    /// What watches take up in the node.
+    WatchBytes,
     /// Of unary answers that have not been read.
     AnswerBytes,
     /// The same for lists. They have a pool of their own, so that a client's list does not crowd out its other answers.
@@ -45,7 +47,7 @@ impl Resource {
     /// The size of the pool. One source can take half of it.
     fn limit(self) -> usize {
         match self {
-            Resource::RequestBytes => 256 << 20,
+            Resource::RequestBytes | Resource::WatchBytes => 256 << 20,
             Resource::Calls | Resource::Streams => 65_536,
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 512 << 20,
@@ -55,7 +57,9 @@ impl Resource {
 
     fn cause(self) -> OverloadCause {
         match self {
-            Resource::RequestBytes | Resource::Calls | Resource::Streams => OverloadCause::Requests,
+            Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
+                OverloadCause::Requests
+            }
             Resource::AnswerBytes | Resource::LargeAnswerBytes | Resource::StreamedBytes => {
                 OverloadCause::UnreadAnswers
             }

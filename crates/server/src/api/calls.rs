@@ -1,7 +1,7 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
 use super::services::{
-    auth, cluster, election, health, kv, lease, log, maintenance, range_stream, unbuilt, watch,
+    auth, cluster, election, health, kv, lease, log, maintenance, outline, range_stream, unbuilt, watch,
 };
 use super::transport::Call;
 
@@ -11,7 +11,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("etcdserverpb.KV/Range", &["kv/range"], kv::range),
         Call::unary("etcdserverpb.KV/Put", &["kv/put"], kv::put),
         Call::unary("etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete),
-        Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn),
+        Call::unary("etcdserverpb.KV/Txn", &["kv/txn"], kv::txn).screened(outline::screen),
         Call::unary("etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact),
         Call::stream("etcdserverpb.KV/RangeStream", &[], range_stream::range_stream),
 

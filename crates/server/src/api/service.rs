@@ -19,7 +19,8 @@ impl Service {
         caller: Caller,
     ) -> Service {
         let (account, max_message_bytes) = (client.account.clone(), settings.max_request_bytes);
-        let backend = Arc::new(Backend { handle, account, max_message_bytes, caller });
+        let max_txn_ops = settings.max_txn_ops;
+        let backend = Arc::new(Backend { handle, account, max_message_bytes, max_txn_ops, caller });
         Service(Transports { backend, calls, settings, client })
     }
 

@@ -25,6 +25,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
 const MAX_WAITING: usize = 32_768;
+/// The same for the requests of watch streams. They take turns, so a flood of them makes no step long.
+const MAX_WATCH_REQUESTS: usize = 2048;
 /// An idle node steps every second or so. One that has been silent this long is stuck, in its disk or in its work.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// A step that has waited this long for the disk is logged. It is half of the default election timeout.
@@ -44,6 +46,7 @@ pub(crate) struct Shared {
     published: Mutex<Published>,
     member_id: u64,
     room: Arc<Semaphore>,
+    watch_room: Arc<Semaphore>,
     streams: AtomicU64,
 }
 
@@ -161,6 +164,7 @@ impl Handle {
             }),
             member_id,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
+            watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),
             streams: AtomicU64::new(1),
         }))
     }
@@ -319,7 +323,8 @@ pub struct WatchSender {
 impl WatchSender {
     /// Waits only while the node's inbox is full. After the stream has ended, this does nothing.
     pub async fn send(&self, request: WatchRequest) {
-        let permit = self.handle.0.room.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit =
+            self.handle.0.watch_room.clone().acquire_owned().await.expect("the semaphore is never closed");
         self.handle.0.inbox.post(Input::Watch(self.stream, request, permit));
     }
 }

@@ -10,6 +10,7 @@ pub mod kv;
 pub mod lease;
 pub mod log;
 pub mod maintenance;
+pub mod outline;
 mod passwords;
 mod queue;
 pub mod range_stream;
@@ -41,6 +42,7 @@ pub struct Backend {
     pub account: Arc<Account>,
     /// Watch responses larger than this are split, for those who ask.
     pub max_message_bytes: usize,
+    pub max_txn_ops: usize,
     pub caller: Caller,
 }
 

@@ -1,10 +1,11 @@
 //! The Watch service: one of the node's streams, in etcd's messages, split into fragments on request.
 //!
 //! Both directions move only while the transport asks for responses, so a client that stops reading
-//! holds up its own stream and nothing else.
+//! holds up its own stream and nothing else. Each watch is charged to its client's source for as long as it lasts.
 
 use super::kv::key_value;
 use super::{Answer, Backend, errors};
+use crate::admission::{Claim, Resource};
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
 use crate::proto::mvccpb::{self, event::EventType};
@@ -12,12 +13,16 @@ use crate::{WatchReceiver, WatchSender};
 use caulk_node::kv::{self, Keys, Revision, WatchId, WatchNews, WatchRequest};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use prost::Message;
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use tonic::Code;
 
 /// No more requests are read while this many creates wait for their answers.
 const MAX_CREATING: usize = 1024;
+/// What a watch takes up in the node, apart from its keys. Most of it is a node of the index's B-tree.
+const WATCH_BYTES: usize = 1536;
+/// A message with more events than this is converted on another thread, since the node shares this one.
+const MAX_INLINE_EVENTS: usize = 16_384;
 /// The id in a response that is about no watch in particular.
 const NO_WATCH: WatchId = WatchId(-1);
 
@@ -32,7 +37,8 @@ pub fn watch(
         sender,
         receiver,
         creating: VecDeque::new(),
-        fragmenting: HashSet::new(),
+        watches: HashMap::new(),
+        revision: Revision::default(),
         fragments: VecDeque::new(),
     };
     stream::unfold(session, |mut session| async { Some((session.next().await, session)) })
@@ -44,26 +50,40 @@ struct Session {
     requests: stream::Fuse<BoxStream<'static, Answer<pb::WatchRequest>>>,
     sender: WatchSender,
     receiver: WatchReceiver,
-    /// For each create that is not yet answered, whether it asked for fragments.
-    creating: VecDeque<bool>,
-    fragmenting: HashSet<WatchId>,
+    /// The creates that are not yet answered. Clients pair answers with them by their order, so one for which there
+    /// was no room waits here too, as `None`, and is refused when its turn comes.
+    creating: VecDeque<Option<Admitted>>,
+    watches: HashMap<WatchId, Admitted>,
+    /// Of the last response.
+    revision: Revision,
     /// What is left of one response.
     fragments: VecDeque<pb::WatchResponse>,
+}
+
+struct Admitted {
+    wants_fragments: bool,
+    _claim: Claim,
 }
 
 impl Session {
     async fn next(&mut self) -> Answer<pb::WatchResponse> {
         loop {
+            // Thousands of requests may be at hand, and other clients share this thread.
+            tokio::task::coop::consume_budget().await;
             if let Some(fragment) = self.fragments.pop_front() {
                 return Ok(fragment);
+            }
+            if let Some(None) = self.creating.front() {
+                let news = WatchNews::Refused { reason: "etcdserver: too many requests" };
+                return Ok(self.convert(kv::WatchResponse { revision: self.revision, news }).await);
             }
             tokio::select! {
                 Some(request) = self.requests.next(), if self.creating.len() < MAX_CREATING => {
                     self.forward(request?).await?;
                 }
                 news = receive(&mut self.receiver) => {
-                    let response = self.convert(news?);
-                    if !self.fragmenting.contains(&WatchId(response.watch_id)) {
+                    let response = self.convert(news?).await;
+                    if !self.watches.get(&WatchId(response.watch_id)).is_some_and(|watch| watch.wants_fragments) {
                         return Ok(response);
                     }
                     self.fragments = fragment(response, self.backend.max_message_bytes);
@@ -75,7 +95,12 @@ impl Session {
     async fn forward(&mut self, request: pb::WatchRequest) -> Answer<()> {
         let request = match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
-                self.creating.push_back(create.fragment);
+                let bytes = WATCH_BYTES + create.key.len() + create.range_end.len();
+                let Some(_claim) = self.backend.account.claim(Resource::WatchBytes, bytes) else {
+                    self.creating.push_back(None);
+                    return Ok(());
+                };
+                self.creating.push_back(Some(Admitted { wants_fragments: create.fragment, _claim }));
                 self.backend.create_watch(watch_of(create)).await?
             }
             Some(RequestUnion::CancelRequest(cancel)) => WatchRequest::Cancel(WatchId(cancel.watch_id)),
@@ -86,13 +111,15 @@ impl Session {
         Ok(())
     }
 
-    fn convert(&mut self, kv::WatchResponse { revision, news }: kv::WatchResponse) -> pb::WatchResponse {
+    async fn convert(
+        &mut self,
+        kv::WatchResponse { revision, news }: kv::WatchResponse,
+    ) -> pb::WatchResponse {
+        self.revision = revision;
         let mut response = pb::WatchResponse { header: self.backend.header(revision), ..Default::default() };
         let watch = match news {
             WatchNews::Created(watch) => {
-                if self.creating.pop_front() == Some(true) {
-                    self.fragmenting.insert(watch);
-                }
+                self.watches.extend(self.creating.pop_front().flatten().map(|admitted| (watch, admitted)));
                 response.created = true;
                 watch
             }
@@ -114,7 +141,12 @@ impl Session {
                 watch.unwrap_or(NO_WATCH)
             }
             WatchNews::Events { watch, prev_kv, events } => {
-                response.events = events.iter().map(|each| event(each, prev_kv)).collect();
+                let is_short = events.len() <= MAX_INLINE_EVENTS;
+                let convert = move || events.iter().map(|each| event(each, prev_kv)).collect();
+                response.events = match is_short {
+                    true => convert(),
+                    false => tokio::task::spawn_blocking(convert).await.expect("a panic ends the process"),
+                };
                 watch
             }
             WatchNews::Progress(watch) => watch.unwrap_or(NO_WATCH),
@@ -127,8 +159,9 @@ impl Session {
                 watch
             }
         };
-        if response.canceled {
-            self.fragmenting.remove(&watch);
+        // A client may give a watch the id that refusals carry.
+        if response.canceled && !response.created {
+            self.watches.remove(&watch);
         }
         pb::WatchResponse { watch_id: watch.0, ..response }
     }

@@ -95,14 +95,31 @@ impl Call {
     ) -> Call
     where
         Q: Message + Default,
-        A: Message,
+        A: Message + 'static,
         S: Stream<Item = Answer<A>> + Send + 'static,
     {
         let function = Function::Duplex(Box::new(move |backend, requests| {
             let requests = requests.map(|request| decode(request?)).boxed();
-            function(backend, requests).map(|response| encode(response?)).boxed()
+            // A watch's message has a whole revision, which may be a million events.
+            let encode = |response: Answer<A>| async {
+                let response = response?;
+                let length = response.encoded_len();
+                offload(length, move || frame(response, length)).await
+            };
+            function(backend, requests).then(encode).boxed()
         }));
         Call::new(name, paths, function)
+    }
+
+    /// For a unary call whose request could take far more memory once decoded. `screen` may refuse it before.
+    pub fn screened(self, screen: fn(&Backend, &[u8]) -> Answer<()>) -> Call {
+        let Function::Unary(function) = self.function else { unreachable!("only unary calls are screened") };
+        let function =
+            Function::Unary(Box::new(move |backend, client, request| match screen(&backend, &request) {
+                Ok(()) => function(backend, client, request),
+                Err(error) => future::err(error).boxed(),
+            }));
+        Call { function, ..self }
     }
 
     /// For a unary call that is answered only when another client lets go, as a lock is.

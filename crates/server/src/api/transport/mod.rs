@@ -43,6 +43,7 @@ const OVERHEAD_BYTES: usize = 512 << 10;
 
 pub struct Settings {
     pub max_request_bytes: usize,
+    pub max_txn_ops: usize,
     /// A stream that requires a leader is cut after three of these without one.
     pub election_timeout: Duration,
     /// How long a request may queue behind others of its source.
@@ -59,6 +60,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             max_request_bytes: 3 << 19,
+            max_txn_ops: 128,
             election_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(7),
             body_timeout: Duration::from_secs(20),
