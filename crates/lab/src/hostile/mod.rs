@@ -7,6 +7,7 @@
 pub mod attacks;
 mod bystander;
 pub mod ports;
+pub mod requests;
 pub mod rows;
 mod target;
 mod trial;

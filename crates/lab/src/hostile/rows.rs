@@ -1,5 +1,6 @@
 //! Every attack that is tried. Each has a test in `tests/hostile`.
 
+use super::requests::{bulk, quota, transactions, watches};
 use super::{Row, ports};
 
 pub const ALL: &[Row] = &[
@@ -13,6 +14,27 @@ pub const ALL: &[Row] = &[
     ports::STRANGERS_ON_PEER_PORT,
     ports::MORE_CONNECTIONS_THAN_FILES,
     ports::WEB_PAGE,
+    transactions::RANGES_AND_A_PUT,
+    transactions::REPEATED_READS,
+    transactions::NESTED_RANGES,
+    transactions::NESTED_COMPARES,
+    transactions::IGNORE_VALUE,
+    transactions::EMPTY_OPERATIONS,
+    transactions::DELETE_WITH_PREV_KV,
+    transactions::COSTLY_WRITES,
+    transactions::LARGE_ANSWERS,
+    transactions::SORTED_READS,
+    transactions::OLD_REVISIONS,
+    quota::LARGE_PUTS,
+    quota::TINY_PUTS,
+    watches::LARGE_WATCHES,
+    watches::MANY_WATCHES,
+    watches::WATCHES_OF_EVERYTHING,
+    bulk::LARGE_LIST,
+    bulk::MANY_LISTS,
+    bulk::LARGE_DELETION,
+    bulk::WATCHED_DELETION,
+    bulk::LARGE_LEASE,
 ];
 
 /// No attack at all: what the well-behaved client sees on this machine anyway.
