@@ -23,6 +23,8 @@ struct Duty {
     sync_failed: bool,
     /// The last term in which it voted, for itself or another. This alone outlives a crash.
     voted_in: Option<u32>,
+    /// Its term when this process began to recover. It may have voted in that one and forgotten, so it never may again.
+    recovering_in: Option<u32>,
 }
 
 impl Duties {
@@ -39,11 +41,17 @@ impl Duties {
     pub fn check_vote(&mut self, member: Member, seen: &Observation, status: &Status) -> Check {
         let (old, new, term) = (&seen.before.counters, &status.counters, status.term);
         if !status.proven || !seen.before.proven || new.recoveries > old.recoveries {
-            self.forget_vote(member);
+            let duty = &mut self.0[member];
+            duty.voted_in = duty.recovering_in.filter(|_| status.proven && new.recoveries > old.recoveries);
+            let is_recovering = !status.proven && !matches!(status.damage.first(), Some(Damage::Disk { .. }));
+            duty.recovering_in = duty.recovering_in.or(Some(term)).filter(|_| is_recovering);
         } else if new.votes_cast + new.campaigns > old.votes_cast + old.campaigns {
             require!(seen.synced, "{member:?} voted in term {term}, and synced nothing");
             let last = self.0[member].voted_in.take();
-            require!(last != Some(term), "{member:?} has forgotten that it voted in term {term}");
+            require!(
+                last != Some(term),
+                "{member:?} votes in term {term}, in which it may have voted already"
+            );
             // A second message may have raised the term after the vote, which was then not of this term.
             self.0[member].voted_in = Some(term).filter(|_| seen.messages <= 1);
         }
