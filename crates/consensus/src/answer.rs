@@ -1,9 +1,8 @@
 //! What a node tells a survey (R5), and what a survey can conclude.
 
-use crate::seats::Moves;
 use crate::{
-    AckBound, Chain, Checkpoint, ChunkSet, EntryId, EntryRange, Holdings, Index, Members, Offset, TermIndex,
-    Trios, Unchained,
+    AckBound, Chain, Checkpoint, ChunkSet, Configurations, DirectoryId, EntryId, EntryRange, Holdings, Index,
+    Members, Offset, Records, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +16,8 @@ pub struct Answer {
     pub written_at_least: TermIndex,
     /// The highest that it may have acknowledged.
     pub acked_at_most: AckBound,
-    pub permits: Trios,
+    pub directory: DirectoryId,
+    pub records: Records,
     pub holdings: Holdings,
     pub unchained: Unchained,
     /// From here on it may hold more than it knows.
@@ -29,7 +29,7 @@ pub struct Answer {
     /// The highest trim point that an entry on its disk named at boot. That entry may not be committed.
     pub proposed_trim: EntryId,
     pub commit: EntryId,
-    pub seats: Moves,
+    pub configurations: Configurations,
 }
 
 impl Answer {
@@ -62,9 +62,11 @@ pub struct Loss {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LossCause {
     /// These nodes finished writing an entry beyond the best chain.
-    Floors(Members),
+    Written(Members),
     /// These nodes, enough for a quorum, may have acknowledged one.
-    Heads(Members),
+    MayBeAcked(Members),
+    /// These voters answer from other directories than the ones on record, and the rest are no majority (R12).
+    OtherDirectories(Members),
     /// The log is trimmed, and no checkpoint can be pieced together to stand for the trimmed part.
     Checkpoints,
     /// A node was asked to cut an entry that it knew to be committed (R7).

@@ -1,66 +1,42 @@
-//! The settings that the protocol depends on.
+//! The settings that the protocol depends on. Who the members are is not among them: that is in the log.
 
-use crate::{Member, Members, Seats};
+use crate::{Introduction, Member};
 use std::time::Duration;
 
+/// One node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// Who this node is.
+    pub own: Introduction,
+    /// `own.member()`.
     pub me: Member,
-    /// 1, 3 or 5.
-    pub size: usize,
-    /// This node's peer address, which it must hold the seat for (R7).
-    pub address: String,
-    /// W: how far back a disk may silently forget.
+    /// The addresses of `--initial-cluster`. They are only somewhere to ask, and never count towards anything.
+    pub seeds: Vec<String>,
+    /// W: how far back a disk may silently forget. What has been on a disk for this long is *aged*.
     pub fsync_window: Duration,
-    /// Gives up R5's second row.
+    /// No node's records rule out a quorum (R5), so a recovery needs a majority of witnesses or everyone.
     pub strict_recovery: bool,
+    /// Raft's. A busy leader is suspected after one and a half of these.
     pub heartbeat_interval: Duration,
+    /// Raft's.
     pub election_timeout: Duration,
     /// How long news of a commit waits for an append to ride on.
     pub commit_delay: Duration,
     /// The size of one fetch. Windows and buffers are multiples of it.
     pub io_unit_bytes: u64,
-    /// How many pieces of a checkpoint make a slice.
+    /// How many chunks of a checkpoint make an I/O unit.
     pub io_unit_chunks: u32,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
 }
 
 impl Config {
-    pub fn everyone(&self) -> Members {
-        Members::all(self.size)
-    }
-
-    pub fn peers(&self) -> Members {
-        self.everyone().without(self.me)
-    }
-
-    /// Whether another machine may be speaking for this member (R7).
-    pub(crate) fn is_displaced(&self, seats: &Seats) -> bool {
-        self.size > 1 && seats.is_elsewhere(self.me, &self.address)
-    }
-
-    /// Whether an unfinished write proves that nothing after it was acknowledged. A lone member must take it so, or
-    /// refuse after an honest power loss.
-    pub(crate) fn trusts_gaps(&self) -> bool {
-        self.fsync_window.is_zero() || self.size == 1
-    }
-
     pub(crate) fn chunk_bytes(&self) -> u64 {
         self.io_unit_bytes / u64::from(self.io_unit_chunks)
     }
 
-    pub fn majority(&self) -> usize {
-        self.size / 2 + 1
-    }
-
-    /// Only five members have the four-node quorums and trios of R3. Fewer use plain majorities.
-    pub fn has_trios(&self) -> bool {
-        self.size == 5
-    }
-
-    /// The quorum that needs no permits.
-    pub fn wide_quorum(&self) -> usize {
-        if self.has_trios() { 4 } else { self.majority() }
+    /// R14: the shortest silence after which a leader or a follower is suspected.
+    pub(crate) fn shortest_silence(&self) -> Duration {
+        (self.heartbeat_interval * 3 / 2).min(self.election_timeout)
     }
 }

@@ -1,54 +1,73 @@
 //! What consensus keeps on disk and in the memo, and what it is told of them at boot.
 
 use crate::{
-    AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, HardState, Holdings, Index, Offset, Seats, Term,
-    Unchained,
+    AckBound, Batch, Chain, Checkpoint, Configuration, Configurations, EntryId, EntryRange, HardState,
+    Holdings, Index, LoggedConfiguration, Offset, Term, Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// The metadata.
+/// All that a node keeps on disk besides its entries and checkpoints. It is written as one record, in several copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Metadata {
+    /// Term, vote and records.
     pub hard_state: HardState,
-    /// The history up to the *mark*: an entry whose sync had returned before this record was written.
+    /// The history up to an entry whose sync had returned before this was written. Damage below it is never a torn write.
     pub synced_to: Chain,
-    /// Set from the moment a node is unproven until its recovery ends, since refilling hides the evidence.
-    pub head: Option<AckBound>,
-    /// The end of the target, once an unproven node has one. Up to there a gap is one that the node has yet to
-    /// fill, and so no sign of an entry from any later term.
+    /// The most that the node may have acknowledged. It is set from the moment that the node is unproven until its recovery
+    /// ends, since refilling the log hides the evidence.
+    pub acked_at_most: Option<AckBound>,
+    /// The end of the target, once an unproven node has one. Up to there a gap is one that the node has yet to fill, and
+    /// so no sign of an entry from any later term.
     pub refilling: AckBound,
-    /// The term came from a lone copy of the metadata, so a garbled entry may be of any. Until there is a target.
+    /// The term came from a lone copy of the metadata, so a garbled entry may be of any term. Until there is a target.
     pub term_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
+    /// Every configuration in those entries that can still matter.
+    pub configurations: Configurations,
+    /// Entries up to here are owed to no one.
     pub trim: EntryId,
+    /// The newest entry known to be committed.
     pub commit: EntryId,
+    /// Oldest first.
     pub checkpoints: Vec<Checkpoint>,
 }
 
 impl Metadata {
-    /// What a member starts from when its cluster is founded.
-    pub fn founding(addresses: &[String]) -> Metadata {
+    /// Of a node that has promised nothing and knows of no members.
+    pub fn blank() -> Metadata {
         Metadata {
-            hard_state: HardState { seats: Seats::founding(addresses), ..HardState::default() },
+            hard_state: HardState::default(),
             synced_to: Chain::at(EntryId::GENESIS),
-            head: None,
+            acked_at_most: None,
             refilling: AckBound::default(),
             term_may_be_old: false,
             holdings: Holdings::default(),
+            configurations: Configurations::default(),
             trim: EntryId::GENESIS,
             commit: EntryId::GENESIS,
             checkpoints: Vec::new(),
         }
+    }
+
+    /// What a member starts from when its cluster is founded.
+    pub fn founding(configuration: Configuration) -> Metadata {
+        let first = LoggedConfiguration { at: EntryId::GENESIS, configuration: configuration.into() };
+        Metadata { configurations: Configurations::starting_with(first), ..Metadata::blank() }
     }
 }
 
 /// R6: what a proven node keeps in the machine's memory, so that a crash is not taken for a power loss.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memo {
+    /// As of its last promise.
     pub hard_state: HardState,
+    /// The history that it answers for.
     pub chain: Chain,
+    /// Those of that history.
+    pub configurations: Configurations,
+    /// Its trim point.
     pub trim: EntryId,
 }
 
@@ -58,85 +77,106 @@ pub struct MemoFile {
     /// If the node is proven.
     pub memo: Option<Memo>,
     /// If not, the most that it may have acknowledged.
-    pub head: Option<AckBound>,
+    pub acked_at_most: Option<AckBound>,
     /// However often its disk is wiped, a node that has seen a term is not one that `caulk init` may found afresh.
     pub term: Term,
 }
 
-/// What the machine remembers, and of which disk.
+/// A memo file that a boot found, and how it relates to the disk.
 #[derive(Clone, Debug)]
-pub enum MemoMatch {
-    /// The machine has lost power, or a sync has failed.
-    Nothing,
-    /// This is the disk that the node last ran on, here.
-    ThisDisk(MemoFile),
-    /// The disk was wiped, swapped for an older copy, or has run elsewhere since.
-    AnotherDisk(MemoFile),
+pub struct FoundMemo {
+    /// What it says.
+    pub file: MemoFile,
+    /// It was written by a node on a directory with this one's id.
+    pub is_same_directory: bool,
+    /// Its run id is the metadata's, so no other process has used these files since.
+    pub is_same_run: bool,
+    /// A sync failed, and only its bound is left.
+    pub is_revoked: bool,
+    /// These very files have since recovered on another machine, which may have cut their log's end for good.
+    pub is_superseded: bool,
 }
 
-impl MemoMatch {
-    /// What is remembered, if it is not of this disk. It may be stale, so it can only be evidence of more, never of less.
-    pub(crate) fn of_another_disk(&self) -> Option<&MemoFile> {
-        if let MemoMatch::AnotherDisk(kept) = self { Some(kept) } else { None }
-    }
-
-    pub(crate) fn memo_of_another_disk(&self) -> Option<&Memo> {
-        self.of_another_disk()?.memo.as_ref()
-    }
-}
-
-/// What storage found at boot.
+/// What storage found at boot. These are facts: `health::boot` weighs them.
 #[derive(Clone, Debug)]
 pub struct Found {
-    /// `None` if no copy of the metadata could be read.
-    pub record: Option<Metadata>,
-    /// The record's files are copies of the ones that it was written to.
+    /// `None` if no copy can be read.
+    pub metadata: Option<Metadata>,
+    /// `None` after a power loss.
+    pub memo: Option<FoundMemo>,
+    /// The metadata's files are copies of the ones that it was written to.
     pub copied: bool,
     /// The node has not been proven on this machine since the disk was on another, or may have been.
     pub moved: bool,
     /// See [`Metadata::term_may_be_old`].
     pub term_may_be_old: bool,
+    /// The entries that are intact, as far as the boot has checked.
     pub holdings: Holdings,
+    /// Intact entries that have no place among those.
     pub unchained: Unchained,
-    /// The highest entry that follows an intact one, and of which only the header is left. It shows a ruling which
+    /// Every configuration in an intact entry that the metadata does not list.
+    pub configurations: Vec<LoggedConfiguration>,
+    /// The highest entry that follows an intact one, and of which only the header is left. It shows `caulk recover` which
     /// branch a later leader went on from, so only a second look seeks it.
     pub ruined_next: Option<EntryRange>,
-    /// How far past the mark the log may have been acknowledged.
-    pub head: AckBound,
+    /// How far the log goes on past `synced_to` before the first sign of an unfinished write.
+    pub tail: AckBound,
+    /// The highest entry anywhere that is corrupt rather than unfinished.
+    pub corrupt: AckBound,
     /// Up to here no intact entry can have been overlooked.
     pub searched_to: Offset,
     /// The highest trim point that any entry read at boot names.
     pub trim: EntryId,
+    /// Oldest first.
     pub checkpoints: Vec<Checkpoint>,
     /// Files of checkpoints that neither the metadata nor a manifest identifies. Their chunks may be intact.
     pub unnamed: Vec<Index>,
-    /// What the node left in the machine's memory, in mid-recovery on another disk. This one may be an older copy of that.
-    pub other_disks_head: Option<AckBound>,
 }
 
-/// For the disk, in order. Each `Save`, `Mark` and `Remember` waits for all before it to be synced.
+impl Found {
+    /// An empty disk, as a member of a cluster that is being founded. It is proven, since it has never promised anything.
+    pub fn founding(self, configuration: Configuration) -> Found {
+        let metadata = Metadata::founding(configuration);
+        let Metadata { hard_state, synced_to: chain, configurations, trim, .. } = metadata.clone();
+        let file =
+            MemoFile { memo: Some(Memo { hard_state, chain, configurations, trim }), ..MemoFile::default() };
+        let memo = FoundMemo {
+            file,
+            is_same_directory: true,
+            is_same_run: true,
+            is_revoked: false,
+            is_superseded: false,
+        };
+        Found { metadata: Some(metadata), memo: Some(memo), moved: false, copied: false, ..self }
+    }
+}
+
+/// For the disk, in order. Each `Save`, `SaveOneCopy` and `Memo` waits for all before it to be synced.
 #[derive(Clone, Debug)]
 pub enum Write {
     /// Put these entries at their place.
     Put(Batch),
     /// Keep a copy of these entries, which are about to be cut or written over.
     SetAside(Vec<EntryRange>),
-    /// These leftovers are held from now on, so whatever lies in their padding must go.
+    /// These unchained entries are held from now on, so whatever lies in their padding must go.
     Claim(Vec<EntryRange>),
     /// If this block still cannot be read, make it writable, at the cost of all that is in it.
     GiveUp(Range<Offset>),
     /// The log now ends here, which may be further than before.
     Cut(Offset),
-    Remember(Box<MemoFile>),
+    /// Replace the memo file.
+    Memo(Box<MemoFile>),
     /// Write the metadata so that it outlives the loss of any one copy.
     Save(Box<Metadata>),
-    /// Write one copy, for nothing depends on it yet. With `refresh`, W has passed since any other was written,
-    /// so one of those may be brought up to date.
-    Mark {
-        record: Box<Metadata>,
+    /// Write one copy, for no promise depends on it.
+    SaveOneCopy {
+        /// What to write.
+        metadata: Box<Metadata>,
+        /// W has passed since any other copy was written, so one of those may be brought up to date too.
         refresh: bool,
     },
     /// Entries that end at or before this offset may be deleted, once no copy of the metadata names them.
     DeleteLog(Offset),
+    /// Delete the checkpoint at this index.
     DeleteCheckpoint(Index),
 }

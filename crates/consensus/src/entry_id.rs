@@ -5,10 +5,12 @@
 //! if every disk forgets a term and it is used again. A stretch of any length is therefore named by its
 //! two ends: a [`EntryRange`].
 
+use crate::Configuration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Raft's term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -129,6 +131,18 @@ impl EntryRange {
 pub struct Batch {
     pub range: EntryRange,
     pub bytes: Bytes,
+    /// The configurations that those entries state. Whoever makes or verifies the bytes of an append fills this in.
+    #[serde(skip)]
+    pub configurations: Vec<LoggedConfiguration>,
+}
+
+/// A configuration, and an entry at which it is in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedConfiguration {
+    /// The entry that states it, or the start of the history that it was given for.
+    pub at: EntryId,
+    /// The configuration.
+    pub configuration: Arc<Configuration>,
 }
 
 impl Batch {
@@ -136,7 +150,13 @@ impl Batch {
     pub fn within(&self, range: &EntryRange) -> Option<Batch> {
         let part = self.range.overlap(range)?;
         let start = (part.after.end - self.range.after.end) as usize;
-        Some(Batch { range: part, bytes: self.bytes.slice(start..start + part.bytes() as usize) })
+        let configurations =
+            self.configurations.iter().filter(|logged| part.contains(logged.at)).cloned().collect();
+        Some(Batch {
+            range: part,
+            bytes: self.bytes.slice(start..start + part.bytes() as usize),
+            configurations,
+        })
     }
 }
 

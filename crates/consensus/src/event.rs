@@ -1,7 +1,19 @@
 //! What consensus asks of its node besides writes and messages, and what it has to tell.
 
-use crate::{EntryId, EntryRange, FetchRequest, Grounds, Loss, Member, Members, Offset, Term};
+use crate::{Configuration, EntryId, EntryRange, FetchRequest, Grounds, Loss, Member, Members, Offset, Term};
 use bytes::Bytes;
+use std::sync::Arc;
+
+/// News of the connection to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// It has been made.
+    Up,
+    /// The peer's machine closed, reset or refused it.
+    Closed,
+    /// It timed out, or the peer cannot be reached.
+    Lost,
+}
 
 /// Slow work. Each is answered by the `handle_*` call that it names, in any order.
 #[derive(Clone, Debug)]
@@ -28,7 +40,9 @@ pub enum Event {
         proven: bool,
         why: &'static str,
     },
-    Stood(Term),
+    Campaigns(Term),
+    /// The leader has been silent for longer than it said that it would be (R14).
+    Suspects(Member),
     Voted {
         term: Term,
         candidate: Member,
@@ -65,11 +79,20 @@ pub enum Event {
         to: EntryId,
     },
     Transferring(EntryId),
-    Moved {
-        member: Member,
-        address: String,
-    },
-    Ruled {
+    /// The result of [`crate::Consensus::peers`] has changed.
+    PeersChanged,
+    /// Another configuration is in force.
+    Configured(Arc<Configuration>),
+    /// This node is no longer counted together with that member (R3).
+    Away(Member),
+    /// It is again.
+    Back(Member),
+    /// This node follows the log as a learner: it is no voter, or its directory is not the one on record (R12).
+    Learning,
+    /// These three held permits to commit alone, and have all lost power since. Nothing shows whether their disks dropped
+    /// their last commits. Rack labels would have prevented that (R13).
+    MayHaveLostWrites(Members),
+    EnteredEra {
         kept: EntryId,
     },
 }

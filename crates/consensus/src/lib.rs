@@ -10,7 +10,7 @@
 //!   between them, and can vouch for the other three (`quorum`).
 //! - **Damage is repaired, never truncated.** Any peer's intact copy will do, and no leader is needed (`repair`).
 //!
-//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R10.
+//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R14.
 //!
 //! # How it is driven
 //!
@@ -34,6 +34,7 @@
 
 mod answer;
 mod config;
+mod configuration;
 mod context;
 mod core;
 mod durable;
@@ -54,7 +55,6 @@ mod repair;
 mod retention;
 mod revision;
 mod rng;
-mod seats;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -62,20 +62,25 @@ mod tests;
 pub use self::core::Consensus;
 pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
-pub use durable::{Found, Memo, MemoFile, MemoMatch, Metadata, Write};
-pub use entry_id::{AckBound, Batch, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Term, TermIndex};
-pub use event::{Event, Task};
+pub use configuration::{
+    Change, ChangeError, Configuration, DirectoryId, Introduction, MAX_MEMBERS, MAX_VOTERS, MemberInfo, Step,
+};
+pub use durable::{Found, FoundMemo, Memo, MemoFile, Metadata, Write};
+pub use entry_id::{
+    AckBound, Batch, EntryId, EntryRange, Hash, Index, LeaderId, LoggedConfiguration, Offset, Term, TermIndex,
+};
+pub use event::{Event, Link, Task};
 pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
-pub use hard_state::HardState;
+pub use hard_state::{HardState, Records};
 pub use health::Condition;
-pub use log::{Chain, Checkpoint, ChunkSet, ForcedRecovery, Holdings, Log, Manifest, Stage, Unchained};
-pub use member::{MAX_MEMBERS, Member, Members, PerMember};
+pub use log::{
+    Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Stage, Unchained,
+};
+pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
-pub use quorum::Trios;
 pub use raft::RoleName;
 pub use revision::{PLAUSIBLE_CLOCK, revision_after};
 pub use rng::Rng;
-pub use seats::Seats;
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

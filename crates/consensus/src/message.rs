@@ -3,19 +3,18 @@
 use crate::answer::{Answer, Loss};
 use crate::hard_state::Halt;
 use crate::nonces::{ReceiverNonce, RecoveryId, RequestNonce};
-use crate::seats::{Claim, Moves};
+use crate::quorum::Conditions;
 use crate::{
-    Batch, Chain, EntryId, ForcedRecovery, Index, LeaderId, Member, Members, Offset, Term, TermIndex,
+    Batch, Chain, Configurations, DirectoryId, EntryId, ForcedRecovery, Index, Introduction, LeaderId,
+    Member, Members, Offset, Term, TermIndex,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) claim: Claim,
-    /// R7: whoever counts this node's word must first stop counting a machine that this node knows is replaced.
-    pub(crate) moves: Moves,
     pub(crate) era: LeaderId,
     pub(crate) term: Term,
     pub(crate) body: Body,
@@ -37,6 +36,8 @@ pub enum Body {
 pub enum Request {
     Vote(VoteRequest),
     Append(Box<Append>),
+    /// From the leader to a member that is not a voter, or whose directory is not on record.
+    Learn(Box<Learn>),
     /// The leader asks this node to stand at once.
     TimeoutNow {
         trio: Option<Members>,
@@ -50,30 +51,66 @@ pub enum Request {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct VoteRequest {
-    /// A poll is a pre-vote, which promises nothing.
+    /// A pre-vote promises nothing.
     pub pre_vote: bool,
+    /// The only directory that may answer (R12).
+    pub directory: DirectoryId,
     pub last: TermIndex,
     pub fitness: Fitness,
+    pub attendance: Attendance,
+}
+
+/// R3: what a leader or a candidate says of who takes part. Its voters keep their records by this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attendance {
+    /// The trio that it wants permits for.
     pub trio: Option<Members>,
+    /// The voters that it does not hear serving.
+    pub silent: Members,
+    /// The one of those without whom the other four have gone on for a while.
+    pub away: Option<Member>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub leader_id: LeaderId,
+    /// The only directory that may acknowledge it (R12).
+    pub directory: DirectoryId,
     pub after: EntryId,
     pub payload: AppendPayload,
     pub commit: EntryId,
     pub trim: EntryId,
-    /// The trio that the leader wants permits for.
-    pub trio: Option<Members>,
-    /// How often it has changed its mind about that.
-    pub trio_changes: u32,
-    /// The newest entry of this term that four nodes hold.
-    pub on_four: Option<Index>,
+    pub attendance: Attendance,
+    /// How often the leader has changed that.
+    pub attendance_changes: u32,
+    /// The newest entry of this leader that a quorum without permits holds.
+    pub wide: Option<Index>,
+    /// R14: if the next append does not come within this time, the leader has probably failed.
+    pub silence: Duration,
+    /// The receiver keeps up, and nobody has it on record as away.
+    pub counts: bool,
     /// Echoed, to confirm reads.
     pub read_seq: u64,
     /// Echoed, so that the leader rewinds once for one gap.
     pub attempt: u32,
+}
+
+/// R11: a learner could keep a term that all the voters forget, and its log would later outrank their commits. So it is
+/// given only history that has aged on a majority, and fetches that as it would repair holes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Learn {
+    pub leader_id: LeaderId,
+    /// `None` until an entry of this leader has aged.
+    pub aged: Option<History>,
+}
+
+/// Committed history, named without its entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    pub chain: Chain,
+    pub trim: EntryId,
+    /// They include the one in force at the chain's end.
+    pub configurations: Configurations,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,32 +119,40 @@ pub enum AppendPayload {
     /// They follow `after`.
     Entries(Batch),
     /// What the follower needs next is trimmed. This committed chain ends at `after`: take it, holes and all.
-    Jump(Chain),
+    Jump(History),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Granted {
         pre_vote: bool,
-        permit: Option<Members>,
+        conditions: Conditions,
     },
     Denied {
         pre_vote: bool,
     },
-    Ack(Ack),
+    Ack(Box<Ack>),
     /// The append did not join the follower's chain, which is this.
     Mismatch {
         attempt: u32,
         chain: Chain,
     },
     Answer(Box<Answer>),
+    /// To `Learn`, and to an append that was meant for another directory. The sender can serve up to `holds`.
+    Learner {
+        own: Box<Introduction>,
+        holds: Offset,
+    },
 }
 
-/// `upto` and `permit` are used together, and never mixed with another reply's (R3).
+/// Its fields are used together, and never mixed with another reply's (R3).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
+    pub directory: DirectoryId,
     pub upto: EntryId,
-    pub permit: Option<Members>,
+    /// As much of that as is beyond the reach of a power loss.
+    pub aged: EntryId,
+    pub conditions: Conditions,
     pub read_seq: u64,
     /// Where the follower's log ends, if that is further than `upto`.
     pub further: Option<EntryId>,
@@ -135,7 +180,12 @@ pub enum Note {
     Commit(EntryId),
     /// The sender no longer leads, so nobody need wait for it.
     Resigned,
-    Seats(Moves),
+    /// The sender has no leader, and the newest configuration that it knows of is at this entry.
+    KnowsMembersAt(TermIndex),
+    /// In reply, from one who knows of a newer.
+    Members(Configurations),
+    /// To the leader: the sender's name or rack is not the one on record.
+    Labels(Introduction),
     /// The sender has begun to serve and knows of no leader, so a candidate should ask it again.
     Serving,
     /// R3: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
@@ -154,11 +204,6 @@ pub enum Note {
     Refused {
         request: FetchRequest,
         offer: Option<Offer>,
-    },
-    /// R7: a newcomer keeps knocking at the sender, and may not know where the leader has moved to.
-    Knock {
-        member: Member,
-        address: String,
     },
 }
 
@@ -199,8 +244,7 @@ pub struct Pin {
 /// Committed history, and the checkpoints in it that the sender has whole.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Offer {
-    pub chain: Chain,
-    pub trim: EntryId,
+    pub history: History,
     pub checkpoints: Vec<EntryId>,
 }
 
@@ -221,8 +265,27 @@ impl Message {
 
     /// The sender's leadership, if this is an append of `era`.
     pub fn leader_id(&self, era: LeaderId) -> Option<LeaderId> {
-        let Body::Request { request: Request::Append(append), .. } = &self.body else { return None };
-        (self.era == era).then_some(append.leader_id)
+        match &self.body {
+            Body::Request { request: Request::Append(append), .. } if self.era == era => {
+                Some(append.leader_id)
+            }
+            Body::Request { request: Request::Learn(learn), .. } if self.era == era => Some(learn.leader_id),
+            _ => None,
+        }
+    }
+
+    /// As `batch`, so that the caller can fill in its configurations.
+    pub fn batch_mut(&mut self) -> Option<&mut Batch> {
+        match &mut self.body {
+            Body::Request { request: Request::Append(append), .. } => match &mut append.payload {
+                AppendPayload::Entries(batch) => Some(batch),
+                _ => None,
+            },
+            Body::Note(Note::Fetched(FetchResponse::Entries(batch) | FetchResponse::Sequel(batch))) => {
+                Some(batch)
+            }
+            _ => None,
+        }
     }
 
     /// Whether it may be large and in no hurry.

@@ -1,46 +1,113 @@
-//! R3: quorums, and the permits that let three of five nodes be one.
+//! R3 and R13: which sets of voters may elect a leader or commit an entry.
 //!
-//! Four-node quorums are the rule, so that any two nodes hold every commit between them and can vouch for
-//! the three that lost power. A trio may stand in only after each of its members has recorded that it may
-//! exist, and has waited until no lying disk can take that record back.
+//! A disk can report an fsync and still lose the write in a power cut. If A, B and C commit an entry, lose power together
+//! and all forget it, their disks look perfect, and they outvote D and E. So five voters normally need four: any two
+//! survivors then hold every commit between them. Three may go on alone only after each has recorded, long enough ago
+//! that no disk can take it back, that they might. That record is a *permit*, and the three are a *trio*.
 //!
-//! Such a disk can also take back the record that permits were dropped. The node then holds them again, which can
-//! only make a recovery wait.
+//! Fewer than five voters use plain majorities.
 
-use crate::{Config, Member, Members};
+use crate::{Configuration, DirectoryId, Member, Members};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
-/// The trios that a node holds a permit for, one bit for each set of members.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trios(u32);
+/// R13: how long a trio inside one rack waits for the other two before it asks for permits.
+pub const RACK_PATIENCE: Duration = Duration::from_secs(10);
 
-impl Trios {
-    /// What a node must assume when it cannot read which permits it gave.
-    pub const ALL: Trios = Trios(u32::MAX);
-
-    pub fn contains(self, trio: Members) -> bool {
-        self.0 >> u8::from(trio) & 1 == 1
-    }
-
-    pub fn covers(self, other: Trios) -> bool {
-        other.0 & !self.0 == 0
-    }
-
-    pub fn union(self, other: Trios) -> Trios {
-        Trios(self.0 | other.0)
-    }
-
-    pub(crate) fn insert(&mut self, trio: Members) {
-        self.0 |= 1 << u8::from(trio);
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = Members> {
-        (0..32).map(Members::from).filter(move |&trio| trio.len() == 3 && self.contains(trio))
-    }
+/// The conditions that come with a vote or an acknowledgement. They are never mixed with another reply's.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Conditions {
+    /// The trio that was asked for, if the sender's permit for it has aged.
+    pub permit: Option<Members>,
+    /// The sender has this member on record as away, so the two never count in the same quorum.
+    pub without: Option<Member>,
 }
 
-/// Whether `voters` may elect or commit. `permit` gives the aged permit, if any, that came with each vote.
-pub fn is_quorum(config: &Config, voters: Members, permit: impl Fn(Member) -> Option<Members>) -> bool {
-    voters.len() >= config.wide_quorum()
-        || voters.len() == 3 && voters.iter().all(|voter| permit(voter) == Some(voters))
+/// What a configuration means for quorums, worked out once.
+#[derive(Clone, Debug, Default)]
+pub struct Voters {
+    all: Members,
+    /// The voters that are not vacant.
+    directories: Vec<(Member, DirectoryId)>,
+    /// The voters of each labelled rack, unless one rack has them all. Then nothing can be done about its outage.
+    racks: Vec<Members>,
+    standing: Vec<Members>,
+}
+
+impl Voters {
+    pub fn of(configuration: &Configuration) -> Voters {
+        let all = configuration.voters();
+        let infos = || configuration.members().iter().filter(|info| all.contains(info.member()));
+        let in_rack = |rack| {
+            infos().filter(|info| info.rack.as_ref() == Some(rack)).map(|info| info.member()).collect()
+        };
+        let mut voters = Voters {
+            all,
+            directories: infos().filter_map(|info| Some((info.member(), info.directory?))).collect(),
+            racks: infos()
+                .filter_map(|info| info.rack.as_ref())
+                .map(in_rack)
+                .filter(|&rack| rack != all)
+                .collect(),
+            standing: Vec::new(),
+        };
+        if voters.has_trios() {
+            let stands =
+                |&trio: &Members| voters.share_a_rack(all.except(trio)) && !voters.share_a_rack(trio);
+            voters.standing = all.subsets(3).filter(stands).collect();
+        }
+        voters
+    }
+
+    pub fn all(&self) -> Members {
+        self.all
+    }
+
+    /// The directory that counts for `member`, if it is a voter and is not vacant.
+    pub fn directory(&self, member: Member) -> Option<DirectoryId> {
+        self.directories.iter().find(|(voter, _)| *voter == member).map(|(_, directory)| *directory)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.all.majority()
+    }
+
+    pub fn has_trios(&self) -> bool {
+        self.all.len() == 5
+    }
+
+    /// The size of a quorum that needs no permits.
+    pub fn wide_quorum(&self) -> usize {
+        if self.has_trios() { 4 } else { self.majority() }
+    }
+
+    /// R13: whether one rack's outage would take all of `members`, and leave other voters.
+    pub fn share_a_rack(&self, members: Members) -> bool {
+        self.racks.iter().any(|rack| rack.contains_all(members))
+    }
+
+    /// R13: the trios that hold their permits in advance, because one rack's outage could leave just them. The two
+    /// voters outside such a trio share a rack, and its own three do not.
+    pub fn standing(&self) -> &[Members] {
+        &self.standing
+    }
+
+    /// The smallest quorums among `willing`, given the conditions that came with each one's reply. Those that need no permits come first.
+    pub fn quorums(
+        &self,
+        willing: Members,
+        conditions: impl Fn(Member) -> Conditions + Copy,
+    ) -> impl Iterator<Item = Members> {
+        assert!(self.all.contains_all(willing));
+        let is_permitted = move |trio: &Members| {
+            trio.len() == 3
+                && willing.contains_all(*trio)
+                && trio.iter().all(|voter| conditions(voter).permit == Some(*trio))
+        };
+        let trios = willing.iter().filter_map(move |voter| conditions(voter).permit).filter(is_permitted);
+        let has_no_absentee = move |quorum: &Members| {
+            quorum.iter().all(|voter| conditions(voter).without.is_none_or(|away| !quorum.contains(away)))
+        };
+        willing.subsets(self.wide_quorum()).chain(trios.take(self.has_trios().into())).filter(has_no_absentee)
+    }
 }

@@ -26,7 +26,7 @@ struct Client {
 
 impl Source {
     pub fn pins(&self, now: Time) -> impl Iterator<Item = Pin> {
-        let pins = self.0.0.iter().flat_map(|client| [client.asked, client.offered]).flatten();
+        let pins = self.0.values().flat_map(|client| [client.asked, client.offered]).flatten();
         pins.filter(move |&(_, until)| now < until).map(|(pin, _)| pin)
     }
 
@@ -78,8 +78,7 @@ impl Source {
     fn refuse(&mut self, peer: Member, request: FetchRequest, cx: &mut Context) {
         let log = &cx.log;
         let offer = log.is_anchored().then(|| Offer {
-            chain: log.chain().up_to(log.commit()),
-            trim: log.trim(),
+            history: cx.committed_history(),
             checkpoints: log
                 .checkpoints()
                 .iter()

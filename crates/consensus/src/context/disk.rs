@@ -9,8 +9,8 @@ use super::schedule::SaveSchedule;
 use crate::evidence::Evidence;
 use crate::hard_state::Halt;
 use crate::{
-    AckBound, Batch, Chain, Checkpoint, EntryId, EntryRange, Member, Memo, MemoFile, Message, Metadata,
-    Offset, Stage, Task, Time, Write,
+    AckBound, Batch, Chain, Checkpoint, Configurations, EntryId, EntryRange, Member, Memo, MemoFile, Message,
+    Metadata, Offset, Stage, Task, Time, Write,
 };
 
 /// Committed batches that stay in memory, in I/O units, for a follower that is a little behind.
@@ -36,8 +36,15 @@ impl Context {
 
     /// Answers for `chain` from now on. What the disk lacks of it is a hole, and what it has besides must then be `cut`.
     /// The metadata is saved first, or a crash during the cut would look like a loss.
-    pub fn answer_for(&mut self, chain: Chain, trim: EntryId, evidence: Option<Evidence>) {
-        let claimed = self.log.adopt(chain, trim);
+    pub fn answer_for(
+        &mut self,
+        chain: Chain,
+        trim: EntryId,
+        theirs: &Configurations,
+        evidence: Option<Evidence>,
+    ) {
+        let claimed = self.log.adopt(chain, trim, theirs);
+        self.ageing.reset();
         self.save_now(evidence);
         self.out.write(Write::Claim(claimed));
     }
@@ -88,7 +95,7 @@ impl Context {
         if self.out.take_stale_memo() || self.needs_save() {
             self.write_memo(evidence);
         }
-        self.out.write(Write::Mark { record: self.metadata(evidence), refresh });
+        self.out.write(Write::SaveOneCopy { metadata: self.metadata(evidence), refresh });
     }
 
     pub fn restart_schedule(&mut self) {
@@ -100,7 +107,8 @@ impl Context {
         // The bound stops at a gap, because what is intact beyond the gap is in the node's answer anyway. But a disk that
         // drops writes may have dropped the gap, and those entries may be damaged by the next boot. Once the node has
         // refilled anything, they can no longer be told from entries that it fetched.
-        let may_be_acknowledged = evidence.refilling == AckBound::default() && !self.config.trusts_gaps();
+        let trusts_gaps = self.config.fsync_window.is_zero() || self.log.configuration().is_lone();
+        let may_be_acknowledged = evidence.refilling == AckBound::default() && !trusts_gaps;
         let intact = self.log.intact().filter(|_| may_be_acknowledged).map(|range| AckBound::of(range.last));
         intact.fold(evidence.acked_at_most, AckBound::max)
     }
@@ -124,7 +132,8 @@ impl Context {
         Box::new(Metadata {
             hard_state: self.hard.to_saved(),
             synced_to,
-            head: evidence.map(|evidence| evidence.bound_to_save),
+            configurations: self.log.configurations().clone(),
+            acked_at_most: evidence.map(|evidence| evidence.bound_to_save),
             refilling: evidence.map_or(AckBound::default(), |evidence| evidence.refilling),
             term_may_be_old: evidence.is_some_and(|evidence| evidence.term_may_be_old),
             holdings: self.log.holdings().clone(),
@@ -138,11 +147,12 @@ impl Context {
         let memo = || Memo {
             hard_state: self.hard.to_saved(),
             chain: self.log.chain().clone(),
+            configurations: self.log.configurations().clone(),
             trim: self.log.trim(),
         };
         let memo = evidence.is_none().then(memo);
-        let head = evidence.map(|evidence| self.bound_for_next_boot(evidence));
-        self.out.write(Write::Remember(Box::new(MemoFile { memo, head, term: self.term() })));
+        let acked_at_most = evidence.map(|evidence| self.bound_for_next_boot(evidence));
+        self.out.write(Write::Memo(Box::new(MemoFile { memo, acked_at_most, term: self.term() })));
     }
 }
 
@@ -165,6 +175,9 @@ impl Context {
         self.schedule.on_synced(took);
         self.now = now;
         self.out.on_synced();
+        if self.log.is_anchored() {
+            self.ageing.on_synced(self.log.end(), now, self.config.fsync_window);
+        }
         self.hard.on_synced(now + self.config.fsync_window);
     }
 

@@ -1,15 +1,17 @@
 //! How late this node has lately been itself, waking or syncing.
 //!
-//! On an overloaded machine every node is late now and then. If each took that for its peers' failure, the
-//! elections and permits would add to the load, and a needless permit can make a recovery wait for all five. A node
-//! that is prompt has no such doubt, and gives up on a slow peer at the usual time.
+//! On an overloaded machine every node is late now and then. If each took that for its peers' failure, the elections and
+//! permits would add to the load, and a needless permit can make a recovery wait for all five. A node that is prompt has
+//! no such doubt, and gives up on a slow peer at the usual time.
 
 use crate::{Config, Time};
 use std::time::Duration;
 
-/// Peers are allowed this many times the node's own worst delay.
+/// Before it gives up on a peer, a node allows it this many times its own worst delay.
 const ALLOWANCE: u32 = 16;
-/// In election timeouts: the most that they are allowed, and how long a delay is remembered at least.
+/// Before it merely suspects one (R14), it allows this many times its second worst. One late wake-up proves little.
+const STEADY_ALLOWANCE: u32 = 6;
+/// In election timeouts: the most that peers are allowed, and how long a delay is remembered at least.
 const MOST_PATIENCE: u32 = 5;
 const MEMORY: u32 = 5;
 /// A change of leader can take several such waits in a row, and promise 5 allows it 30 s whatever the timeout is.
@@ -17,9 +19,16 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct LocalLag {
-    /// What the worst delay allows, in the last period and in this one, and when each is forgotten.
-    periods: [(Duration, Time); 2],
+    /// The last period and this one.
+    periods: [Period; 2],
     wake_at: Option<Time>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Period {
+    /// Its two longest delays, the longest first. Each is cut off where it would allow the most.
+    worst: [Duration; 2],
+    forgotten_at: Time,
 }
 
 impl LocalLag {
@@ -35,20 +44,33 @@ impl LocalLag {
 
     pub fn note(&mut self, delay: Duration, now: Time, config: &Config) {
         let period = config.election_timeout * MEMORY;
-        if self.periods[1].1 <= now + period {
-            self.periods = [self.periods[1], (Duration::ZERO, now + period * 2)];
+        if self.periods[1].forgotten_at <= now + period {
+            self.periods = [self.periods[1], Period { forgotten_at: now + period * 2, ..Period::default() }];
         }
-        let most = LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE);
-        let allowed = delay.saturating_mul(ALLOWANCE).min(most);
-        self.periods[1].0 = self.periods[1].0.max(allowed);
+        let delay = delay.min(LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE) / ALLOWANCE);
+        let [longest, second] = self.periods[1].worst;
+        self.periods[1].worst = [longest.max(delay), second.max(delay.min(longest))];
     }
 
-    /// The worst delay, within the same bound.
+    /// The worst recent delay.
     pub fn delay(&self, now: Time) -> Duration {
-        self.allowance(now) / ALLOWANCE
+        self.worst(now)[0]
     }
 
+    /// How long a peer should be allowed before it is given up.
     pub fn allowance(&self, now: Time) -> Duration {
-        self.periods.iter().filter(|(_, until)| now < *until).map(|period| period.0).max().unwrap_or_default()
+        self.delay(now) * ALLOWANCE
+    }
+
+    /// How long a peer should be allowed before it is suspected.
+    pub fn steady_allowance(&self, now: Time) -> Duration {
+        self.worst(now)[1] * STEADY_ALLOWANCE
+    }
+
+    fn worst(&self, now: Time) -> [Duration; 2] {
+        let [a, b] = self
+            .periods
+            .map(|period| if now < period.forgotten_at { period.worst } else { Default::default() });
+        [a[0].max(b[0]), a[0].min(b[0]).max(a[1]).max(b[1])]
     }
 }

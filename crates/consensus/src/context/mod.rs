@@ -3,6 +3,8 @@
 //! The methods here are the steps that touch two of those at once, such as appending to the log and queueing the write.
 //! They decide nothing. `disk` has those that write.
 
+mod address_book;
+mod ageing;
 mod disk;
 mod lag;
 mod outbox;
@@ -12,13 +14,19 @@ mod schedule;
 pub(crate) use lag::LocalLag;
 
 use crate::hard_state::HardStateWriter;
-use crate::message::{Body, Fitness, Note, Request};
+use crate::message::{Attendance, Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
-use crate::seats::Seat;
-use crate::{Config, Event, HardState, Index, Log, Member, Members, Message, Rng, Term, Time};
+use crate::quorum::{Conditions, Voters};
+use crate::{
+    Config, Configuration, Configurations, EntryId, Event, HardState, Index, Log, Member, Members, Message,
+    Rng, Term, Time,
+};
+use address_book::AddressBook;
+use ageing::LogAgeing;
 use outbox::Outbox;
 use peers::Peers;
 use schedule::SaveSchedule;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) struct Context {
@@ -32,6 +40,10 @@ pub(crate) struct Context {
     pub schedule: SaveSchedule,
     pub nonces: Nonces,
     pub peers: Peers,
+    pub book: AddressBook,
+    ageing: LogAgeing,
+    /// The configuration that the operator was last told of.
+    reported: Arc<Configuration>,
     pub lag: LocalLag,
     /// What the node around consensus says of itself. `serving` is filled in when it is sent.
     pub fitness: Fitness,
@@ -40,8 +52,23 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(config: Config, now: Time, rng: Rng, hard: HardState, log: Log) -> Context {
         let (hard, schedule) = (HardStateWriter::new(hard), SaveSchedule::new(now));
-        let (out, nonces, peers, lag, fitness) = Default::default();
-        Context { config, now, rng, hard, log, out, schedule, nonces, peers, lag, fitness }
+        let (out, nonces, peers, lag, fitness, book, ageing, reported) = Default::default();
+        Context {
+            config,
+            now,
+            rng,
+            hard,
+            log,
+            out,
+            schedule,
+            nonces,
+            peers,
+            lag,
+            fitness,
+            book,
+            ageing,
+            reported,
+        }
     }
 
     pub fn term(&self) -> Term {
@@ -75,7 +102,32 @@ impl Context {
 
     /// The peers that this node is connected to, or has heard from lately.
     pub fn reachable(&self) -> Members {
-        self.config.peers().filter(|peer| self.peers.is_linked(peer) || self.heard_lately(peer))
+        self.book.members().filter(|peer| self.peers.is_linked(peer) || self.heard_lately(peer))
+    }
+
+    /// R14: how long a peer may be silent before it is suspected.
+    pub fn suspicion_time(&self) -> Duration {
+        self.lag.steady_allowance(self.now).max(self.config.shortest_silence())
+    }
+
+    pub fn voters(&self) -> &Voters {
+        self.log.voters()
+    }
+
+    /// The other voters.
+    pub fn fellow_voters(&self) -> Members {
+        self.voters().all().without(self.config.me)
+    }
+
+    /// R12: whether this node's own log says that it votes, on this very directory.
+    pub fn is_voter(&self) -> bool {
+        self.voters().directory(self.config.me) == Some(self.config.own.directory)
+    }
+
+    /// How far this node's log is beyond the reach of a power loss, if it has been synced up to `upto`.
+    pub fn aged_up_to(&self, upto: EntryId) -> EntryId {
+        let aged = self.ageing.aged(self.now);
+        if self.config.fsync_window.is_zero() || aged.end >= upto.end { upto } else { aged }
     }
 
     /// R3: records a permit for `trio`, if this node is in it. Returns it once it has aged.
@@ -84,31 +136,67 @@ impl Context {
         self.hard.record_permit(trio, self.now).then_some(trio)
     }
 
-    /// As `aged_permit`, for a promise that reaches `upto`. A vote reaches index 0.
-    pub fn use_permit(&mut self, trio: Option<Members>, upto: Index) -> Option<Members> {
-        let trio = self.aged_permit(trio)?;
-        self.hard.owe(upto);
-        Some(trio)
+    /// R3: brings the records into line with what a leader or a candidate says. Returns the conditions that go with a
+    /// promise to it which reaches `upto`. A vote reaches index 0, and a pre-vote, which promises nothing, has `None`.
+    pub fn conditions(
+        &mut self,
+        Attendance { trio, silent, away }: Attendance,
+        upto: Option<Index>,
+    ) -> Conditions {
+        let before = self.hard.records().without();
+        self.hard.follow_attendance(
+            silent,
+            away.filter(|&away| away != self.config.me),
+            self.log.end(),
+            self.now,
+        );
+        let (without, permit) = (self.hard.records().without(), self.aged_permit(trio));
+        match (before, without) {
+            (None, Some(member)) => self.out.tell(Event::Away(member)),
+            (Some(member), None) => self.out.tell(Event::Back(member)),
+            _ => {}
+        }
+        if let (Some(_), Some(upto)) = (permit, upto) {
+            self.hard.owe(upto);
+        }
+        Conditions { permit, without }
     }
 
-    /// R3: the leader asks for `trio`, and four nodes hold its entry `on_four`. Once it needs no trio, and four nodes
-    /// hold all that this one promised under a permit, the permits hide nothing and are dropped.
-    pub fn release_permits(&mut self, trio: Option<Members>, on_four: Option<Index>) {
-        if let (None, Some(index)) = (trio, on_four) {
-            self.hard.release_permits(index, self.now);
+    /// R3: the leader asks for `trio`, and a quorum that needs no permits holds its entry `wide`. Once it asks for none,
+    /// the permits can be dropped.
+    pub fn review_permits(&mut self, trio: Option<Members>, wide: Option<Index>) {
+        let standing = self.log.voters().standing();
+        self.hard.review_permits(self.config.me, standing, wide.filter(|_| trio.is_none()), self.now);
+    }
+
+    /// The log up to its commit. It must be anchored.
+    pub fn committed_history(&self) -> History {
+        let (log, configurations) = (&self.log, self.log.configurations().without_pending());
+        History { chain: log.chain().up_to(log.commit()), trim: log.trim(), configurations }
+    }
+
+    /// A peer has told of `theirs`.
+    pub fn hear_of_members(&mut self, theirs: &Configurations) {
+        self.book.hear(theirs);
+        self.update_book();
+    }
+
+    /// Follows any change of the log's configurations.
+    pub fn review_members(&mut self) {
+        if self.log.take_news_of_members() {
+            self.update_book();
+            if self.log.is_anchored() && self.reported != *self.log.configuration() {
+                self.reported = self.log.configuration().clone();
+                self.out.tell(Event::Configured(self.reported.clone()));
+            }
         }
     }
 
-    /// R7. Returns whether the seat rose.
-    pub fn raise_seat(&mut self, member: Member, seat: Seat) -> bool {
-        let moved_before = self.hard.seats().moved_to(member).map(String::from);
-        let rose = self.config.everyone().contains(member) && self.hard.raise_seat(member, seat);
-        if let Some(address) = self.hard.seats().moved_to(member)
-            && moved_before.as_deref() != Some(address)
-        {
-            self.out.tell(Event::Moved { member, address: address.into() });
+    fn update_book(&mut self) {
+        if self.book.update(self.log.configurations(), &self.config) {
+            self.peers.retain(self.book.members());
+            self.out.tell(Event::PeersChanged);
         }
-        rose
     }
 
     /// R4: the caller must discard the replies that it has.
@@ -125,7 +213,7 @@ impl Context {
     }
 
     pub fn note_to_all(&mut self, note: Note) {
-        self.config.peers().iter().for_each(|peer| self.note(peer, note.clone()));
+        self.book.members().iter().for_each(|peer| self.note(peer, note.clone()));
     }
 
     pub fn send(&mut self, to: Member, body: Body) {
@@ -133,13 +221,6 @@ impl Context {
     }
 
     pub fn message(&self, body: Body) -> Message {
-        let seats = self.hard.seats();
-        Message {
-            claim: seats.claim(self.config.me, &self.config.address),
-            moves: seats.moves(self.config.everyone()),
-            era: self.hard.era(),
-            term: self.term(),
-            body,
-        }
+        Message { era: self.hard.era(), term: self.term(), body }
     }
 }

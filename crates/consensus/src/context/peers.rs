@@ -1,26 +1,30 @@
 //! What this node has noticed of each peer. It is used for timing and for reports, and never counts towards a quorum.
 
-use crate::{LeaderId, Loss, Member, PerMember, Time};
+use crate::{LeaderId, Link, Loss, Member, Members, PerMember, Time};
 
 #[derive(Default)]
 pub struct Peers(PerMember<Peer>);
 
 #[derive(Default)]
 struct Peer {
-    /// Whether the connection to it is up, if that is known.
-    link: Option<bool>,
+    /// The last news of the connection to it.
+    link: Option<Link>,
     /// When it last spoke. A broken connection clears this.
     heard_at: Option<Time>,
-    /// The newest of its choices of a trio, as leader, that this node has seen.
-    trio_choice: (LeaderId, u32),
+    /// The newest of its statements of attendance, as leader, that this node has seen.
+    attendance: (LeaderId, u32),
     /// A loss that it reports, and until when to believe that.
     loss: Option<(Loss, Time)>,
 }
 
 impl Peers {
-    pub fn on_link(&mut self, peer: Member, up: bool) {
-        self.0[peer].link = Some(up);
-        self.0[peer].heard_at.take_if(|_| !up);
+    pub fn on_link(&mut self, peer: Member, link: Link) {
+        self.0[peer].link = Some(link);
+        self.0[peer].heard_at.take_if(|_| link != Link::Up);
+    }
+
+    pub fn retain(&mut self, peers: Members) {
+        self.0.retain(peers);
     }
 
     pub fn on_message(&mut self, peer: Member, now: Time) {
@@ -28,23 +32,28 @@ impl Peers {
     }
 
     pub fn is_linked(&self, peer: Member) -> bool {
-        self.0[peer].link == Some(true)
+        self.0[peer].link == Some(Link::Up)
     }
 
     /// Its connection broke, and it has said nothing since.
     pub fn is_disconnected(&self, peer: Member) -> bool {
-        self.0[peer].link == Some(false) && self.0[peer].heard_at.is_none()
+        self.0[peer].link.is_some_and(|link| link != Link::Up) && self.0[peer].heard_at.is_none()
+    }
+
+    /// Its machine has closed or refused the connection. So the network works, and the process is gone.
+    pub fn has_closed(&self, peer: Member) -> bool {
+        self.is_disconnected(peer) && self.0[peer].link == Some(Link::Closed)
     }
 
     pub fn heard_at(&self, peer: Member) -> Option<Time> {
         self.0[peer].heard_at
     }
 
-    /// Returns false if this leader has changed its choice since. Such a late append could ask again for a permit that
+    /// Returns false if this leader has changed its statement since. Such a late append could ask again for a permit that
     /// has been dropped, which would hold up the next recovery.
     #[must_use]
-    pub fn learn_trio_choice(&mut self, peer: Member, leader_id: LeaderId, number: u32) -> bool {
-        let known = &mut self.0[peer].trio_choice;
+    pub fn learn_attendance(&mut self, peer: Member, leader_id: LeaderId, number: u32) -> bool {
+        let known = &mut self.0[peer].attendance;
         let is_late = known.0 == leader_id && number < known.1;
         if !is_late {
             *known = (leader_id, number);
@@ -57,11 +66,11 @@ impl Peers {
     }
 
     pub fn reported_loss(&self, now: Time) -> Option<Loss> {
-        self.0.0.iter().filter_map(|peer| peer.loss).find(|&(_, until)| now < until).map(|(loss, _)| loss)
+        self.0.values().filter_map(|peer| peer.loss).find(|&(_, until)| now < until).map(|(loss, _)| loss)
     }
 
     /// A target or a leader is newer evidence than a peer's report of loss. A report that still holds is repeated.
     pub fn forget_reported_losses(&mut self) {
-        self.0.0.iter_mut().for_each(|peer| peer.loss = None);
+        self.0.values_mut().for_each(|peer| peer.loss = None);
     }
 }

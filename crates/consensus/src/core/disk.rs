@@ -88,7 +88,9 @@ impl Consensus {
     /// Answers `Task::Allowance`.
     pub fn handle_allowance(&mut self, now: Time, peer: Member) {
         self.cx.now = now;
-        self.repair.on_allowance(peer, self.leader().is_none(), &mut self.cx);
+        // The machine's budget puts first what writes are waiting for. One of two voters is always waited for.
+        let urgent = self.leader().is_none() || self.cx.voters().all().len() <= 2;
+        self.repair.on_allowance(peer, urgent, &mut self.cx);
     }
 
     /// Answers `Task::Serve`, with `None` if the read failed.

@@ -6,10 +6,9 @@ use crate::forced::TERM_JUMP;
 use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::{Body, Note};
-use crate::seats::Admission;
 use crate::{
-    AckBound, ChunkSet, EntryId, Event, ForcedRecovery, LeaderId, Manifest, Member, MemberReport, Message,
-    Stage, Term, Time, Trios, Write,
+    AckBound, ChunkSet, Configurations, EntryId, Event, ForcedRecovery, LeaderId, Manifest, Member,
+    MemberReport, Message, Records, Stage, Term, Time, Write,
 };
 use bytes::Bytes;
 
@@ -31,8 +30,6 @@ impl Consensus {
 
     /// What this node tells `caulk recover`. `applied` is the entry that its state in memory is at.
     pub fn report(&self, applied: Option<EntryId>) -> MemberReport {
-        let permits = self.cx.hard.permits();
-        let has_aged = permits.held().iter().all(|trio| permits.is_aged(trio, self.cx.now));
         MemberReport {
             term: self.cx.term(),
             forced_recovery: self.forced_recovery().cloned(),
@@ -41,7 +38,7 @@ impl Consensus {
             ruined_next: self.search.ruined_next(),
             applied,
             fenced_for: self.fence.era(),
-            may_forget_fence: self.cx.config.has_trios() && !has_aged,
+            may_forget_fence: !self.cx.hard.records().is_every_permit_aged(self.cx.now),
             inventory: self.fence.inventory().clone(),
         }
     }
@@ -57,10 +54,8 @@ impl Consensus {
         self.halt(Halt::Fenced);
         if self.fence.era() != Some(next) {
             self.fence.raise(next, &mut self.cx);
-            // A disk can forget a halt, and two absent members could then vouch for it (R5). It cannot forget an aged permit.
-            if self.cx.config.has_trios() {
-                self.cx.hard.reset_permits(Trios::ALL);
-            }
+            // A disk can forget a halt, and absent members could then vouch for it (R5). It cannot forget aged records.
+            self.cx.hard.reset_records(Records::unreadable());
         }
         // If this forced recovery reaches only members who then vanish, the next one must still outrank it.
         self.raise_term(Term(chosen_from + 1));
@@ -90,7 +85,7 @@ impl Consensus {
     }
 
     /// The second phase. Returns whether this node is now in the new era.
-    pub fn rule(&mut self, now: Time, forced: ForcedRecovery) -> bool {
+    pub fn apply_forced_recovery(&mut self, now: Time, forced: ForcedRecovery) -> bool {
         self.cx.now = now;
         let era = forced.era;
         if self.fence.era() == Some(era) {
@@ -108,10 +103,6 @@ impl Consensus {
             Body::Note(Note::ForcedRecovery(_)) if message.era >= self.era() => {}
             _ if message.era == self.era() => return true,
             body => {
-                // The news goes to the seat's address, so a newcomer must be seated before it can hear of it.
-                if self.seats().admission(from, &message.claim) == Admission::Knock {
-                    self.handle_knock(self.cx.now, from, &message.claim.address);
-                }
                 self.cx.note(from, Note::ForcedRecovery(self.forced_recovery().cloned().map(Box::new)));
                 if matches!(body, Body::Note(Note::ForcedRecovery(_))) {
                     self.repair.on_request_dropped(from);
@@ -157,19 +148,20 @@ impl Consensus {
         self.recovery = Some(Recovery::begin(&mut self.cx));
         (self.source, self.retention) = Default::default();
         self.cx.restart_schedule();
+        self.cx.book.forget_hearsay();
         self.cx.peers.forget_reported_losses();
-        self.raise_seats(forced.seats.clone());
         self.change_nonce();
-        self.cx.out.tell(Event::Ruled { kept: forced.chain.end() });
+        self.cx.out.tell(Event::EnteredEra { kept: forced.chain.end() });
 
         let (discarded, checkpoints) = self.cx.log.keep_only(&forced);
         self.cx.save_now(self.health.evidence());
         self.cx.out.write(Write::SetAside(discarded));
         checkpoints.into_iter().for_each(|at| self.cx.out.write(Write::DeleteCheckpoint(at.index)));
-        if self.fence.lift() == Some(forced.era) {
-            self.cx.hard.reset_permits(Trios::default());
+        if self.fence.lift() == Some(forced.era) && self.cx.is_voter() {
+            self.cx.hard.reset_records(Records::default());
             self.recovery = Some(Recovery::with_target(&mut self.cx));
-            self.adopt(forced.chain, forced.trim);
+            self.adopt(forced.chain, forced.trim, &Configurations::default());
         }
+        self.cx.review_members();
     }
 }

@@ -2,18 +2,23 @@
 
 use super::Consensus;
 use crate::answer::Answer;
-use crate::message::{Append, AppendPayload, Body, Note, Offer, Reply, Request};
+use crate::health::Recovery;
+use crate::message::{Append, AppendPayload, Body, History, Note, Offer, Reply, Request};
 use crate::nonces::{ReceiverNonce, RequestNonce};
 use crate::raft::{self, Role};
-use crate::{Event, Member, Members, Message, Term, Time};
+use crate::{EntryId, Event, LeaderId, Link, Member, Members, Message, Term, Time};
+use std::time::Duration;
 
 impl Consensus {
-    /// A hint that the connection to `peer` was made or broke. Only speed depends on it.
-    pub fn handle_link(&mut self, now: Time, peer: Member, up: bool) {
+    /// News of the connection to `peer`. Only speed depends on it.
+    pub fn handle_link(&mut self, now: Time, peer: Member, link: Link) {
         self.cx.now = now;
-        self.cx.peers.on_link(peer, up);
-        self.repair.on_link(peer, up, now);
-        if up {
+        if !self.cx.book.members().contains(peer) {
+            return;
+        }
+        self.cx.peers.on_link(peer, link);
+        self.repair.on_link(peer, link == Link::Up, now);
+        if link == Link::Up {
             self.ask_again(Members::default().with(peer));
         } else if let Some(leader) = self.health.leader_mut() {
             leader.wake_by(now + self.cx.config.heartbeat_interval / 4);
@@ -25,13 +30,10 @@ impl Consensus {
     /// Any entries in the message must have been verified.
     pub fn handle_message(&mut self, now: Time, from: Member, message: Message) {
         self.cx.now = now;
-        let is_peer = self.cx.config.peers().contains(from);
-        if !is_peer || !self.is_of_this_era(from, &message) || !self.admit(from, &message) {
+        if !self.cx.book.members().contains(from) || !self.is_of_this_era(from, &message) {
             return;
         }
         self.cx.peers.on_message(from, now);
-        self.knocks.on_seat_used(from, now);
-        self.raise_seats(message.moves);
         match message.body {
             Body::Request { round, receiver, request } => {
                 self.on_request(from, message.term, round, receiver, request)
@@ -44,6 +46,7 @@ impl Consensus {
             Body::Note(note) => self.on_note(from, message.term, note),
         }
         self.health.review(&self.cx.log);
+        self.cx.review_members();
     }
 
     fn on_request(
@@ -76,13 +79,20 @@ impl Consensus {
                 Some(Reply::Answer(Box::new(self.answer())))
             }
             _ if cx.is_halted() => None,
+            // R12: another directory must not answer for the one on record. It says who it is instead.
+            Request::Append(append) if append.directory != cx.config.own.directory => Some(self.introduce()),
+            Request::Vote(request) if request.directory != cx.config.own.directory => None,
             Request::Append(append) => self.on_append(from, term, *append),
+            Request::Learn(learn) => self.on_learn(from, term, *learn),
             // A node without a role is silent rather than negative, so that the candidate asks for a trio at once.
             Request::Vote(request) => {
                 Some(self.health.role_mut()?.on_vote_request(from, term, request, follower, cx))
             }
             Request::TimeoutNow { trio } => {
-                if term == cx.term() && follower.leader().is_some_and(|(leader, _)| leader == from) {
+                if term == cx.term()
+                    && cx.is_voter()
+                    && follower.leader().is_some_and(|(leader, _)| leader == from)
+                {
                     self.health.role_mut()?.begin_election(trio, follower, cx);
                 }
                 None
@@ -95,33 +105,40 @@ impl Consensus {
         if term < self.cx.term() {
             return acknowledges.then_some(Reply::Denied { pre_vote: false });
         }
-        if !self.cx.peers.learn_trio_choice(from, append.leader_id, append.trio_changes) {
+        if !self.cx.peers.learn_attendance(from, append.leader_id, append.attendance_changes) {
             return None;
         }
         if acknowledges {
             self.raise_term(term);
         }
         // Even a node that acknowledges nothing wants to know where to forward its clients.
-        if self.leader() != Some((from, append.leader_id)) {
-            self.cx.out.tell(Event::Follows { term, leader: from });
+        self.follow(from, append.leader_id, append.silence, append.counts);
+        if self.recovery.as_mut().is_some_and(|recovery| recovery.on_admitted(self.cx.now)) {
+            self.begin_round();
         }
-        if let Some(role) = self.health.role_mut() {
-            *role = Role::Follower;
-        }
-        self.cx.peers.forget_reported_losses();
-        self.follower.follow(from, append.leader_id, &mut self.cx);
         if !acknowledges {
             return None;
         }
-        if let AppendPayload::Jump(chain) = &append.payload
-            && chain.end() == append.after
+        if let AppendPayload::Jump(history) = &append.payload
+            && history.chain.end() == append.after
         {
-            self.jump(chain, append.trim);
+            self.jump(history);
         }
         raft::accept_append(append, &mut self.repair, &mut self.cx).unwrap_or_else(|halt| {
             self.halt(halt);
             None
         })
+    }
+
+    pub(super) fn follow(&mut self, leader: Member, id: LeaderId, silence: Duration, counts: bool) {
+        if self.leader() != Some((leader, id)) {
+            self.cx.out.tell(Event::Follows { term: id.term, leader });
+        }
+        if let Some(role) = self.health.role_mut() {
+            *role = Role::Follower;
+        }
+        self.cx.peers.forget_reported_losses();
+        self.follower.follow(leader, id, silence, counts, &mut self.cx);
     }
 
     fn on_reply(&mut self, from: Member, term: Term, reply: Reply) {
@@ -134,7 +151,7 @@ impl Consensus {
 
     fn on_answer(&mut self, from: Member, term: Term, answer: Answer) {
         let round = self.cx.nonces.round();
-        self.raise_seats(answer.seats.clone());
+        self.cx.hear_of_members(&answer.configurations);
         self.repair.recognise(&answer.checkpoints, &mut self.cx);
         self.repair.reconsider_refusals(from, &answer, &self.cx);
         // A peer with no target makes no offers, but its answer names its checkpoints.
@@ -142,7 +159,8 @@ impl Consensus {
         if answer.serving.is_none() && self.is_proven() && log.is_anchored() && log.rebuild_from().is_none() {
             let checkpoints =
                 answer.checkpoints.iter().filter(|held| held.is_whole()).map(|held| held.at).collect();
-            self.consider_offer(term, &Offer { chain: log.chain().clone(), trim: log.trim(), checkpoints });
+            let history = History { chain: log.chain().clone(), ..self.cx.committed_history() };
+            self.consider_offer(term, &Offer { history, checkpoints });
         }
         self.health.review(&self.cx.log);
         let is_current = round == self.cx.nonces.round() && !self.cx.is_halted();
@@ -167,10 +185,12 @@ impl Consensus {
             Note::Trio(trio) if self.is_serving() && self.leader().is_none() => {
                 _ = self.cx.aged_permit(Some(trio))
             }
-            Note::Knock { member, address }
-                if self.health.leader().is_some() && self.cx.config.peers().contains(member) =>
-            {
-                self.handle_knock(self.cx.now, member, &address)
+            Note::KnowsMembersAt(theirs) => self.tell_of_members(from, theirs),
+            Note::Members(theirs) => self.cx.hear_of_members(&theirs),
+            Note::Labels(own) => {
+                if let Some(leader) = self.health.leader_mut() {
+                    leader.on_labels(from, own, &self.cx);
+                }
             }
             Note::Halt(halt) => self.halt(halt),
             Note::Fetch { request, pin, urgent } => {
@@ -183,29 +203,34 @@ impl Consensus {
                     self.consider_offer(term, &offer);
                 }
             }
-            Note::Commit(_) | Note::Resigned | Note::Trio(_) | Note::Knock { .. } => {}
-            Note::Seats(_) | Note::ForcedRecovery(_) => {}
+            Note::Commit(_) | Note::Resigned | Note::Trio(_) | Note::ForcedRecovery(_) => {}
         }
     }
 
     /// What a peer lacks may have been trimmed. If so, this node need not have it either, but may need a newer checkpoint
     /// in its place.
     fn consider_offer(&mut self, term: Term, offer: &Offer) {
-        let log = &self.cx.log;
-        let checkpoint = self.repair.choose_checkpoint(offer, log);
-        let trim = Some(offer.trim).filter(|trim| trim.end > log.trim().end && offer.chain.contains(*trim));
+        let (log, history) = (&self.cx.log, &offer.history);
+        // R11: an offer's history may not have aged, so a learner takes only what is in the history that it was taught.
+        let is_learner = !self.is_proven() && !self.recovery.as_ref().is_some_and(Recovery::has_target);
+        let may_take =
+            |entry: &EntryId| history.chain.contains(*entry) && (!is_learner || log.chain().contains(*entry));
+        let checkpoint = self.repair.choose_checkpoint(offer, log).filter(may_take);
+        let trim = Some(history.trim).filter(|trim| trim.end > log.trim().end).filter(may_take);
         if checkpoint.is_none() && trim.is_none() || self.cx.is_halted() {
             return;
         }
         // A node never knows of a commit from a later term than its own, so that no leader of its term lacks one.
-        self.raise_term_quietly(term);
+        if !is_learner {
+            self.raise_term_quietly(term);
+        }
         if [checkpoint, trim].into_iter().flatten().any(|entry| !self.cx.log.chain().contains(entry)) {
-            self.jump(&offer.chain, offer.trim);
+            self.jump(history);
         }
         if trim.is_some() {
             self.repair.hurry();
         }
-        self.cx.learn_trim(offer.trim);
+        self.cx.learn_trim(history.trim);
         if let Some(at) = checkpoint.filter(|&at| self.cx.log.chain().contains(at)) {
             self.cx.learn_commit(at);
             self.repair.list_checkpoint(at, &mut self.cx);

@@ -1,13 +1,14 @@
 //! [`Consensus`]: it routes each input to the parts, and orders the steps that need more than one of them.
 //!
 //! This file has the clock, the outputs and the queries. The inputs are in `messages` (from peers), `disk` (from this
-//! node's disk) and `forced` (from an operator). `recovery` has the steps by which a node's health changes.
+//! node's disk) and `forced` (from an operator). `recovery` has the steps by which a node's health changes, and `members`
+//! those that concern the configuration.
 
 mod disk;
 mod forced;
+mod members;
 mod messages;
 mod recovery;
-mod seating;
 
 use crate::context::Context;
 use crate::forced::Fence;
@@ -18,11 +19,10 @@ use crate::repair::{self, Repair};
 use crate::retention::Retention;
 use crate::source::Source;
 use crate::{
-    Batch, Condition, EntryId, Event, LeaderId, Log, Member, Members, Message, RoleName, Seats, Task, Term,
-    Time, Write,
+    Batch, Condition, EntryId, Event, LeaderId, Log, Member, Members, Message, RoleName, Task, Term, Time,
+    Write,
 };
 use recovery::Search;
-use seating::Knocks;
 use std::time::Duration;
 
 /// One member's share of the protocol.
@@ -40,11 +40,10 @@ pub struct Consensus {
     retention: Retention,
     fence: Fence,
     search: Search,
-    knocks: Knocks,
-    /// No recovery ends before this, whatever begins it anew: the disk or the seat has moved (R6, R7).
+    /// No recovery ends before this, whatever begins it anew: the disk has moved to another machine (R6).
     quiet_until: Time,
-    /// When a halted node next tells its peers.
-    spread_halt_at: Time,
+    /// When this node may next send a note that nobody has asked for: of a halt, of its labels, or of who it thinks the members are.
+    remind_at: Time,
 }
 
 /// The clock and the outputs.
@@ -57,9 +56,10 @@ impl Consensus {
         self.advance_recovery();
         match self.health.role_mut() {
             Some(role) => role.advance(&mut self.follower, &mut self.cx),
-            None => _ = self.follower.times_out(now),
+            None => self.follower.expire(now),
         }
         self.advance_retention();
+        self.advance_members();
         self.cx.lag.sleeps_until(self.deadline().max(now));
         self.check_invariants();
     }
@@ -67,7 +67,7 @@ impl Consensus {
     /// When `advance` is next due, if nothing is handed in.
     pub fn deadline(&self) -> Time {
         let own = match self.health.role() {
-            Some(role) => role.deadline(&self.follower),
+            Some(role) => role.deadline(&self.follower, &self.cx),
             None => self.follower.deadline().min(self.cx.now + self.cx.retry_interval() / 2),
         };
         own.min(self.cx.schedule.deadline())
@@ -109,6 +109,7 @@ impl Consensus {
 
     /// The next decision, for the operator's log.
     pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.review_members();
         self.cx.out.pop_event()
     }
 
@@ -148,6 +149,7 @@ impl Consensus {
         }
         if let Some(leader) = self.health.leader() {
             assert_eq!(leader.id().term, self.cx.term());
+            assert!(self.cx.is_voter());
         }
     }
 }
@@ -157,11 +159,6 @@ impl Consensus {
     /// The id under which this node may add to its log now, if any.
     pub fn may_propose(&self) -> Option<LeaderId> {
         self.health.leader().filter(|leader| leader.may_propose(&self.cx)).map(Leader::id)
-    }
-
-    /// Whether the protocol needs an entry, however empty: Raft's first entry of a term, or one to complete a move.
-    pub fn needs_entry(&self) -> bool {
-        self.health.leader().is_some_and(|leader| leader.needs_entry(&self.cx))
     }
 
     /// Appends `batch`, which must follow the log's end and be of the id that `may_propose` gave.
@@ -221,11 +218,6 @@ impl Consensus {
         &self.cx.log
     }
 
-    /// Which address speaks for each member.
-    pub fn seats(&self) -> &Seats {
-        self.cx.hard.seats()
-    }
-
     /// Whether it is known to have forgotten no promise.
     pub fn is_proven(&self) -> bool {
         self.health.is_proven()
@@ -254,7 +246,11 @@ impl Consensus {
         // A quorum that has agreed to an election is newer evidence than any peer's report.
         let is_leaderless = self.leader().is_none() && self.role() == RoleName::Follower;
         let reported = self.cx.peers.reported_loss(self.cx.now).filter(|_| is_leaderless);
-        let obstacle = self.recovery.as_ref().and_then(Recovery::obstacle).or(reported.map(Condition::Lost));
+        let obstacle = self
+            .recovery
+            .as_ref()
+            .and_then(|recovery| recovery.obstacle(self.cx.now))
+            .or(reported.map(Condition::Lost));
         obstacle.unwrap_or(match self.health {
             Health::Serving(_) => Condition::Serving,
             Health::Damaged => Condition::Repairing,
@@ -268,11 +264,30 @@ impl Consensus {
     }
 
     /// The permits that could hold up this node's recovery if it lost power now. One that was dropped counts until the
-    /// disk can no longer forget the drop.
-    pub fn permits(&self) -> impl Iterator<Item = Members> {
-        let (me, has_trios) = (self.cx.config.me, self.cx.config.has_trios());
-        let permits = self.cx.hard.permits().held_or_just_dropped(self.cx.now);
-        permits.iter().filter(move |&trio| has_trios && trio.contains(me))
+    /// disk can no longer forget the drop. Standing permits are left out.
+    pub fn permits(&self) -> Vec<Members> {
+        let Context { config, hard, now, .. } = &self.cx;
+        let trios = self
+            .cx
+            .voters()
+            .all()
+            .subsets(3)
+            .filter(|trio| self.cx.voters().has_trios() && trio.contains(config.me));
+        trios
+            .filter(|&trio| {
+                hard.records().may_show_permit(trio, *now) && !self.cx.voters().standing().contains(&trio)
+            })
+            .collect()
+    }
+
+    /// The member that this node has on record as away, so that a recovery can do without it (R3).
+    pub fn away(&self) -> Option<Member> {
+        self.cx.hard.records().to_saved().away()
+    }
+
+    /// Whether this node is serving, and the leader counts it in quorums.
+    pub fn counts(&self) -> bool {
+        self.takes_writes() || self.is_serving() && self.cx.is_voter() && self.follower.is_counted()
     }
 
     /// About how much repair has yet to fetch.
@@ -346,7 +361,7 @@ impl Consensus {
         if let Some(recovery) = &mut self.recovery {
             recovery.forget_answers();
         }
-        self.ask_again(self.cx.config.peers());
+        self.ask_again(self.cx.book.members());
     }
 
     /// Has the next `advance` repeat to `peers` whatever this node wants of them.

@@ -6,16 +6,13 @@ use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::hard_state::Halt;
 use crate::health::{Decision, Health, Recovery, Target, boot};
-use crate::message::Note;
+use crate::message::{History, Note};
 use crate::raft::Follower;
 use crate::repair::{Outcome, Repair};
 use crate::{
-    AckBound, Chain, Config, EntryId, EntryRange, Event, Found, Grounds, Log, Loss, Members, Memo, MemoFile,
-    MemoMatch, Metadata, Offset, Rng, Seats, Stage, Task, Time, Write,
+    AckBound, Chain, Config, Configurations, EntryId, EntryRange, Event, Found, Grounds, Log, Loss, Members,
+    Offset, Rng, Stage, Task, Time, Write,
 };
-
-/// A shorter repair is over too soon to be worth the syncs of a permit that may not be needed.
-const LONG_REPAIR_UNITS: u64 = 4;
 
 /// How well this node has searched its own disk. A boot reads only the newest part of the log, and a read that failed may
 /// work later. So before a loss is reported, the node opens its disk again and takes a *second look* at all of it.
@@ -43,12 +40,20 @@ impl Search {
 
 /// Starting.
 impl Consensus {
-    /// Starts from what storage `found` on the disk and what the machine `remembered`. `seed` must be new each time.
-    pub fn boot(config: Config, now: Time, seed: u64, found: Found, remembered: MemoMatch) -> Consensus {
-        let start = boot::weigh(&config, &found, remembered);
+    /// Starts from what storage `found` on the disk and in the machine's memory. `seed` must be new each time.
+    pub fn boot(config: Config, now: Time, seed: u64, found: Found) -> Consensus {
+        let start = boot::weigh(&config, &found);
         let Found { holdings, unchained, checkpoints, searched_to, trim: proposed_trim, ruined_next, .. } =
             found;
-        let log = Log::new(start.synced_to, holdings, unchained, start.trim, start.commit, checkpoints);
+        let log = Log::new(
+            start.synced_to,
+            holdings,
+            unchained,
+            start.trim,
+            start.commit,
+            checkpoints,
+            start.configurations,
+        );
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
         let mut health = Health::Unproven(start.evidence);
         if cx.is_halted() {
@@ -69,14 +74,13 @@ impl Consensus {
                 is_thorough: false,
                 wants_second_look: false,
             },
-            knocks: Default::default(),
             // Until the new run id has aged on the disk, the old machine's memo could pass for current.
             quiet_until: if found.moved { Time::MAX } else { now },
-            spread_halt_at: now,
+            remind_at: now,
             cx,
         };
         node.cx.out.tell(Event::Booted { proven: start.proven.is_some(), why: start.row.reason() });
-        node.raise_term(start.remembered_term);
+        node.raise_term(start.seen_term);
         node.change_nonce();
         node.raise_term_to_log();
         node.discard_again();
@@ -85,12 +89,6 @@ impl Consensus {
         }
         node.begin_run();
         node
-    }
-
-    /// The member of a cluster that is being founded is proven, since it has never promised anything.
-    pub fn founding_memo(metadata: &Metadata) -> MemoMatch {
-        let Metadata { hard_state, synced_to: chain, trim, .. } = metadata.clone();
-        MemoMatch::ThisDisk(MemoFile { memo: Some(Memo { hard_state, chain, trim }), ..Default::default() })
     }
 
     /// Whether nothing shows that this cluster ever began an election.
@@ -114,7 +112,7 @@ impl Consensus {
         let beyond = Chain::piece_together(chain.end(), self.cx.log.intact());
         beyond.ranges().for_each(|range| chain.push(range));
         let end = chain.end();
-        if self.answer_for(chain, trim) {
+        if self.answer_for(chain, trim, &Configurations::default()) {
             self.cx.cut(|range| range.after.end >= end.end && range.last.term_index() > end.term_index());
         }
         self.cx.hard.owe_everything(self.cx.log.end());
@@ -127,11 +125,7 @@ impl Consensus {
         {
             cx.out.start(Task::Verify(checkpoint.at));
         }
-        for member in cx.config.peers().iter() {
-            if let Some(address) = cx.hard.seats().moved_to(member) {
-                cx.out.tell(Event::Moved { member, address: address.into() });
-            }
-        }
+        cx.review_members();
         cx.out.save();
         self.follower.campaign_soon(cx);
     }
@@ -150,12 +144,12 @@ impl Consensus {
     }
 
     /// The most that this node may have acknowledged, if it is unproven. A proven one's memo says that.
-    pub fn unproven_head(&self) -> Option<AckBound> {
+    pub fn unproven_ack_bound(&self) -> Option<AckBound> {
         self.health.evidence().map(|evidence| self.cx.bound_for_next_boot(evidence))
     }
 
     /// The process has outlived its last opening of the disk, and knows that it acknowledged nothing past `known`.
-    pub fn handle_known_head(&mut self, known: AckBound) {
+    pub fn handle_known_ack_bound(&mut self, known: AckBound) {
         if let Some(evidence) = self.health.evidence() {
             let acked_at_most =
                 evidence.acked_at_most.min(known.max(AckBound::of(evidence.written_at_least)));
@@ -189,13 +183,9 @@ impl Consensus {
             serving: self.is_serving().then(|| log.chain().clone()),
             is_repairing: self.is_repairing(),
             written_at_least: evidence.written_at_least.term_index(),
-            // This is not saved until the seat moves, so that a start at a wrong address can be undone.
-            acked_at_most: if config.is_displaced(hard.seats()) {
-                AckBound::OPEN_ENDED
-            } else {
-                evidence.acked_at_most
-            },
-            permits: hard.permits().held(),
+            acked_at_most: evidence.acked_at_most,
+            directory: config.own.directory,
+            records: hard.records().to_saved(),
             holdings: log.holdings().clone(),
             unchained: log.unchained().clone(),
             searched_to: if log.is_anchored() { Offset::MAX } else { self.search.searched_to },
@@ -206,7 +196,7 @@ impl Consensus {
                 .filter(|&trim| hard.admits(trim))
                 .unwrap_or_default(),
             commit: log.commit(),
-            seats: hard.seats().all(config.everyone()),
+            configurations: log.configurations().clone(),
         }
     }
 
@@ -292,7 +282,10 @@ impl Consensus {
         self.cx.hard.spend_vote();
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });
-        if self.adopt(target.chain, target.trim) {
+        if let Some(trio) = target.exposed_trio.filter(|_| !self.cx.config.fsync_window.is_zero()) {
+            self.cx.out.tell(Event::MayHaveLostWrites(trio));
+        }
+        if self.adopt(target.chain, target.trim, &target.configurations) {
             target.commits.into_iter().for_each(|commit| self.cx.learn_commit(commit));
             if let Grounds::Witnesses(witnesses) = target.grounds {
                 self.foresee_trio(witnesses);
@@ -303,12 +296,11 @@ impl Consensus {
         }
     }
 
-    /// This node has a long repair before it, after which it and the two `witnesses` may be all there is. A permit promises
-    /// nothing until it is used, and ages by being on disk, so it can do that during the repair.
+    /// If there is no leader, this node and the two `witnesses` may be all there is. A permit promises nothing until it is
+    /// used, and ages by being on disk, so it can do that during the repair. A trio inside one rack waits (R13).
     fn foresee_trio(&mut self, witnesses: Members) {
-        let trio = witnesses.with(self.cx.config.me);
-        let is_long = self.lacking_bytes() > LONG_REPAIR_UNITS * self.cx.config.io_unit_bytes;
-        if self.cx.config.has_trios() && trio.len() == 3 && is_long && self.leader().is_none() {
+        let (trio, voters) = (witnesses.with(self.cx.config.me), self.cx.voters());
+        if voters.has_trios() && trio.len() == 3 && !voters.share_a_rack(trio) && self.leader().is_none() {
             self.cx.aged_permit(Some(trio));
             witnesses.iter().for_each(|peer| self.cx.note(peer, Note::Trio(trio)));
         }
@@ -319,10 +311,6 @@ impl Consensus {
         assert!(self.cx.log.is_anchored() && self.cx.log.is_whole());
         self.recovery = None;
         self.health.prove(&self.cx.log);
-        if !self.seats().is_known(self.cx.config.me) {
-            // Every copy of the seats is gone, so each member is taken to be where it is.
-            self.raise_seats(vec![(self.cx.config.me, Seats::first(&self.cx.config.address))]);
-        }
         self.cx.hard.owe_everything(self.cx.log.end());
         self.repair.rest();
         self.cx.out.save();
@@ -339,7 +327,7 @@ impl Consensus {
 impl Consensus {
     /// R9: moves on to a committed chain that this node's own cannot be joined to, since the log between them is trimmed.
     /// All that it had acknowledged is either in that history or can never be committed.
-    pub(super) fn jump(&mut self, committed: &Chain, trim: EntryId) {
+    pub(super) fn jump(&mut self, History { chain: committed, trim, configurations }: &History) {
         let (from, to) = (self.cx.log.end(), committed.end());
         if to.end <= self.cx.log.commit().end || self.cx.log.chain().contains(to) {
             return;
@@ -349,7 +337,7 @@ impl Consensus {
         if self.is_proven() && to.end > from.end {
             self.cx.out.write(Write::Cut(to.end));
         }
-        if self.adopt(committed.clone(), trim) {
+        if self.adopt(committed.clone(), *trim, configurations) {
             self.cx.out.tell(Event::Jumped { from, to });
             self.cx.learn_commit(to);
             self.repair.hurry();
@@ -358,8 +346,8 @@ impl Consensus {
 
     /// Answers for `chain` from now on: what is not in it is cut, and what is not held of it is a hole. Returns false, and
     /// halts, if that would give up an entry that is known to be committed (R7).
-    pub(super) fn adopt(&mut self, chain: Chain, trim: EntryId) -> bool {
-        let is_allowed = self.answer_for(chain, trim);
+    pub(super) fn adopt(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) -> bool {
+        let is_allowed = self.answer_for(chain, trim, theirs);
         if is_allowed {
             self.cx.cut(|_| false);
         }
@@ -367,7 +355,7 @@ impl Consensus {
     }
 
     /// `adopt` without the cut.
-    fn answer_for(&mut self, chain: Chain, trim: EntryId) -> bool {
+    fn answer_for(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) -> bool {
         if let Err(halt) = self.cx.check_keeps_commit(&chain) {
             self.halt(halt);
             return false;
@@ -375,7 +363,7 @@ impl Consensus {
         if let Some(evidence) = self.health.evidence() {
             self.health.doubt(evidence.retargeted(self.cx.log.chain(), &chain));
         }
-        self.cx.answer_for(chain, trim, self.health.evidence());
+        self.cx.answer_for(chain, trim, theirs, self.health.evidence());
         self.health.review(&self.cx.log);
         true
     }
@@ -392,8 +380,7 @@ impl Consensus {
     }
 
     fn spread_halt(&mut self, halt: Halt) {
-        if self.spread_halt_at <= self.cx.now {
-            self.spread_halt_at = self.cx.now + self.cx.config.election_timeout / 2;
+        if self.may_remind() {
             self.cx.note_to_all(Note::Halt(halt));
         }
     }

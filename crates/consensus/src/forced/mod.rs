@@ -5,7 +5,10 @@
 
 mod fence;
 mod plan;
+mod report;
+mod roll_call;
 
 pub(crate) use fence::Fence;
 pub(crate) use plan::TERM_JUMP;
-pub use plan::{MemberReport, RecoveryPlan, next_era, plan_recovery};
+pub use plan::{RecoveryPlan, next_era, plan_recovery};
+pub use report::MemberReport;

@@ -4,72 +4,14 @@
 //! belongs to the history if it is in the ruling's chain or of such a term, and a member that turns up
 //! later can sort its own disk.
 
-use super::fence::Inventory;
-use crate::answer::{Answer, lacking_everywhere};
+use super::MemberReport;
+use super::roll_call::call_roll;
+use crate::answer::lacking_everywhere;
 use crate::revision::{highest_used, revision_after};
-use crate::{
-    AckBound, Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Member, Members,
-    PerMember, Seats, Term, TermIndex,
-};
-use serde::{Deserialize, Serialize};
+use crate::{AckBound, Chain, EntryId, EntryRange, ForcedRecovery, Index, Introduction, LeaderId, Term};
 
 /// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
 pub(crate) const TERM_JUMP: u32 = 100_000;
-
-/// What one member tells `caulk recover`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MemberReport {
-    pub(crate) term: Term,
-    pub(crate) forced_recovery: Option<ForcedRecovery>,
-    pub(crate) answer: Answer,
-    /// The history that it can name, whether or not it holds it.
-    pub(crate) chain: Chain,
-    /// See [`crate::Found::ruined_next`].
-    pub(crate) ruined_next: Option<EntryRange>,
-    /// The state that it has in memory. It writes that out once it is fenced.
-    pub applied: Option<EntryId>,
-    pub fenced_for: Option<LeaderId>,
-    /// The permits that it recorded with its fence have yet to age.
-    pub may_forget_fence: bool,
-    pub(crate) inventory: Inventory,
-}
-
-impl MemberReport {
-    /// It is still reading its checkpoints, and may have more or less than it says.
-    pub fn is_searching(&self) -> bool {
-        self.inventory.searches > 0
-    }
-
-    pub fn manifest(&self, at: EntryId) -> Option<&Manifest> {
-        self.inventory.manifests.iter().find(|manifest| manifest.at == at)
-    }
-
-    pub fn has_searched_for(&self, at: EntryId) -> bool {
-        self.inventory.brought.contains(&at)
-    }
-
-    /// Its ruling, if it knows of an entry that was written under that.
-    pub(crate) fn forced_recovery_in_use(&self) -> Option<&ForcedRecovery> {
-        let named = [self.chain.end(), self.answer.commit];
-        let newest =
-            self.answer.intact().map(|range| range.last).chain(named).map(|entry| entry.leader_id.term).max();
-        self.forced_recovery.as_ref().filter(|forced_recovery| newest >= Some(forced_recovery.era.term))
-    }
-
-    /// The last entry of everything that this member holds or can name.
-    fn last_entries(&self) -> impl Iterator<Item = TermIndex> {
-        let held = self.answer.intact().map(|range| range.last);
-        let entries = held.chain([self.answer.commit, self.chain.end()]).chain(self.applied);
-        entries.map(|entry| entry.term_index()).chain([self.answer.written_at_least])
-    }
-
-    /// Whether this member knows that `member`'s seat is at another address.
-    pub fn seats_elsewhere(&self, member: Member, address: &str) -> bool {
-        let mut seats = Seats::default();
-        self.answer.seats.iter().for_each(|(member, seat)| _ = seats.raise(*member, seat.clone()));
-        seats.is_elsewhere(member, address)
-    }
-}
 
 /// A ruling, and what it gives up.
 #[derive(Clone, Debug)]
@@ -82,7 +24,20 @@ pub struct RecoveryPlan {
     /// An earlier leader's entries, in whose place others are kept. Their holder may have lost one that committed them.
     pub rival: Option<(Index, Index)>,
     /// Members that may have acknowledged more than anyone can name.
-    pub open_ended: Members,
+    pub open_ended: Vec<String>,
+    /// The voters that did not answer, by name. Whatever only they hold is given up.
+    pub absent: Vec<String>,
+    /// The voters that answered from another address or another directory than the one on record.
+    pub moved: Vec<String>,
+    /// The nodes that answered, and are no voters.
+    pub strangers: Vec<String>,
+    /// How many voters answered. The plan may be applied only if that reaches `needed`.
+    pub answered: usize,
+    /// So many that the rest cannot carry the old history on.
+    pub needed: usize,
+    /// A fence has yet to age. A machine that misses the forced recovery could vouch for a member that forgot its fence
+    /// (R5), and go on with it.
+    pub must_age: bool,
     /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
     pub history_lost: Option<(Index, Index)>,
     /// The ruling rests on a state that is still only in memory, and must not be given yet.
@@ -93,22 +48,23 @@ pub struct RecoveryPlan {
 
 /// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
 /// `time` is in microseconds since 1970.
-pub fn next_era(reports: &PerMember<Option<MemberReport>>, time: u64) -> LeaderId {
-    let all = || reports.0.iter().flatten();
+pub fn next_era<'a>(reports: impl IntoIterator<Item = &'a MemberReport>, time: u64) -> LeaderId {
+    let reports = Vec::from_iter(reports);
+    let all = || reports.iter();
     let term = all().map(|report| report.term).max().unwrap_or_default();
     let known = all().filter_map(|report| report.forced_recovery.as_ref());
     let nonce = known.map(|forced_recovery| forced_recovery.era.nonce.saturating_add(1)).fold(time, u64::max);
     LeaderId { term: Term(term.0.saturating_add(TERM_JUMP)), nonce }
 }
 
-/// Keeps the highest history that can be rebuilt from what the members testify. `addresses` are where
-/// those that answered are now; one that is blank has an address and no testimony.
+/// Keeps the highest history that can be rebuilt from the reports of those who are `present`. A blank node has none.
+/// `seeds` are the names and addresses of `--initial-cluster`.
 pub fn plan_recovery(
-    reports: &PerMember<Option<MemberReport>>,
-    addresses: &[(Member, String)],
+    present: &[(Introduction, Option<MemberReport>)],
+    seeds: &[(String, String)],
     era: LeaderId,
 ) -> RecoveryPlan {
-    let all = || reports.0.iter().flatten();
+    let all = || present.iter().flat_map(|(_, report)| report);
     let mut remains = Remains::new(all().collect());
     let held = remains.ranges.clone();
     remains.drop_dead_branches();
@@ -126,20 +82,31 @@ pub fn plan_recovery(
     let known = held.iter().map(|range| AckBound::of(range.last)).fold(AckBound::of(end), AckBound::max);
     let earlier = Vec::from_iter(all().filter_map(|report| report.forced_recovery.as_ref()));
     let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
-    let unbounded =
-        |member: &Member| reports[*member].as_ref().is_none_or(|t| t.answer.acked_at_most > known);
+    let is_unbounded =
+        |report: &Option<MemberReport>| report.as_ref().is_none_or(|it| it.answer.acked_at_most > known);
+    let call = call_roll(present, &remains.reports, seeds);
     RecoveryPlan {
         discarded_to,
         supplanted: remains.commits_supplanted_by(&chain, all()),
         rival: remains.rival_of(&chain),
-        open_ended: addresses.iter().map(|(member, _)| *member).filter(unbounded).collect(),
+        open_ended: present
+            .iter()
+            .filter(|(_, report)| is_unbounded(report))
+            .map(|(own, _)| own.name.clone())
+            .collect(),
+        must_age: call.absent.len() + call.moved.len() > 0 && all().any(|report| report.may_forget_fence),
+        absent: call.absent,
+        moved: call.moved,
+        strangers: call.strangers,
+        answered: call.answered,
+        needed: call.needed,
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
         partial_checkpoints: remains.hopes_beyond(end),
         forced_recovery: ForcedRecovery {
             era,
             first_revision: revision_after(used, era.nonce),
-            seats: Seats::as_found(all().flat_map(|report| report.answer.seats.clone()), addresses),
+            configuration: call.configuration.into(),
             chain,
             trim,
         },

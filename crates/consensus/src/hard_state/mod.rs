@@ -3,14 +3,13 @@
 //! [`HardStateWriter`] is the only code that changes it. Every change marks the state as unsaved, and no message leaves
 //! the node while it is, so a promise is on disk before anyone hears of it.
 
-mod permits;
+mod records;
 
-pub(crate) use permits::Permits;
+pub(crate) use records::RecordKeeper;
+pub use records::Records;
 
-use crate::seats::Seat;
 use crate::{
-    EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Members, Seats, Term, TermIndex, Time,
-    Trios,
+    EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Members, Term, TermIndex, Time,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,10 +20,8 @@ pub struct HardState {
     pub term: Term,
     /// Its vote in that term.
     pub vote: Vote,
-    /// The trios in which it may have been counted (R3).
-    pub permits: Trios,
-    /// Which address speaks for each member (R7).
-    pub seats: Seats,
+    /// Which quorums it cannot have been part of (R3).
+    pub records: Records,
     /// Why it has stopped, if it has.
     pub halted: Option<Halt>,
     /// The last `caulk recover` that it knows of (R10).
@@ -67,8 +64,7 @@ pub(crate) struct HardStateWriter {
     term: Term,
     /// Within a term it changes only from `Free`, or to `Spent`.
     vote: Vote,
-    permits: Permits,
-    seats: Seats,
+    records: RecordKeeper,
     /// Only a forced recovery clears it.
     halted: Option<Halt>,
     /// Its era only rises.
@@ -79,17 +75,16 @@ pub(crate) struct HardStateWriter {
 
 impl HardStateWriter {
     pub fn new(saved: HardState) -> HardStateWriter {
-        let HardState { term, vote, permits, seats, halted, forced_recovery } = saved;
-        let permits = Permits::new(permits);
-        HardStateWriter { term, vote, permits, seats, halted, forced_recovery, is_unsaved: false }
+        let HardState { term, vote, records, halted, forced_recovery } = saved;
+        let records = RecordKeeper::new(records);
+        HardStateWriter { term, vote, records, halted, forced_recovery, is_unsaved: false }
     }
 
     pub fn to_saved(&self) -> HardState {
         HardState {
             term: self.term,
             vote: self.vote,
-            permits: self.permits.held(),
-            seats: self.seats.clone(),
+            records: self.records.to_saved(),
             halted: self.halted,
             forced_recovery: self.forced_recovery.clone(),
         }
@@ -106,7 +101,7 @@ impl HardStateWriter {
     /// All of it is on disk, and will be beyond the reach of a power loss at `aged_at`.
     pub fn on_synced(&mut self, aged_at: Time) {
         assert!(!self.is_unsaved, "a permit must not age before it is on disk");
-        self.permits.synced(aged_at);
+        self.records.on_synced(aged_at);
     }
 
     pub fn term(&self) -> Term {
@@ -117,12 +112,8 @@ impl HardStateWriter {
         self.vote
     }
 
-    pub fn permits(&self) -> &Permits {
-        &self.permits
-    }
-
-    pub fn seats(&self) -> &Seats {
-        &self.seats
+    pub fn records(&self) -> &RecordKeeper {
+        &self.records
     }
 
     pub fn halted(&self) -> Option<Halt> {
@@ -162,38 +153,43 @@ impl HardStateWriter {
 
     /// Records a permit for `trio`, and returns whether it has aged.
     pub fn record_permit(&mut self, trio: Members, now: Time) -> bool {
-        assert_eq!(trio.len(), 3);
-        self.is_unsaved |= self.permits.record(trio);
-        self.permits.is_aged(trio, now)
+        self.is_unsaved |= self.records.record_permit(trio);
+        self.records.is_aged(trio, now)
     }
 
     /// A promise that reaches `upto` in this term is about to be made under a permit.
     pub fn owe(&mut self, upto: Index) {
-        self.permits.owe(TermIndex { term: self.term, index: upto });
+        self.records.owe(TermIndex { term: self.term, index: upto });
     }
 
     /// After a boot or a recovery, a node does not know what it promised under its permits. It can have been anything up
     /// to its log's `end`, or a vote in this term.
     pub fn owe_everything(&mut self, end: EntryId) {
-        self.permits.owe_exactly(end.term_index().max(TermIndex { term: self.term, index: Index(0) }));
+        self.records.owe_exactly(self.promised_at_most(end));
     }
 
-    /// Four nodes hold the entry at `index` of this term. If that covers all that is owed, the permits are dropped.
-    pub fn release_permits(&mut self, index: Index, now: Time) {
-        self.is_unsaved |= self.permits.release(TermIndex { term: self.term, index }, now);
+    /// Keeps permits for the `standing` trios that `me` is in. If a quorum that needs no permits holds the entry `wide` of
+    /// this term, and that covers all that is owed, the other permits are dropped.
+    pub fn review_permits(&mut self, me: Member, standing: &[Members], wide: Option<Index>, now: Time) {
+        self.is_unsaved |=
+            self.records.keep_standing(standing.iter().copied().filter(|trio| trio.contains(me)), now);
+        if let Some(index) = wide {
+            self.is_unsaved |= self.records.release(TermIndex { term: self.term, index }, standing, now);
+        }
     }
 
-    /// Replaces the permits. Those that are held now age afresh.
-    pub fn reset_permits(&mut self, held: Trios) {
-        (self.permits, self.is_unsaved) = (Permits::new(held), true);
+    /// See [`RecordKeeper::follow_attendance`]. The log ends at `end`.
+    pub fn follow_attendance(&mut self, silent: Members, away: Option<Member>, end: EntryId, now: Time) {
+        self.is_unsaved |= self.records.follow_attendance(silent, away, self.promised_at_most(end), now);
     }
 
-    /// Returns whether the seat rose.
-    #[must_use]
-    pub fn raise_seat(&mut self, member: Member, seat: Seat) -> bool {
-        let rose = self.seats.raise(member, seat);
-        self.is_unsaved |= rose;
-        rose
+    /// Replaces the records, which age afresh.
+    pub fn reset_records(&mut self, records: Records) {
+        (self.records, self.is_unsaved) = (RecordKeeper::new(records), true);
+    }
+
+    fn promised_at_most(&self, end: EntryId) -> TermIndex {
+        end.term_index().max(TermIndex { term: self.term, index: Index(0) })
     }
 
     pub fn halt(&mut self, halt: Halt) {
@@ -206,7 +202,7 @@ impl HardStateWriter {
         assert!(forced.era > self.era());
         self.raise_term(forced.era.term);
         self.spend_vote();
-        self.reset_permits(Trios::ALL);
+        self.reset_records(Records::unreadable());
         (self.halted, self.forced_recovery) = (None, Some(forced));
     }
 }

@@ -4,25 +4,29 @@
 
 use crate::evidence::Evidence;
 use crate::{
-    AckBound, Chain, Config, EntryId, Found, HardState, Memo, MemoFile, MemoMatch, Metadata, Term, Trios,
+    AckBound, Chain, Config, Configurations, EntryId, Found, HardState, Memo, Metadata, Records, Term,
 };
 
-/// The first row that applies decides.
+/// The boot table. The first row that applies decides.
+///
+/// | Row | Memo | Metadata | The node is | Its records |
+/// |---|---|---|---|---|
+/// | `KeptPower` | of this run, proven | any | proven | the memo's |
+/// | `StillRecovering` | of this run, unproven | readable | unproven | the metadata's |
+/// | `NoMetadata` | any | unreadable | unproven | forbid nothing |
+/// | `NotTheLastRun` | of another run, or the files are copies | readable | unproven | forbid nothing |
+/// | `HonestDisk` | none | readable, W = 0, and the log is whole | proven | the metadata's |
+/// | `LostPower` | none | readable | unproven | the metadata's |
+///
+/// A memo of another directory counts as none. Whether *this* directory counts for its member is not decided here, but by
+/// the configuration (R12).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Row {
-    /// The disk was last used at another address. Unproven, with all permits.
-    Displaced,
-    /// The memo is of this disk, and says that the node was unproven. It still is.
-    StillRecovering,
-    /// The memo is of this disk, so only the process died. Proven; what the disk lacks of the memo's chain is a hole.
     KeptPower,
-    /// No copy of the metadata can be read. Unproven, with all permits.
+    StillRecovering,
     NoMetadata,
-    /// The memo is of another disk, or the files are copies. Unproven, with all permits.
-    OtherDisk,
-    /// `--fsync-window 0` declares the disk honest, and it is whole. Proven.
+    NotTheLastRun,
     HonestDisk,
-    /// There is no memo, so the machine may have lost power. Unproven, with the permits that the disk shows.
     LostPower,
 }
 
@@ -30,11 +34,10 @@ impl Row {
     /// For the operator's log.
     pub fn reason(self) -> &'static str {
         match self {
-            Row::Displaced => "its disk was last used at another address",
-            Row::StillRecovering => "it had not finished recovering",
             Row::KeptPower => "its memo shows that the machine kept its power",
+            Row::StillRecovering => "it had not finished recovering",
             Row::NoMetadata => "no copy of its metadata can be read",
-            Row::OtherDisk => "this is not the disk that it last ran on",
+            Row::NotTheLastRun => "this is not the disk that it last ran on",
             Row::HonestDisk => "its disk is whole and is declared honest",
             Row::LostPower => "it may have lost power",
         }
@@ -49,99 +52,143 @@ pub struct Start {
     /// What counts if it is not.
     pub evidence: Evidence,
     pub hard_state: HardState,
-    /// The term that the machine remembers of another disk.
-    pub remembered_term: Term,
+    /// A term that it has seen, if the disk does not show that.
+    pub seen_term: Term,
     /// The history up to `evidence.written_at_least`.
     pub synced_to: Chain,
+    pub configurations: Configurations,
     pub trim: EntryId,
     pub commit: EntryId,
 }
 
-pub fn weigh(config: &Config, found: &Found, remembered: MemoMatch) -> Start {
-    let metadata = found.record.clone().unwrap_or_else(|| stand_in_metadata(found, &remembered));
-    let remembered = doubt_memo(remembered, found);
-    let is_displaced = config.is_displaced(&metadata.hard_state.seats);
-    // Nothing shows that the member has made promises anywhere but in this metadata.
-    let is_last_word =
-        found.record.is_some() && !found.copied && !is_displaced && remembered.of_another_disk().is_none();
+/// What the machine's memory says of this directory.
+#[derive(Clone, Copy)]
+enum Recollection<'a> {
+    /// The machine lost power, a sync failed, or the memo is of another directory.
+    Nothing,
+    /// These are the files as this node last left them. It has a memo if it was proven.
+    LastRun(Option<&'a Memo>),
+    /// They are an older copy, or have run elsewhere since. The memo can only be evidence of more, never of less.
+    AnotherRun(Option<&'a Memo>),
+}
+
+pub fn weigh(config: &Config, found: &Found) -> Start {
+    let recollection = recollect(found);
+    let metadata = found.metadata.clone().unwrap_or_else(|| stand_in_metadata(found, recollection));
+    let mut configurations = metadata.configurations.clone();
+    found.configurations.iter().for_each(|logged| configurations.insert(logged.clone()));
     // With no metadata, the log that was trimmed would look lost. An entry that names a trim point may never have been
     // committed, but its leader wrote it only above a majority's checkpoint (R9).
-    let trim = if found.record.is_some() { metadata.trim } else { found.trim };
-    let (acked_at_most, bound_to_save) = ack_bounds(config, found, &metadata, &remembered);
-    let remembered_term = remembered.of_another_disk().map_or(Term::default(), |kept| kept.term);
+    let trim = if found.metadata.is_some() { metadata.trim } else { found.trim };
+    let is_lone = configurations.newest().is_some_and(|logged| logged.configuration.is_lone());
+    let evidence = evidence(config, found, &metadata, recollection, is_lone);
 
-    let (row, memo) = match remembered {
-        _ if is_displaced => (Row::Displaced, None),
-        MemoMatch::ThisDisk(MemoFile { memo: None, .. }) => (Row::StillRecovering, None),
-        MemoMatch::ThisDisk(kept) => (Row::KeptPower, kept.memo),
-        _ if found.record.is_none() => (Row::NoMetadata, None),
-        _ if !is_last_word => (Row::OtherDisk, None),
-        _ => match honest_memo(config, found, &metadata, trim, acked_at_most) {
+    let (row, memo) = match recollection {
+        Recollection::LastRun(Some(memo)) => (Row::KeptPower, Some(memo.clone())),
+        Recollection::LastRun(None) => (Row::StillRecovering, None),
+        _ if found.metadata.is_none() => (Row::NoMetadata, None),
+        Recollection::AnotherRun(_) => (Row::NotTheLastRun, None),
+        Recollection::Nothing if found.copied => (Row::NotTheLastRun, None),
+        Recollection::Nothing => match honest_memo(config, found, &metadata, evidence.acked_at_most) {
             Some(memo) => (Row::HonestDisk, Some(memo)),
             None => (Row::LostPower, None),
         },
     };
-    assert_eq!(memo.is_some(), matches!(row, Row::KeptPower | Row::HonestDisk));
-    let (hard_state, proven) = match memo {
-        Some(memo) => (memo.hard_state, Some((memo.chain, memo.trim))),
-        None if is_last_word => (metadata.hard_state, None),
-        None => (HardState { permits: Trios::ALL, ..metadata.hard_state }, None),
+    let hard_state = match (&memo, row) {
+        (Some(memo), _) => memo.hard_state.clone(),
+        (None, Row::StillRecovering | Row::LostPower) if !found.copied => metadata.hard_state,
+        (None, _) => HardState { records: Records::unreadable(), ..metadata.hard_state },
     };
-    let evidence = Evidence {
-        written_at_least: metadata.synced_to.end(),
-        acked_at_most,
-        bound_to_save,
-        refilling: metadata.refilling,
-        term_may_be_old: found.term_may_be_old,
-    };
-    let Metadata { synced_to, commit, .. } = metadata;
-    Start { row, proven, evidence, hard_state, remembered_term, synced_to, trim, commit }
-}
-
-/// The run id is not enough. A copy has that of its original, which may have run elsewhere since the memo was written.
-fn doubt_memo(remembered: MemoMatch, found: &Found) -> MemoMatch {
-    let is_doubtful = |memo: &Memo| found.copied || !accounts_for(memo, found);
-    match remembered {
-        MemoMatch::ThisDisk(kept) if kept.memo.as_ref().is_some_and(is_doubtful) => {
-            MemoMatch::AnotherDisk(kept)
-        }
-        remembered => remembered,
+    memo.iter().for_each(|memo| configurations.merge(&memo.configurations));
+    // A lone voter has nobody to admit it at a new address, and nobody who could be misled.
+    if is_lone {
+        configurations.edit(|configuration| configuration.with_lone_voter_at(&config.own));
+    }
+    let remembered_term = found.memo.as_ref().map_or(Term::default(), |memo| memo.file.term);
+    Start {
+        row,
+        proven: memo.map(|memo| (memo.chain, memo.trim)),
+        evidence,
+        seen_term: remembered_term.max(hard_state.records.promised_at_most().term),
+        hard_state,
+        synced_to: metadata.synced_to,
+        configurations,
+        trim,
+        commit: metadata.commit,
     }
 }
 
-/// For a disk with no metadata. If it is damaged rather than wiped, the memo's end counts as written: the node did
-/// finish writing that entry, and may be the only one left that can say so.
-fn stand_in_metadata(found: &Found, remembered: &MemoMatch) -> Metadata {
+fn recollect(found: &Found) -> Recollection<'_> {
+    let Some(kept) = found.memo.as_ref().filter(|kept| kept.is_same_directory && !kept.is_revoked) else {
+        return Recollection::Nothing;
+    };
+    let memo = kept.file.memo.as_ref().filter(|_| !kept.is_superseded);
+    // The run id is not enough. A copy has that of its original, which may have run on since it was made.
+    let is_doubtful = memo.is_some_and(|memo| found.copied || !accounts_for(memo, found));
+    if kept.is_same_run && !is_doubtful {
+        Recollection::LastRun(memo)
+    } else {
+        Recollection::AnotherRun(memo)
+    }
+}
+
+/// For a disk with no metadata. If the memo is of this directory, its end counts as written: the node did finish writing
+/// that entry, and may be the only one left that can say so.
+fn stand_in_metadata(found: &Found, recollection: Recollection) -> Metadata {
     let has_some_of =
         |memo: &Memo| found.holdings.ranges().iter().any(|range| memo.chain.overlap(range).is_some());
-    // With no metadata, a disk counts as moved just if the metadata's files are still there.
-    match remembered.memo_of_another_disk() {
-        Some(memo) if found.moved || has_some_of(memo) => {
-            Metadata { synced_to: memo.chain.clone(), ..Metadata::founding(&[]) }
+    match recollection {
+        // With no metadata, a disk counts as moved just if the metadata's files are still there.
+        Recollection::AnotherRun(Some(memo)) if found.moved || has_some_of(memo) => {
+            Metadata { synced_to: memo.chain.clone(), ..Metadata::blank() }
         }
-        _ => Metadata::founding(&[]),
+        _ => Metadata::blank(),
     }
 }
 
-/// The most that this node may have acknowledged, and how much of that is to be saved: what the next boot could not work
-/// out again from the metadata and the log's tail.
-fn ack_bounds(
+/// The bounds on what the node wrote and acknowledged, if it turns out to be unproven.
+fn evidence(
     config: &Config,
     found: &Found,
     metadata: &Metadata,
-    remembered: &MemoMatch,
-) -> (AckBound, AckBound) {
-    let remembered_end = remembered.memo_of_another_disk().map(|memo| AckBound::of(memo.chain.end()));
-    // That the other disk was empty, as when a mount is missing, says nothing of this one.
-    let left = found.other_disks_head.filter(|&bound| bound != AckBound::OPEN_ENDED);
-    let to_save = metadata.head.max(remembered_end).max(left).unwrap_or_default();
-    let bound = found.head.max(AckBound::of(metadata.synced_to.end())).max(to_save);
-    let needs_its_term = config.fsync_window.is_zero() && config.size > 1;
-    match found.record {
-        Some(_) => (bound, to_save),
-        None if needs_its_term && remembered_end.is_none() => (AckBound::OPEN_ENDED, AckBound::OPEN_ENDED),
+    recollection: Recollection,
+    is_lone: bool,
+) -> Evidence {
+    // Where a disk may drop a write, an unfinished one does not prove that nothing after it was acknowledged. A lone voter
+    // has nobody to tell it the difference, and would refuse after an honest power loss.
+    let trusts_gaps = config.fsync_window.is_zero() || is_lone;
+    let scanned = if trusts_gaps { found.tail } else { found.tail.max(found.corrupt) };
+
+    // A half-refilled log looks longer than anything that this node acknowledged. The memo has the true bound, but only for
+    // the files that it describes. For an older copy of them, it is evidence of more.
+    let kept = found.memo.as_ref().filter(|kept| kept.is_same_directory && !kept.is_superseded);
+    let (scanned, of_newer_files) =
+        match kept.and_then(|kept| Some((kept.file.acked_at_most?, kept.is_same_run))) {
+            Some((bound, _)) if found.copied => (scanned, Some(bound)),
+            Some(_) if found.moved => (scanned, None),
+            Some((bound, true)) => (scanned.min(bound), None),
+            Some((bound, false)) => (scanned, Some(bound)),
+            None => (scanned, None),
+        };
+    let remembered_end = match recollection {
+        Recollection::AnotherRun(Some(memo)) => Some(AckBound::of(memo.chain.end())),
+        _ => None,
+    };
+
+    // Only what the next boot could not work out again from the log is saved.
+    let beyond_the_log = metadata.acked_at_most.max(remembered_end).max(of_newer_files).unwrap_or_default();
+    let bound = scanned.max(AckBound::of(metadata.synced_to.end())).max(beyond_the_log);
+    let (acked_at_most, bound_to_save) = match found.metadata {
+        Some(_) => (bound, beyond_the_log),
+        // With W = 0 the peers do not give a node its term back, so one that has lost it could have promised anything.
+        None if config.fsync_window.is_zero() && !is_lone && remembered_end.is_none() => {
+            (AckBound::OPEN_ENDED, AckBound::OPEN_ENDED)
+        }
         None => (bound, bound),
-    }
+    };
+    let Metadata { refilling, .. } = *metadata;
+    let (written_at_least, term_may_be_old) = (metadata.synced_to.end(), found.term_may_be_old);
+    Evidence { written_at_least, acked_at_most, bound_to_save, refilling, term_may_be_old }
 }
 
 /// A commit beyond the memo's chain shows that the files are not all as this node left them. That calls for a recovery,
@@ -150,22 +197,17 @@ fn accounts_for(memo: &Memo, found: &Found) -> bool {
     let checkpoints = found.checkpoints.iter().map(|checkpoint| checkpoint.at);
     let is_given_up =
         |entry| memo.hard_state.forced_recovery.as_ref().is_some_and(|forced| !forced.admits(entry));
-    let mut commits = checkpoints.chain(found.record.as_ref().map(|metadata| metadata.commit));
+    let mut commits = checkpoints.chain(found.metadata.as_ref().map(|metadata| metadata.commit));
     commits.all(|commit| memo.chain.allows(commit) || is_given_up(commit))
 }
 
 /// With W = 0 a disk forgets nothing silently. So one that holds all that the node can have written is as good as a memo.
-fn honest_memo(
-    config: &Config,
-    found: &Found,
-    metadata: &Metadata,
-    trim: EntryId,
-    bound: AckBound,
-) -> Option<Memo> {
+fn honest_memo(config: &Config, found: &Found, metadata: &Metadata, bound: AckBound) -> Option<Memo> {
+    let Metadata { hard_state, configurations, trim, .. } = metadata.clone();
     let chain = Chain::piece_together(trim, found.holdings.ranges().iter().copied());
-    let is_whole = metadata.head.is_none()
+    let is_whole = metadata.acked_at_most.is_none()
         && chain.contains(metadata.synced_to.end())
         && AckBound::of(chain.end()) >= bound;
-    let memo = Memo { hard_state: metadata.hard_state.clone(), chain, trim };
+    let memo = Memo { hard_state, chain, configurations, trim };
     (config.fsync_window.is_zero() && is_whole && accounts_for(&memo, found)).then_some(memo)
 }

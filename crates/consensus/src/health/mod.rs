@@ -42,6 +42,8 @@ pub enum Condition {
     Repairing,
     /// It is unproven, and is asking its peers or fetching from them.
     Recovering,
+    /// It is no voter, or its directory is not the one on record. It follows the log some seconds behind (R11).
+    Learning,
     /// It cannot recover until these members answer.
     Waiting(Members),
     /// An acknowledged entry may have no copy left.

@@ -4,12 +4,12 @@
 //! *target*: a log that has every committed entry. The node cuts what is not in the target, and repair fetches the rest.
 
 use super::Condition;
-use super::survey::{self, Verdict};
+use super::survey::{self, Answers, Verdict};
 use crate::answer::Answer;
 use crate::context::Context;
 use crate::message::Request;
 use crate::nonces::RecoveryId;
-use crate::{Chain, EntryId, Event, Grounds, Loss, Member, Members, PerMember, Term, Time};
+use crate::{Chain, Configurations, EntryId, Event, Grounds, Loss, Member, Members, Term, Time};
 
 /// While there is one, the node acknowledges nothing. It has a survey, or a target, or both.
 pub struct Recovery {
@@ -23,12 +23,14 @@ pub struct Recovery {
     waiting_for: Option<Members>,
     /// When a survey last gave a target.
     since: Time,
+    /// Until then a leader is teaching this node as a learner, so a survey would give it nothing.
+    learns_until: Time,
 }
 
 #[derive(Default)]
 struct Survey {
     /// Of the current round only (R4).
-    answers: PerMember<Option<Answer>>,
+    answers: Answers,
     highest_term: Term,
     ask_at: Time,
     /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
@@ -57,12 +59,23 @@ pub struct Target {
     pub trim: EntryId,
     /// What each member knew to be committed.
     pub commits: Vec<EntryId>,
+    pub configurations: Configurations,
+    /// See [`Event::MayHaveLostWrites`].
+    pub exposed_trio: Option<Members>,
 }
 
 impl Recovery {
     pub fn begin(cx: &mut Context) -> Recovery {
         let (id, survey) = (RecoveryId::draw(&mut cx.rng), Some(Survey::default()));
-        Recovery { id, survey, has_target: false, loss: None, waiting_for: None, since: cx.now }
+        Recovery {
+            id,
+            survey,
+            has_target: false,
+            loss: None,
+            waiting_for: None,
+            since: cx.now,
+            learns_until: Time::ZERO,
+        }
     }
 
     /// For a node that `caulk recover` has told its target.
@@ -87,7 +100,22 @@ impl Recovery {
         self.loss = Some(loss);
     }
 
-    pub fn obstacle(&self) -> Option<Condition> {
+    /// A leader says that this node is a learner. Returns whether that is news.
+    pub fn on_taught(&mut self, cx: &Context) -> bool {
+        (self.loss, self.waiting_for) = (None, None);
+        std::mem::replace(&mut self.learns_until, cx.now + cx.patience()) <= cx.now
+    }
+
+    /// A leader says that this node is a voter. Returns whether it was a learner, and so needs a new round.
+    #[must_use]
+    pub fn on_admitted(&mut self, now: Time) -> bool {
+        std::mem::take(&mut self.learns_until) > now
+    }
+
+    pub fn obstacle(&self, now: Time) -> Option<Condition> {
+        if now < self.learns_until {
+            return Some(Condition::Learning);
+        }
         self.loss.map(Condition::Lost).or(self.waiting_for.map(Condition::Waiting))
     }
 
@@ -116,6 +144,9 @@ impl Recovery {
 
     /// Sends the survey if that is due, and returns whether it did.
     pub fn advance(&mut self, cx: &mut Context) -> bool {
+        if cx.now < self.learns_until {
+            return false;
+        }
         let began_at = self.survey.as_ref().and_then(|survey| survey.began_at);
         if began_at.is_some_and(|at| at + cx.patience() * 3 <= cx.now) {
             self.begin_round(cx);
@@ -127,7 +158,7 @@ impl Recovery {
             // Those who have answered are asked again too, for they may be serving by now.
             survey.ask_at = cx.now + cx.retry_interval();
             let request = Request::Survey { recovery: self.id, loss: self.loss };
-            cx.config.peers().iter().for_each(|peer| cx.request(peer, request.clone()));
+            cx.book.members().iter().for_each(|peer| cx.request(peer, request.clone()));
         }
         is_due
     }
@@ -144,8 +175,14 @@ impl Recovery {
     pub fn decide(&mut self, own: Answer, may_look_again: bool, cx: &mut Context) -> Decision {
         assert!(own.serving.is_none(), "a node cannot be its own witness");
         let Some(survey) = &mut self.survey else { return Decision::Wait };
+        let known = cx.book.members().with(cx.config.me);
+        survey.answers.retain(known);
         survey.answers[cx.config.me] = Some(own);
-        match survey::decide(&cx.config, &survey.answers) {
+        match survey::decide(&cx.config, known, &survey.answers) {
+            Verdict::NotAdmitted => {
+                (self.loss, self.waiting_for) = (None, None);
+                Decision::Wait
+            }
             Verdict::Target { chain, grounds } => {
                 Decision::Take(Box::new(self.end_survey(chain, grounds, cx.now)))
             }
@@ -188,7 +225,10 @@ impl Recovery {
     fn end_survey(&mut self, chain: Chain, grounds: Grounds, now: Time) -> Target {
         let Survey { answers, highest_term, .. } = self.survey.take().expect("only a survey gives a target");
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, now);
-        let commits = answers.0.iter().flatten().map(|answer| answer.commit).collect();
-        Target { chain, grounds, highest_term, trim: survey::highest_trim(&answers), commits }
+        let (trim, configurations) = (survey::highest_trim(&answers), survey::configurations(&answers));
+        let commits = answers.values().flatten().map(|answer| answer.commit).collect();
+        let in_force = configurations.at_end_of(&chain).filter(|_| grounds == Grounds::Everyone);
+        let exposed_trio = in_force.and_then(|logged| survey::exposed_trio(&logged.configuration, &answers));
+        Target { chain, grounds, highest_term, trim, commits, configurations, exposed_trio }
     }
 }

@@ -1,12 +1,25 @@
 //! R5's table: from the answers of one round, the log that a recovering node must have.
 //!
-//! This is a pure function, and the only place where an entry can be given up.
+//! This is a pure function, and the only place where an entry can be given up without an operator.
+//!
+//! | Row | Who answered | Verdict |
+//! |---|---|---|
+//! | 1 | All the voters, and fewer than a majority from their named directories | `Lost` |
+//! | 2 | *Witnesses*, which are serving voters, who meet every quorum that may have formed | The highest of their logs |
+//! | 3 | Not all the voters | `Waiting` |
+//! | 4 | All, and something shows that an entry beyond the *best chain* may have been committed | `Lost` |
+//! | 5 | All | The best chain: the highest that can be pieced together from everyone's intact entries |
+//!
+//! Who the voters are is read from the log that the row would give, never from the asker's own disk (R11).
 
 use crate::answer::{Answer, lacking_everywhere};
 use crate::{
-    AckBound, Chain, Checkpoint, Config, EntryId, Grounds, Index, Loss, LossCause, MAX_MEMBERS, Member,
-    Members, PerMember, TermIndex, Trios,
+    AckBound, Chain, Checkpoint, Config, Configuration, Configurations, EntryId, Grounds, Index, Loss,
+    LossCause, Member, Members, PerMember, TermIndex,
 };
+
+/// The answers of one round, the asker's own among them.
+pub type Answers = PerMember<Option<Answer>>;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -14,6 +27,8 @@ pub enum Verdict {
         chain: Chain,
         grounds: Grounds,
     },
+    /// There is a target, but the asker is no voter in it, or not on this directory. A leader must admit it first (R12).
+    NotAdmitted,
     Lost(Loss),
     /// Everyone answered, but what these nodes are doing, or may find on their disks, could change the verdict.
     Doubtful(Members),
@@ -21,73 +36,129 @@ pub enum Verdict {
     Waiting(Members),
 }
 
-/// `answers` includes the asker's own.
-pub fn decide(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
-    let everyone = config.everyone();
-    let chain_of = |member| answers[member].as_ref().and_then(|answer| answer.serving.as_ref());
-    let witnesses = everyone.filter(|member| chain_of(member).is_some());
-    let silent = everyone.filter(|member| answers[member].is_none());
+/// `known` are all that the asker could ask. They stand in for the voters if no disk says who those are.
+pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
+    let configurations = configurations(answers);
+    let vouched = by_witnesses(config, &configurations, answers);
+    let is_admitted = |configuration: &Configuration| {
+        configuration.voters().contains(config.me) && configuration.names(config.me, config.own.directory)
+    };
+    if let Some((chain, witnesses, _)) = vouched.filter(|(.., configuration)| is_admitted(configuration)) {
+        return Verdict::Target { chain: chain.clone(), grounds: Grounds::Witnesses(witnesses) };
+    }
 
-    let unsearched = |best: &Chain| who(answers, |answer| answer.searched_to <= best.end().end);
-
-    // Row 1: every quorum has a member in any majority.
-    let majority = witnesses.len() >= config.majority();
-    // Row 2: the one quorum without these two is the trio of the others, so they suffice for any of those
-    // that gave no permit for it.
-    let is_pair = config.has_trios() && witnesses.len() == 2 && !config.strict_recovery;
-    let trio = everyone.except(witnesses);
-    let vouched_for =
-        who(answers, |answer| is_pair && answer.serving.is_none() && !answer.permits.contains(trio));
-    // Those will be mending as soon as they hear from the two.
-    let is_repairing = everyone.filter(|member| {
-        vouched_for.contains(member) || answers[member].as_ref().is_some_and(|answer| answer.is_repairing)
-    });
-
-    match witnesses.iter().filter_map(chain_of).max_by_key(|chain| chain.end().term_index()) {
-        Some(chain) if majority || vouched_for.contains(config.me) => {
-            Verdict::Target { chain: chain.clone(), grounds: Grounds::Witnesses(witnesses) }
+    let trim = highest_trim(answers);
+    let best = Chain::piece_together(trim, all(answers).flat_map(Answer::intact).copied());
+    let configuration = configurations.at_end_of(&best).map(|logged| &*logged.configuration);
+    let voters = configuration.map_or(known, |it| it.voters().union(it.other_voters()));
+    let silent = voters.filter(|voter| answers[voter].is_none());
+    if !silent.is_empty() {
+        return Verdict::Waiting(silent);
+    }
+    let among_voters =
+        |test: &dyn Fn(&Answer) -> bool| who(answers, test).filter(|member| voters.contains(member));
+    let repairing = among_voters(&|answer| answer.is_repairing);
+    let unsearched = among_voters(&|answer| answer.searched_to <= best.end().end);
+    let outcome = match configuration {
+        Some(configuration) => {
+            check_directories(configuration, &best, answers).and_then(|()| match vouched {
+                Some(_) => Ok(None),
+                None => by_everyone(configuration, trim, &best, answers).map(Some),
+            })
         }
-        _ if !silent.is_empty() => Verdict::Waiting(silent),
-        _ => match decide_from_everyone(config, answers) {
-            // A report of loss ends clients' watches and wakes a person, so it waits for rows 1 and 2.
-            Verdict::Lost(_) if !is_repairing.is_empty() => Verdict::Doubtful(is_repairing),
-            Verdict::Target { chain, .. } if !unsearched(&chain).is_empty() => {
-                Verdict::Doubtful(unsearched(&chain))
-            }
-            verdict => verdict,
-        },
+        None => Err(loss_after(&best, answers, LossCause::MayBeAcked(voters))),
+    };
+    match outcome {
+        // A report of loss ends clients' watches and wakes a person, so it waits for those who may yet become witnesses.
+        Err(_) if !repairing.is_empty() => Verdict::Doubtful(repairing),
+        Err(loss) => Verdict::Lost(loss),
+        Ok(Some(_)) if !unsearched.is_empty() => Verdict::Doubtful(unsearched),
+        Ok(Some(chain)) if configuration.is_some_and(is_admitted) => {
+            Verdict::Target { chain, grounds: Grounds::Everyone }
+        }
+        Ok(_) => Verdict::NotAdmitted,
     }
 }
 
-/// Rows 3 and 4.
-fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) -> Verdict {
-    let all = || answers.0.iter().flatten();
-    let ranges = || all().flat_map(Answer::intact).copied();
+/// Row 2. A serving node holds all that it ever acknowledged. So if every quorum that may have formed has a witness in it,
+/// the highest of the witnesses' logs has every commit.
+fn by_witnesses<'a>(
+    config: &Config,
+    configurations: &'a Configurations,
+    answers: &'a Answers,
+) -> Option<(&'a Chain, Members, &'a Configuration)> {
+    let target = all(answers)
+        .filter_map(|answer| answer.serving.as_ref())
+        .max_by_key(|chain| chain.end().term_index())?;
+    let end = target.end().term_index();
+    let configuration =
+        &*configurations.at_end_of(target).filter(|logged| logged.at.term_index() <= end)?.configuration;
+    let named = on_named_directories(configuration, answers);
+    let witnesses = who(answers, |answer| answer.serving.is_some()).filter(|member| named.contains(member));
 
-    let trim = highest_trim(answers);
-    let best = Chain::piece_together(trim, ranges());
-    let end = best.end();
-    let floors = who(answers, |answer| {
-        answer.written_at_least > end.term_index() || answer.commit.term_index() > end.term_index()
-    });
-    let heads = who(answers, |answer| answer.acked_at_most > AckBound::of(end));
-    if !floors.is_empty() || heads.len() >= config.majority() {
-        let resumes = ranges().map(|range| range.after.index).filter(|&after| after > end.index).min();
-        let finished = all()
-            .map(|answer| answer.written_at_least.index)
-            .max()
-            .filter(|&written_at_least| written_at_least > end.index);
-        return Verdict::Lost(Loss {
-            first: Index(end.index.0.saturating_add(1)),
-            last: resumes.or(finished),
-            certain: all().any(|answer| answer.commit.index > end.index)
-                || floors.len() >= config.wide_quorum(),
-            cause: if floors.is_empty() { LossCause::Heads(heads) } else { LossCause::Floors(floors) },
-        });
+    let is_ruled_out = |quorum: Members| {
+        let records =
+            quorum.iter().filter(|&member| named.contains(member)).flat_map(|member| &answers[member]);
+        !config.strict_recovery && records.into_iter().any(|answer| answer.records.rule_out(quorum, end))
+    };
+    let meet_every_quorum = |voters: Members| match voters.except(witnesses) {
+        others if others.len() < voters.majority() => true,
+        // Only five voters keep records that can rule a quorum out.
+        others => {
+            voters.len() == 5
+                && others.len() < 5
+                && others.subsets(3).chain(others.subsets(4)).all(is_ruled_out)
+        }
+    };
+    let witnesses =
+        witnesses.filter(|member| configuration.voter_sets().iter().any(|voters| voters.contains(member)));
+    configuration.voter_sets().into_iter().all(meet_every_quorum).then_some((
+        target,
+        witnesses,
+        configuration,
+    ))
+}
+
+/// Row 1. Only a majority on their named directories can admit another directory. Mounting the right disks ends this.
+fn check_directories(configuration: &Configuration, best: &Chain, answers: &Answers) -> Result<(), Loss> {
+    let voters = configuration.voters();
+    let others = voters.except(on_named_directories(configuration, answers));
+    if voters.except(others).len() >= voters.majority() {
+        return Ok(());
     }
+    Err(loss_after(best, answers, LossCause::OtherDirectories(others)))
+}
 
-    // The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it.
-    let checkpoints = || all().flat_map(|answer| &answer.checkpoints);
+/// Rows 4 and 5.
+fn by_everyone(
+    configuration: &Configuration,
+    trim: EntryId,
+    best: &Chain,
+    answers: &Answers,
+) -> Result<Chain, Loss> {
+    let end = best.end();
+    // An entry that a node finished writing may have been dropped without a trace by the rest of its quorum.
+    let written = written_beyond(best, answers);
+    if !written.is_empty() {
+        return Err(loss_after(best, answers, LossCause::Written(written)));
+    }
+    // Another directory knows nothing of what the named one acknowledged.
+    let named = on_named_directories(configuration, answers);
+    let denying = who(answers, |answer| answer.acked_at_most <= AckBound::of(end))
+        .filter(|member| named.contains(member));
+    for voters in configuration.voter_sets() {
+        if voters.except(denying).len() >= voters.majority() {
+            return Err(loss_after(best, answers, LossCause::MayBeAcked(voters.except(denying))));
+        }
+    }
+    let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
+    from_a_base(trim, best, answers).ok_or(loss)
+}
+
+/// The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it. Returns `best`,
+/// starting early enough for that.
+fn from_a_base(trim: EntryId, best: &Chain, answers: &Answers) -> Option<Chain> {
+    let checkpoints = || all(answers).flat_map(|answer| &answer.checkpoints);
     let mut bases: Vec<EntryId> = checkpoints().map(|held| held.at).collect();
     bases.retain(|&at| may_be_completed(checkpoints(), at));
     bases.push(EntryId::GENESIS);
@@ -96,60 +167,111 @@ fn decide_from_everyone(config: &Config, answers: &PerMember<Option<Answer>>) ->
         if best.contains(base) {
             return Some(best.clone());
         }
-        Some(Chain::piece_together(base, ranges())).filter(|chain| chain.end() == end && chain.contains(trim))
+        let chain = Chain::piece_together(base, all(answers).flat_map(Answer::intact).copied());
+        Some(chain).filter(|chain| chain.end() == best.end() && chain.contains(trim))
     };
     // A serving node's state comes from a base that is among those, and it may be far behind.
-    let in_memory = all().any(|answer| answer.loaded && answer.serving.is_none());
-    match bases.iter().find_map(from_base).or_else(|| in_memory.then(|| best.clone())) {
-        Some(chain) => Verdict::Target { chain, grounds: Grounds::Everyone },
-        None => Verdict::Lost(Loss {
-            first: Index(1),
-            last: Some(trim.index),
-            certain: true,
-            cause: LossCause::Checkpoints,
-        }),
-    }
+    let is_in_memory = all(answers).any(|answer| answer.loaded && answer.serving.is_none());
+    bases.iter().find_map(from_base).or_else(|| is_in_memory.then(|| best.clone()))
 }
 
-fn who(answers: &PerMember<Option<Answer>>, test: impl Fn(&Answer) -> bool) -> Members {
-    Members::all(MAX_MEMBERS).filter(|member| answers[member].as_ref().is_some_and(&test))
+fn written_beyond(best: &Chain, answers: &Answers) -> Members {
+    let end = best.end().term_index();
+    who(answers, |answer| answer.written_at_least > end || answer.commit.term_index() > end)
 }
 
-/// R9. A wiped node may have been the only one to hear that a trim was committed, and have deleted the last copy
-/// of an entry for it. So if the log breaks off before a proposed trim point, that one counts.
-pub fn highest_trim(answers: &PerMember<Option<Answer>>) -> EntryId {
-    let all = || answers.0.iter().flatten();
-    let highest = |of: fn(&Answer) -> EntryId| all().map(of).max_by_key(|trim| trim.end).unwrap_or_default();
+fn loss_after(best: &Chain, answers: &Answers, cause: LossCause) -> Loss {
+    let end = best.end().index;
+    let resumes = all(answers)
+        .flat_map(Answer::intact)
+        .map(|range| range.after.index)
+        .filter(|&after| after > end)
+        .min();
+    let finished =
+        all(answers).map(|answer| answer.written_at_least.index).max().filter(|&written| written > end);
+    let voters = configurations(answers)
+        .at_end_of(best)
+        .map(|logged| logged.configuration.voters())
+        .unwrap_or_default();
+    let writers = written_beyond(best, answers).filter(|member| voters.contains(member)).len();
+    let is_on_a_quorum = writers >= voters.majority() + usize::from(voters.len() == 5);
+    let certain = is_on_a_quorum || all(answers).any(|answer| answer.commit.index > end);
+    // The right disks may have all of it.
+    let certain = certain && !matches!(cause, LossCause::OtherDirectories(_));
+    Loss { first: Index(end.0.saturating_add(1)), last: resumes.or(finished), certain, cause }
+}
+
+fn all(answers: &Answers) -> impl Iterator<Item = &Answer> + Clone {
+    answers.values().flatten()
+}
+
+fn who(answers: &Answers, test: impl Fn(&Answer) -> bool) -> Members {
+    answers
+        .iter()
+        .filter(|(_, answer)| answer.as_ref().is_some_and(&test))
+        .map(|(member, _)| member)
+        .collect()
+}
+
+/// R12: any other directory only hands out copies.
+fn on_named_directories(configuration: &Configuration, answers: &Answers) -> Members {
+    let is_named =
+        |member| answers[member].as_ref().is_some_and(|answer| configuration.names(member, answer.directory));
+    configuration.everyone().filter(is_named)
+}
+
+/// All that anyone knows of.
+pub fn configurations(answers: &Answers) -> Configurations {
+    let mut known = Configurations::default();
+    all(answers).for_each(|answer| known.merge(&answer.configurations));
+    known
+}
+
+/// R9. A wiped node may have been the only one to hear that a trim was committed, and have deleted the last copy of an
+/// entry for it. So if the log breaks off before a proposed trim point, that one counts.
+pub fn highest_trim(answers: &Answers) -> EntryId {
+    let highest =
+        |of: fn(&Answer) -> EntryId| all(answers).map(of).max_by_key(|trim| trim.end).unwrap_or_default();
     let (known, proposed) = (highest(|answer| answer.trim), highest(|answer| answer.proposed_trim));
     // One that has had a target since was told the trim point then.
     let was_wiped = |answer: &&Answer| {
         answer.written_at_least == TermIndex::default()
             && answer.commit == EntryId::GENESIS
-            && answer.permits == Trios::ALL
+            && answer.records.has_every_permit()
     };
     let may_be_forgotten =
-        all().filter(was_wiped).any(|answer| answer.acked_at_most > AckBound::of(proposed));
+        all(answers).filter(was_wiped).any(|answer| answer.acked_at_most > AckBound::of(proposed));
     let is_reached =
-        || Chain::piece_together(known, all().flat_map(Answer::intact).copied()).contains(proposed);
+        || Chain::piece_together(known, all(answers).flat_map(Answer::intact).copied()).contains(proposed);
     if proposed.end > known.end && may_be_forgotten && !is_reached() { proposed } else { known }
 }
 
-/// A node that lacks the manifest cannot tell which chunks it has. With a target it fetches the manifest, and
-/// if that does not help, the next survey knows.
+/// Three voters with no rack labels that all hold a permit to commit alone, and none of which is serving.
+pub fn exposed_trio(configuration: &Configuration, answers: &Answers) -> Option<Members> {
+    let is_exposed = |trio: Members, member| {
+        let holds_permit =
+            |answer: &Answer| !answer.records.has_every_permit() && answer.records.has_permit(trio);
+        answers[member].as_ref().is_some_and(|answer| answer.serving.is_none() && holds_permit(answer))
+            && configuration.get(member).is_some_and(|info| info.rack.is_none())
+    };
+    configuration.voters().subsets(3).find(|&trio| trio.iter().all(|member| is_exposed(trio, member)))
+}
+
+/// A node that lacks the manifest cannot tell which chunks it has. With a target it fetches the manifest, and if that does
+/// not help, the next survey knows.
 fn may_be_completed<'a>(held: impl Iterator<Item = &'a Checkpoint> + Clone, at: EntryId) -> bool {
     let lacking = lacking_everywhere(held.clone(), at);
     let mut copies = held.filter(|copy| copy.at == at).filter_map(Checkpoint::lacking);
-    lacking.is_empty() || !lacking.contains(0) && copies.any(|lacking| lacking.contains(0))
+    lacking.is_empty() || !lacking.lacks_manifest() && copies.any(|lacking| lacking.lacks_manifest())
 }
 
 /// The checkpoints whose manifest `me` lacks, each with a peer that has it.
-pub fn manifests_to_fetch(me: Member, answers: &PerMember<Option<Answer>>) -> Vec<(Member, EntryId)> {
-    let held = |member: Member| answers[member].iter().flat_map(|answer| &answer.checkpoints);
-    let lacks_it = |copy: &Checkpoint| copy.lacking().is_some_and(|lacking| lacking.contains(0));
-    let mut offers = Vec::new();
-    for at in held(me).filter(|copy| lacks_it(copy)).map(|copy| copy.at) {
-        let has_it = |peer| held(peer).any(|copy| copy.at == at && !lacks_it(copy));
-        offers.extend(Members::all(MAX_MEMBERS).filter(has_it).iter().map(|peer| (peer, at)));
-    }
-    offers
+pub fn manifests_to_fetch(me: Member, answers: &Answers) -> Vec<(Member, EntryId)> {
+    let lacks_it = |copy: &Checkpoint| copy.lacking().is_some_and(|lacking| lacking.lacks_manifest());
+    let own = answers[me].iter().flat_map(|answer| &answer.checkpoints);
+    let holders =
+        |at| who(answers, |answer| answer.checkpoints.iter().any(|copy| copy.at == at && !lacks_it(copy)));
+    own.filter(|copy| lacks_it(copy))
+        .flat_map(|copy| holders(copy.at).iter().map(|peer| (peer, copy.at)))
+        .collect()
 }

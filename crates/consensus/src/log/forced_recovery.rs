@@ -1,8 +1,7 @@
 //! R10: what a ruling keeps of a log. How one is reached is in `crate::forced_recovery`.
 
 use super::Chain;
-use crate::seats::Moves;
-use crate::{EntryId, EntryRange, LeaderId};
+use crate::{Configuration, EntryId, EntryRange, LeaderId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +13,8 @@ pub struct ForcedRecovery {
     pub trim: EntryId,
     /// Above every revision of every earlier era. `crate::revision` says how that is known.
     pub first_revision: u64,
-    pub(crate) seats: Moves,
+    /// The members that the era begins with.
+    pub configuration: std::sync::Arc<Configuration>,
 }
 
 impl ForcedRecovery {

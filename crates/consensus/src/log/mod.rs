@@ -5,6 +5,7 @@
 
 mod chain;
 mod checkpoint;
+mod configurations;
 mod forced_recovery;
 mod holdings;
 mod unchained;
@@ -12,12 +13,15 @@ mod unreadable;
 
 pub use chain::Chain;
 pub use checkpoint::{Checkpoint, ChunkSet, Manifest, Stage};
+pub use configurations::Configurations;
 pub use forced_recovery::ForcedRecovery;
 pub use holdings::Holdings;
 pub use unchained::Unchained;
 
-use crate::{Batch, EntryId, EntryRange, LeaderId};
+use crate::quorum::Voters;
+use crate::{Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, TermIndex};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use unreadable::Unreadable;
 
 /// What is known of the log. The entries themselves are on disk, apart from the newest.
@@ -31,6 +35,13 @@ pub struct Log {
     holdings: Holdings,
     unchained: Unchained,
     unreadable: Unreadable,
+    /// Those of the chain, and of every intact entry, that can still matter.
+    configurations: Configurations,
+    /// The one at the chain's end, or if the log is not anchored the newest. `voters` is derived from it.
+    configuration: Arc<Configuration>,
+    voters: Voters,
+    /// `configurations` has changed since `take_news_of_members`.
+    has_news_of_members: bool,
     /// Entries up to here are owed to no one. It is committed.
     trim: EntryId,
     commit: EntryId,
@@ -51,6 +62,7 @@ impl Log {
         trim: EntryId,
         commit: EntryId,
         checkpoints: Vec<Checkpoint>,
+        configurations: Configurations,
     ) -> Log {
         let committed = checkpoints.iter().map(|checkpoint| checkpoint.at).chain([commit, trim]);
         let commit = committed.max_by_key(|entry| entry.end).unwrap_or(commit);
@@ -67,7 +79,12 @@ impl Log {
             recent,
             holes,
             rebuild_from: None,
+            configurations,
+            configuration: Arc::default(),
+            voters: Voters::default(),
+            has_news_of_members: true,
         };
+        log.refresh_configuration();
         log.refresh();
         log
     }
@@ -90,6 +107,23 @@ impl Log {
 
     pub fn commit(&self) -> EntryId {
         self.commit
+    }
+
+    /// The configuration in force. It has no members if this node knows of none.
+    pub fn configuration(&self) -> &Arc<Configuration> {
+        &self.configuration
+    }
+
+    pub(crate) fn configurations(&self) -> &Configurations {
+        &self.configurations
+    }
+
+    pub(crate) fn voters(&self) -> &Voters {
+        &self.voters
+    }
+
+    pub(crate) fn take_news_of_members(&mut self) -> bool {
+        std::mem::take(&mut self.has_news_of_members)
     }
 
     pub fn holdings(&self) -> &Holdings {
@@ -170,8 +204,13 @@ impl Log {
 
     /// Adds to the end. Committed batches stay in memory up to about `recent_bytes`.
     pub(crate) fn append(&mut self, batch: Batch, recent_bytes: u64) {
+        assert!(self.anchored && self.unchained.ranges().is_empty());
         self.chain.push(batch.range);
         self.holdings.insert(batch.range);
+        if !batch.configurations.is_empty() {
+            batch.configurations.iter().for_each(|logged| self.configurations.insert(logged.clone()));
+            self.refresh_configuration();
+        }
         while let Some(oldest) = self.recent.front()
             && oldest.range.last.end.saturating_add(recent_bytes) <= self.commit.end
         {
@@ -192,8 +231,14 @@ impl Log {
     }
 
     /// Answers for `chain` from now on. It must allow `commit`. What is intact and not in it becomes a leftover.
-    /// Returns the leftovers that it has taken in.
-    pub(crate) fn adopt(&mut self, mut chain: Chain, trim: EntryId) -> Vec<EntryRange> {
+    /// `theirs` has the chain's configurations. Returns the unchained entries that it has taken in.
+    pub(crate) fn adopt(
+        &mut self,
+        mut chain: Chain,
+        trim: EntryId,
+        theirs: &Configurations,
+    ) -> Vec<EntryRange> {
+        assert!(chain.allows(self.commit), "R7: a commit is never given up");
         // What this node knows or holds before the chain's start may link an older checkpoint to it.
         if self.anchored && self.chain.contains(chain.start()) {
             self.chain.up_to(chain.start()).ranges().rev().for_each(|range| chain.push_front(range));
@@ -221,6 +266,17 @@ impl Log {
         self.chain = chain;
         self.anchored = true;
         self.unreadable = Unreadable::default();
+        match theirs.committed().map(|logged| logged.at) {
+            Some(at) if !self.chain.allows(at) => {
+                theirs.iter().for_each(|logged| self.configurations.insert(logged.clone()))
+            }
+            at => {
+                self.configurations.merge(theirs);
+                self.learn_commit(at.unwrap_or_default());
+            }
+        }
+        self.configurations.learn_commit(&self.chain, self.commit);
+        self.forget_discarded_configurations();
         self.recent.clear();
         self.refresh();
         claimed
@@ -231,6 +287,7 @@ impl Log {
         let (spared, strays): (Vec<EntryRange>, Vec<EntryRange>) =
             self.unchained.take().into_iter().partition(spare);
         spared.into_iter().for_each(|range| self.unchained.insert(range));
+        self.forget_discarded_configurations();
         strays
     }
 
@@ -254,6 +311,12 @@ impl Log {
             self.chain = Chain::at(EntryId::GENESIS);
         }
         self.anchored = false;
+        let first = LoggedConfiguration {
+            at: forced_recovery.chain.end(),
+            configuration: forced_recovery.configuration.clone(),
+        };
+        self.configurations.begin_era(first, TermIndex { term: forced_recovery.era.term, index: Index(0) });
+        self.refresh_configuration();
         self.recent.clear();
         self.refresh();
         (strays, ruled_out)
@@ -264,6 +327,7 @@ impl Log {
         let news = self.anchored && commit.end > self.commit.end && self.chain.contains(commit);
         if news {
             self.commit = commit;
+            self.has_news_of_members |= self.configurations.learn_commit(&self.chain, commit);
         }
         news
     }
@@ -306,7 +370,25 @@ impl Log {
                 || self.lacking_after(entry).first().is_none_or(|hole| hole.after.end >= self.trim.end))
     }
 
+    fn forget_discarded_configurations(&mut self) {
+        let is_unchained = |at| self.unchained.ranges().iter().any(|range| range.contains(at));
+        self.configurations.retain_pending(|at| self.chain.contains(at) || is_unchained(at));
+        self.refresh_configuration();
+    }
+
+    fn refresh_configuration(&mut self) {
+        let in_force = if self.anchored {
+            self.configurations.at_end_of(&self.chain)
+        } else {
+            self.configurations.newest()
+        };
+        self.configuration = in_force.map(|logged| logged.configuration.clone()).unwrap_or_default();
+        (self.voters, self.has_news_of_members) = (Voters::of(&self.configuration), true);
+    }
+
     fn refresh(&mut self) {
+        assert!(self.trim.end <= self.commit.end, "only committed entries are trimmed");
+        assert!(!self.anchored || self.chain.contains(self.trim) && self.chain.contains(self.commit));
         let owed_after = if self.chain.contains(self.trim) { self.trim } else { self.chain.end() };
         self.holes = self.lacking_after(owed_after);
         let whole = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.is_whole());

@@ -1,8 +1,8 @@
 //! One campaign: asking for pre-votes or for votes, and counting them by R3's quorums.
 
 use crate::context::Context;
-use crate::message::{Fitness, Request, VoteRequest};
-use crate::quorum::is_quorum;
+use crate::message::{Attendance, Fitness, Request, VoteRequest};
+use crate::quorum::{Conditions, RACK_PATIENCE};
 use crate::{Index, Member, Members, PerMember, TermIndex, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -46,8 +46,12 @@ pub struct Campaign {
     /// These three hold replies of the current round only (R4), and never this node's own.
     granted: Members,
     denied: Members,
-    /// The aged permit that came with each grant.
-    permits: PerMember<Option<Members>>,
+    /// The conditions that came with each grant.
+    conditions: PerMember<Conditions>,
+    /// The voters that have replied, and so are serving, since the last campaign that timed out.
+    heard: Members,
+    /// R14: a mere suspicion never asks for a new permit. This is when the election timeout would have run out.
+    permits_from: Time,
     /// The best rival that is asking for pre-votes too. Both would carry and then split the vote, so the lesser waits.
     /// It does not wait for ever, since the rival may be unable to reach a quorum.
     rival: Option<Merit>,
@@ -70,6 +74,7 @@ impl Campaign {
         ballot: Ballot,
         trio: Option<Members>,
         previous: Option<&Campaign>,
+        permits_from: Time,
         cx: &mut Context,
     ) -> Campaign {
         let setbacks = previous.map_or(0, |previous| {
@@ -86,7 +91,12 @@ impl Campaign {
             trio,
             granted: Members::default(),
             denied: Members::default(),
-            permits: PerMember::default(),
+            conditions: PerMember::default(),
+            heard: previous
+                .filter(|_| ballot == Ballot::Vote)
+                .map(|previous| previous.heard)
+                .unwrap_or_default(),
+            permits_from,
             rival: None,
             carried_at: None,
             three_since: previous.filter(found_three).and_then(|previous| previous.three_since),
@@ -107,7 +117,7 @@ impl Campaign {
     }
 
     pub fn forget_votes(&mut self) {
-        (self.granted, self.permits, self.denied) = Default::default();
+        (self.granted, self.conditions, self.denied) = Default::default();
     }
 
     pub fn ask_now(&mut self, cx: &Context) {
@@ -132,13 +142,16 @@ impl Campaign {
         }
         self.schedule_next_request(cx);
         self.consider_trio(cx);
-        let request = VoteRequest {
-            pre_vote: self.ballot == Ballot::PreVote,
-            trio: self.trio,
-            last: cx.log.end().term_index(),
-            fitness: cx.fitness.serving(true),
-        };
-        cx.config.peers().iter().for_each(|peer| cx.request(peer, Request::Vote(request)));
+        let (pre_vote, last) = (self.ballot == Ballot::PreVote, cx.log.end().term_index());
+        let (fitness, attendance) = (cx.fitness.serving(true), self.attendance(cx));
+        for peer in cx.fellow_voters().iter() {
+            if let Some(directory) = cx.voters().directory(peer) {
+                cx.request(
+                    peer,
+                    Request::Vote(VoteRequest { pre_vote, directory, last, fitness, attendance }),
+                );
+            }
+        }
         self.count_votes(cx)
     }
 
@@ -146,25 +159,28 @@ impl Campaign {
         &mut self,
         from: Member,
         ballot: Ballot,
-        permit: Option<Members>,
+        conditions: Conditions,
         cx: &mut Context,
     ) -> Outcome {
-        if ballot != self.ballot {
+        if ballot != self.ballot || !cx.fellow_voters().contains(from) {
             return Outcome::Undecided;
         }
         (self.granted, self.denied) = (self.granted.with(from), self.denied.without(from));
-        self.permits[from] = permit;
-        if self.granted.len() + 1 >= cx.config.majority() {
+        (self.conditions[from], self.heard) = (conditions, self.heard.with(from));
+        if self.granted.len() + 1 >= cx.voters().majority() {
             self.ask_at = self.ask_at.min(cx.now + cx.retry_interval() / 2);
+        }
+        if let Some(at) = self.standing_trio_at(cx).filter(|_| self.trio != Some(self.willing(cx))) {
+            self.ask_at = self.ask_at.min(at);
         }
         self.count_votes(cx)
     }
 
     pub fn on_denied(&mut self, from: Member, ballot: Ballot, cx: &mut Context) {
-        if ballot != self.ballot || self.denied.contains(from) {
+        if ballot != self.ballot || self.denied.contains(from) || !cx.fellow_voters().contains(from) {
             return;
         }
-        self.denied = self.denied.with(from);
+        (self.denied, self.heard) = (self.denied.with(from), self.heard.with(from));
         match ballot {
             Ballot::PreVote => self.granted = self.granted.without(from),
             Ballot::Vote => {
@@ -178,26 +194,48 @@ impl Campaign {
 
     fn schedule_next_request(&mut self, cx: &Context) {
         // Two survivors may ask for hours, and need not hurry: those whom they wait for will say when they serve.
-        let is_short = self.granted.len() + self.denied.len() + 1 < cx.config.majority();
+        let is_short = self.granted.len() + self.denied.len() + 1 < cx.voters().majority();
         let is_waiting = self.ballot == Ballot::PreVote && is_short;
         let longest = if is_waiting { cx.config.election_timeout / 2 } else { cx.retry_interval() / 2 };
         self.ask_at = cx.now + self.ask_every.min(longest).max(cx.lag.delay(cx.now) / 2);
         self.ask_every = (self.ask_every * 2).min(longest);
     }
 
+    fn willing(&self, cx: &Context) -> Members {
+        self.granted.with(cx.config.me)
+    }
+
+    fn attendance(&self, cx: &Context) -> Attendance {
+        Attendance { trio: self.trio, silent: cx.fellow_voters().except(self.heard), away: None }
+    }
+
+    /// R13: if those who are willing are a standing trio, and the other two are silent, when to stop waiting for those.
+    fn standing_trio_at(&self, cx: &Context) -> Option<Time> {
+        let stands = self.ballot == Ballot::PreVote && cx.voters().standing().contains(&self.willing(cx));
+        (stands && self.denied.is_empty()).then_some(self.began_at + cx.config.heartbeat_interval / 4)
+    }
+
     /// R3: asks for permits if just three are willing. A permit can hold up its holder's next recovery, so a fourth node
     /// first gets time to reply, and one that has a better log gets time to win.
     fn consider_trio(&mut self, cx: &Context) {
-        let willing = self.granted.with(cx.config.me);
-        if self.ballot != Ballot::PreVote || !cx.config.has_trios() || willing.len() != 3 {
+        let willing = self.willing(cx);
+        if self.ballot != Ballot::PreVote || !cx.voters().has_trios() || willing.len() != 3 {
             return;
         }
-        let three_since = *self.three_since.get_or_insert(cx.now);
-        let soonest = self.began_at + cx.config.heartbeat_interval;
-        let ask_at = match cx.config.everyone().except(willing) {
-            _ if !self.denied.is_empty() => self.began_at + cx.patience(),
-            others if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
-            _ => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
+        let (others, three_since) =
+            (cx.voters().all().except(willing), *self.three_since.get_or_insert(cx.now));
+        let soonest = self.permits_from.max(self.began_at + cx.config.heartbeat_interval);
+        let ask_at = match self.standing_trio_at(cx) {
+            Some(at) => at,
+            // R13: the rack's switch may have died, and its power may be next.
+            None if cx.voters().share_a_rack(willing)
+                && !others.iter().all(|peer| cx.peers.has_closed(peer)) =>
+            {
+                three_since + RACK_PATIENCE
+            }
+            None if !self.denied.is_empty() => self.began_at + cx.patience(),
+            None if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
+            None => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
         };
         if ask_at <= cx.now {
             self.trio = Some(willing);
@@ -205,20 +243,22 @@ impl Campaign {
     }
 
     fn count_votes(&mut self, cx: &mut Context) -> Outcome {
-        let (me, mut permits) = (cx.config.me, self.permits.clone());
-        assert!(!self.granted.contains(me));
-        permits[me] = match self.ballot {
-            Ballot::PreVote => cx.aged_permit(self.trio),
-            Ballot::Vote => cx.use_permit(self.trio, Index(0)),
+        assert!(cx.is_voter() && !self.granted.contains(cx.config.me));
+        let own = cx.conditions(self.attendance(cx), (self.ballot == Ballot::Vote).then_some(Index(0)));
+        let conditions = |voter| if voter == cx.config.me { own } else { self.conditions[voter] };
+        let Some(quorum) = cx.voters().quorums(self.willing(cx), conditions).next() else {
+            return Outcome::Undecided;
         };
-        let voters = self.granted.with(me);
-        let trio = self.trio.filter(|_| voters.len() == 3);
-        let ballot = self.ballot;
-        match ballot {
-            _ if !is_quorum(&cx.config, voters, |voter| permits[voter]) => Outcome::Undecided,
-            Ballot::PreVote if self.yields(cx) => Outcome::Undecided,
-            Ballot::PreVote => Outcome::PreVoteCarried { trio },
-            Ballot::Vote => Outcome::Elected { voters, trio },
+        let trio = Some(quorum).filter(|quorum| quorum.len() < cx.voters().wide_quorum());
+        match self.ballot {
+            Ballot::Vote => Outcome::Elected { voters: self.willing(cx), trio },
+            Ballot::PreVote => {
+                if self.yields(cx) {
+                    Outcome::Undecided
+                } else {
+                    Outcome::PreVoteCarried { trio }
+                }
+            }
         }
     }
 

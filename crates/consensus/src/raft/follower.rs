@@ -4,55 +4,129 @@ use crate::context::Context;
 use crate::hard_state::Halt;
 use crate::message::{Ack, Append, AppendPayload, Note, Reply};
 use crate::repair::Repair;
-use crate::{Batch, EntryRange, LeaderId, Member, Time};
+use crate::{Batch, Configurations, EntryRange, Event, LeaderId, Member, Time};
 use std::time::Duration;
 
-/// Raft's election timer. It is stopped while the node campaigns or leads.
+/// R14: a suspicion was false if the leader is heard again within this time.
+const FALSE_ALARM_WITHIN: Duration = Duration::from_secs(5);
+/// Each false suspicion doubles the time before the next. This long without one halves it.
+const CALM_AFTER: Duration = Duration::from_secs(600);
+
+/// Raft's election timer, and R14's quicker suspicion. Both are stopped while the node campaigns or leads.
 pub struct Follower {
-    /// The leader, which is never this node, and when it was last heard.
-    leader: Option<(Member, LeaderId, Time)>,
-    /// When to forget the leader and, if serving, to campaign.
+    /// It is never this node.
+    leader: Option<KnownLeader>,
+    /// Raft's timeout: when to forget the leader and, if serving, to campaign.
     until: Time,
+    /// The leader that was last suspected, and when.
+    suspected: Option<(LeaderId, Time)>,
+    /// How often false suspicions have doubled the shortest silence, and when that last changed.
+    doublings: (u32, Time),
+}
+
+#[derive(Clone, Copy)]
+struct KnownLeader {
+    member: Member,
+    id: LeaderId,
+    heard_at: Time,
+    /// From then on this node grants pre-votes. It asks for them a little later, when its turn comes.
+    suspected_at: Time,
+    turn: Duration,
+    /// Its last append said that this node counts in quorums.
+    counts_this_node: bool,
 }
 
 impl Follower {
     pub fn stopped() -> Follower {
-        Follower { leader: None, until: Time::MAX }
+        Follower { leader: None, until: Time::MAX, suspected: None, doublings: (0, Time::ZERO) }
     }
 
     pub fn stop(&mut self) {
-        *self = Follower::stopped();
+        (self.leader, self.until) = (None, Time::MAX);
     }
 
     pub fn leader(&self) -> Option<(Member, LeaderId)> {
-        self.leader.map(|(leader, leader_id, _)| (leader, leader_id))
+        self.leader.map(|leader| (leader.member, leader.id))
+    }
+
+    pub fn is_counted(&self) -> bool {
+        self.leader.is_some_and(|leader| leader.counts_this_node)
     }
 
     pub fn has_live_leader(&self, cx: &Context) -> bool {
-        self.leader.is_some_and(|(.., heard_at)| cx.now < heard_at + cx.patience())
+        self.leader.is_some_and(|leader| cx.now < leader.suspected_at)
     }
 
+    /// When a node that cannot campaign forgets its leader.
     pub fn deadline(&self) -> Time {
         self.until
     }
 
-    /// Returns true once, when the timer runs out.
-    pub fn times_out(&mut self, now: Time) -> bool {
-        let is_due = self.until <= now;
-        if is_due {
-            self.stop();
-        }
-        is_due
+    /// When one that can gives up on it.
+    pub fn campaign_at(&self) -> Time {
+        self.leader.map_or(self.until, |leader| self.until.min(leader.suspected_at + leader.turn))
     }
 
-    pub fn follow(&mut self, leader: Member, leader_id: LeaderId, cx: &mut Context) {
-        assert_ne!(leader, cx.config.me);
-        *self = Follower { leader: Some((leader, leader_id, cx.now)), until: cx.election_deadline() };
+    /// For a node that cannot campaign.
+    pub fn expire(&mut self, now: Time) {
+        if self.until <= now {
+            self.stop();
+        }
+    }
+
+    /// For a serving node that is no voter. It keeps waking, so as to ask who the members are.
+    pub fn wait_as_bystander(&mut self, cx: &mut Context) {
+        if self.campaign_at() <= cx.now {
+            self.follow_nobody(cx);
+        }
+    }
+
+    /// If it is time to campaign, returns from when the campaign may ask for new permits.
+    pub fn gives_up(&mut self, cx: &mut Context) -> Option<Time> {
+        if cx.now < self.campaign_at() {
+            return None;
+        }
+        let Some(leader) = self.leader else { return Some(cx.now) };
+        self.suspected = Some((leader.id, cx.now));
+        cx.out.tell(Event::Suspects(leader.member));
+        Some(leader.heard_at + cx.patience())
+    }
+
+    /// The leader has spoken, and says that it will again within `silence`.
+    pub fn follow(
+        &mut self,
+        member: Member,
+        id: LeaderId,
+        silence: Duration,
+        counts: bool,
+        cx: &mut Context,
+    ) {
+        assert_ne!(member, cx.config.me);
+        let (doublings, changed_at) = self.doublings;
+        let own_silence = cx.config.shortest_silence() * (1 << doublings);
+        if self
+            .suspected
+            .take()
+            .is_some_and(|(suspect, at)| suspect == id && cx.now < at + FALSE_ALARM_WITHIN)
+        {
+            self.doublings = (doublings + u32::from(own_silence < cx.config.election_timeout), cx.now);
+        } else if changed_at + CALM_AFTER <= cx.now {
+            self.doublings = (doublings.saturating_sub(1), cx.now);
+        }
+        let own_silence =
+            (cx.config.shortest_silence() * (1 << self.doublings.0)).min(cx.config.election_timeout);
+        let silence = silence.max(own_silence).max(cx.suspicion_time()).min(cx.patience());
+        // An idle leader, or one on a strained machine, is given Raft's usual randomised timeout.
+        self.until = cx.election_deadline();
+        let turn = if silence < cx.patience() { turn_after(member, cx) } else { self.until - cx.now };
+        let (heard_at, suspected_at) = (cx.now, cx.now + silence);
+        self.leader =
+            Some(KnownLeader { member, id, heard_at, suspected_at, turn, counts_this_node: counts });
     }
 
     /// Waits a full election timeout for a leader.
     pub fn follow_nobody(&mut self, cx: &mut Context) {
-        *self = Follower { leader: None, until: cx.election_deadline() };
+        (self.leader, self.until) = (None, cx.election_deadline());
     }
 
     /// If there is no leader, campaigns without waiting for a timeout.
@@ -63,7 +137,7 @@ impl Follower {
 
     pub fn campaign_within(&mut self, delay: Duration, cx: &Context) {
         // Voting does not wait for the state to load, but those who have it get a head start.
-        let is_fit = cx.fitness.loaded && cx.fitness.has_room || cx.config.size == 1;
+        let is_fit = cx.fitness.loaded && cx.fitness.has_room || cx.log.configuration().is_lone();
         let handicap = if is_fit { Duration::ZERO } else { cx.config.heartbeat_interval };
         if self.leader.is_none() {
             self.until = self.until.min(cx.now + delay + handicap);
@@ -83,11 +157,17 @@ impl Follower {
 
     /// `peer` is known to be down, or has resigned. If it led, the others campaign in turn, so as not to split the vote.
     pub fn on_peer_gone(&mut self, peer: Member, cx: &Context) {
-        if self.leader.take_if(|(leader, ..)| *leader == peer).is_some() {
-            let turn = (cx.config.me.position() + cx.config.size - peer.position() - 1) % cx.config.size;
-            self.campaign_within(cx.config.heartbeat_interval / 8 * turn as u32, cx);
+        if self.leader.take_if(|leader| leader.member == peer).is_some() {
+            self.campaign_within(turn_after(peer, cx), cx);
         }
     }
+}
+
+/// How long this node lets the voters that come between `leader` and it campaign first.
+fn turn_after(leader: Member, cx: &Context) -> Duration {
+    let distance = |voter: Member| u32::from(voter).wrapping_sub(leader.into());
+    let before = cx.voters().all().without(leader).filter(|voter| distance(voter) < distance(cx.config.me));
+    cx.config.heartbeat_interval / 8 * before.len() as u32
 }
 
 /// Raft's AppendEntries, for a proven node that has accepted the sender as its leader.
@@ -110,15 +190,17 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
     assert!(cx.log.chain().contains(upto), "a node acknowledges only what is in its chain");
     cx.learn_commit(if append.commit.end < upto.end { append.commit } else { upto });
     cx.learn_trim(append.trim);
-    cx.release_permits(append.trio, append.on_four);
-    Ok(Some(Reply::Ack(Ack {
+    cx.review_permits(append.attendance.trio, append.wide);
+    Ok(Some(Reply::Ack(Box::new(Ack {
         upto,
-        permit: cx.use_permit(append.trio, upto.index),
+        directory: cx.config.own.directory,
+        aged: cx.aged_up_to(upto),
+        conditions: cx.conditions(append.attendance, Some(upto.index)),
         read_seq: append.read_seq,
         further: Some(cx.log.end()).filter(|&end| end != upto),
         checkpoint: cx.log.aged_checkpoint(),
         fitness: cx.fitness.serving(cx.log.is_whole()),
-    })))
+    }))))
 }
 
 /// Returns false if the entries cannot be written yet, because they would destroy a block that cannot be read.
@@ -131,7 +213,7 @@ fn take_entries(batch: Batch, repair: &mut Repair, cx: &mut Context) -> Result<b
         // As in Raft, the leader's entries replace those that conflict with them.
         let kept = cx.log.chain().up_to(shared);
         cx.check_keeps_commit(&kept)?;
-        cx.answer_for(kept, cx.log.trim(), None);
+        cx.answer_for(kept, cx.log.trim(), &Configurations::default(), None);
         cx.cut(|_| false);
     }
     if cx.log.unreadable().bars(&new.range) {

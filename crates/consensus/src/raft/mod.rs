@@ -20,7 +20,7 @@ use std::time::Duration;
 
 pub(crate) enum Role {
     Follower,
-    Candidate(Campaign),
+    Candidate(Box<Campaign>),
     Leader(Box<Leader>),
 }
 
@@ -44,20 +44,22 @@ impl Role {
         }
     }
 
-    pub fn deadline(&self, follower: &Follower) -> Time {
+    pub fn deadline(&self, follower: &Follower, cx: &Context) -> Time {
         match self {
-            Role::Follower => follower.deadline(),
+            Role::Follower => follower.campaign_at(),
             Role::Candidate(campaign) => campaign.deadline(),
-            Role::Leader(leader) => leader.deadline(),
+            Role::Leader(leader) => leader.deadline(cx),
         }
     }
 
     pub fn advance(&mut self, follower: &mut Follower, cx: &mut Context) {
         match self {
-            Role::Follower if follower.times_out(cx.now) => {
-                self.campaign(Ballot::PreVote, None, follower, cx)
+            Role::Follower if !cx.is_voter() => follower.wait_as_bystander(cx),
+            Role::Follower => {
+                if let Some(permits_from) = follower.gives_up(cx) {
+                    self.campaign(Ballot::PreVote, None, permits_from, follower, cx);
+                }
             }
-            Role::Follower => {}
             Role::Candidate(campaign) => {
                 let outcome = campaign.advance(cx);
                 self.act_on(outcome, follower, cx);
@@ -112,8 +114,8 @@ impl Role {
         let Some(term) = cx.term().0.checked_add(1).map(Term) else { return };
         cx.hard.raise_term(term);
         cx.hard.vote_for(cx.config.me);
-        cx.out.tell(Event::Stood(term));
-        self.campaign(Ballot::Vote, trio, follower, cx);
+        cx.out.tell(Event::Campaigns(term));
+        self.campaign(Ballot::Vote, trio, cx.now, follower, cx);
     }
 
     pub fn on_vote_request(
@@ -124,7 +126,7 @@ impl Role {
         follower: &mut Follower,
         cx: &mut Context,
     ) -> Reply {
-        let VoteRequest { pre_vote, last, fitness, trio } = request;
+        let VoteRequest { pre_vote, last, fitness, attendance, .. } = request;
         let has_live_leader = matches!(self, Role::Leader(_)) || follower.has_live_leader(cx);
         if term < cx.term() || pre_vote && has_live_leader {
             return Reply::Denied { pre_vote };
@@ -142,7 +144,7 @@ impl Role {
             if let Role::Candidate(campaign) = self {
                 campaign.note_rival(from, last, fitness);
             }
-            return Reply::Granted { pre_vote, permit: cx.aged_permit(trio) };
+            return Reply::Granted { pre_vote, conditions: cx.conditions(attendance, None) };
         }
         match cx.hard.vote() {
             Vote::Free => {
@@ -156,7 +158,7 @@ impl Role {
             Vote::For(candidate) if candidate == from => {}
             Vote::For(_) | Vote::Spent => return Reply::Denied { pre_vote },
         }
-        Reply::Granted { pre_vote, permit: cx.use_permit(trio, Index(0)) }
+        Reply::Granted { pre_vote, conditions: cx.conditions(attendance, Some(Index(0))) }
     }
 
     /// A reply of the current round to a vote request or an append.
@@ -170,20 +172,23 @@ impl Role {
     ) {
         match (&mut *self, reply) {
             (Role::Follower, _) => {}
+            // A learner's term promises nothing, so it deposes nobody.
+            (Role::Leader(leader), Reply::Learner { own, holds }) => leader.on_learner(from, *own, holds, cx),
+            (_, Reply::Learner { .. }) => {}
             _ if term > cx.term() => {
                 self.resign("a peer has a higher term", follower, cx);
                 follower.follow_nobody(cx);
                 cx.hard.raise_term(term);
                 follower.campaign_soon(cx);
             }
-            (Role::Candidate(campaign), Reply::Granted { pre_vote, permit }) => {
-                let outcome = campaign.on_granted(from, Ballot::of(pre_vote), permit, cx);
+            (Role::Candidate(campaign), Reply::Granted { pre_vote, conditions }) => {
+                let outcome = campaign.on_granted(from, Ballot::of(pre_vote), conditions, cx);
                 self.act_on(outcome, follower, cx);
             }
             (Role::Candidate(campaign), Reply::Denied { pre_vote }) => {
                 campaign.on_denied(from, Ballot::of(pre_vote), cx);
             }
-            (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, ack, cx),
+            (Role::Leader(leader), Reply::Ack(ack)) => leader.on_ack(from, *ack, cx),
             (Role::Leader(leader), Reply::Mismatch { attempt, chain }) => {
                 leader.on_mismatch(from, attempt, &chain, cx);
             }
@@ -191,13 +196,20 @@ impl Role {
         }
     }
 
-    fn campaign(&mut self, ballot: Ballot, trio: Option<Members>, follower: &mut Follower, cx: &mut Context) {
+    fn campaign(
+        &mut self,
+        ballot: Ballot,
+        trio: Option<Members>,
+        permits_from: Time,
+        follower: &mut Follower,
+        cx: &mut Context,
+    ) {
         assert!(cx.log.is_whole(), "promise 4: a damaged node never campaigns");
         follower.stop();
-        let previous = if let Role::Candidate(previous) = self { Some(&*previous) } else { None };
-        let mut campaign = Campaign::begin(ballot, trio, previous, cx);
+        let previous = if let Role::Candidate(previous) = self { Some(&**previous) } else { None };
+        let mut campaign = Campaign::begin(ballot, trio, previous, permits_from, cx);
         let outcome = campaign.advance(cx);
-        *self = Role::Candidate(campaign);
+        *self = Role::Candidate(Box::new(campaign));
         self.act_on(outcome, follower, cx);
     }
 
@@ -205,7 +217,7 @@ impl Role {
         match outcome {
             Outcome::Undecided => {}
             // Grants go stale, so a campaign that has not carried starts again from nothing.
-            Outcome::TimedOut => self.campaign(Ballot::PreVote, None, follower, cx),
+            Outcome::TimedOut => self.campaign(Ballot::PreVote, None, cx.now, follower, cx),
             Outcome::PreVoteCarried { trio } => self.begin_election(trio, follower, cx),
             Outcome::Elected { voters, trio } => {
                 *self = Role::Leader(Box::new(Leader::new(voters, trio, cx)))

@@ -81,7 +81,7 @@ impl Repair {
         if offers.is_empty() || cx.log.is_anchored() {
             return;
         }
-        let (fetcher, peers) = (&mut self.fetcher, cx.config.peers());
+        let (fetcher, peers) = (&mut self.fetcher, cx.book.members());
         fetcher.expire(peers, cx.now);
         for (peer, at) in offers {
             let request = FetchRequest::Chunks { at, chunks: 0..1 };
@@ -98,9 +98,9 @@ impl Repair {
     /// The newest checkpoint on offer, if this node needs another.
     pub fn choose_checkpoint(&self, offer: &Offer, log: &Log) -> Option<EntryId> {
         // No checkpoint of its own will do once the log between that and the peer's is gone.
-        let is_cut_off = offer.chain.start().end > log.end().end;
+        let is_cut_off = offer.history.chain.start().end > log.end().end;
         let is_new = |&at: &EntryId| {
-            log.stage(at).is_none() && at.end >= log.chain().start().end && offer.chain.contains(at)
+            log.stage(at).is_none() && at.end >= log.chain().start().end && offer.history.chain.contains(at)
         };
         offer.checkpoints.iter().copied().rfind(is_new).filter(|_| is_cut_off || self.lacks_a_base(log))
     }

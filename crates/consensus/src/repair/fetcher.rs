@@ -4,7 +4,7 @@
 //! that refuses, or does not reply, is not asked for the same thing again for a while.
 
 use crate::fetch_window::FetchWindow;
-use crate::{FetchRequest, MAX_MEMBERS, Member, Members, PerMember, Time};
+use crate::{FetchRequest, MAX_VOTERS, Member, Members, PerMember, Time};
 use std::time::Duration;
 
 /// Enough to pass over a long stretch that one peer lacks and another has.
@@ -56,9 +56,9 @@ impl Fetcher {
     pub fn hurry(&mut self) {
         (self.window, self.is_hurried) = (FetchWindow::WIDEST, true);
         // The peers have moved on, and may have a newer checkpoint to offer.
-        Members::all(MAX_MEMBERS)
-            .iter()
-            .for_each(|peer| self.reconsider(peer, |request| *request == FetchRequest::AnyCheckpoint));
+        for source in self.sources.values_mut() {
+            source.refusals.retain(|(request, _)| *request != FetchRequest::AnyCheckpoint);
+        }
     }
 
     pub fn is_hurried(&self) -> bool {
@@ -113,13 +113,13 @@ impl Fetcher {
     pub fn refused(&mut self, peer: Member, now: Time) {
         // A refusal must outlast the wait for each other peer to be free and to reply, or "nobody has it" would
         // never be seen.
-        let slowest = self.sources.0.iter().map(|source| source.slowness).max().unwrap_or(0).max(1);
+        let slowest = self.sources.values().map(|source| source.slowness).max().unwrap_or(0).max(1);
         let source = &mut self.sources[peer];
         if let Some(request) = source.request.take() {
             if source.refusals.len() == MAX_REFUSALS {
                 source.refusals.remove(0);
             }
-            source.refusals.push((request.request, now + self.patience * slowest * 2 * MAX_MEMBERS as u32));
+            source.refusals.push((request.request, now + self.patience * slowest * 2 * MAX_VOTERS as u32));
         }
     }
 
@@ -129,6 +129,10 @@ impl Fetcher {
             .as_ref()
             .filter(|request| request.due.is_some())
             .map(|request| &request.request)
+    }
+
+    pub fn forget_all_refusals(&mut self) {
+        self.sources.values_mut().for_each(|source| source.refusals.clear());
     }
 
     pub fn forget_refusals(&mut self, peers: Members) {
@@ -146,6 +150,7 @@ impl Fetcher {
     }
 
     pub fn expire(&mut self, peers: Members, now: Time) {
+        self.sources.retain(peers);
         for peer in peers.iter() {
             let source = &mut self.sources[peer];
             source.refusals.retain(|&(_, until)| now < until);

@@ -15,8 +15,7 @@ use crate::context::Context;
 use crate::evidence::Evidence;
 use crate::message::Note;
 use crate::{
-    ChunkSet, Config, EntryId, FetchRequest, FetchResponse, Index, MAX_MEMBERS, Member, Members, Stage, Task,
-    Time,
+    ChunkSet, Config, EntryId, FetchRequest, FetchResponse, Index, Member, Members, Stage, Task, Time,
 };
 use fetcher::Fetcher;
 
@@ -61,7 +60,7 @@ impl Repair {
 
     /// Peers have just said that they hold what is wanted, or nobody has been asked for it yet.
     pub fn restart(&mut self, now: Time) {
-        self.fetcher.forget_refusals(Members::all(MAX_MEMBERS));
+        self.fetcher.forget_all_refusals();
         self.progress_at = now;
     }
 
@@ -108,17 +107,17 @@ impl Repair {
             self.restart(cx.now);
             self.hopeless.clear();
         }
-        self.fetcher.expire(cx.config.peers(), cx.now);
+        self.fetcher.expire(cx.book.members(), cx.now);
         let outcome = self.ask_peers(leader, cx);
         self.drop_needless_checkpoints(evidence, cx);
         outcome
     }
 
     fn ask_peers(&mut self, leader: Option<Member>, cx: &mut Context) -> Outcome {
-        let (peers, sources, mut outcome) = (cx.config.peers(), cx.reachable(), Outcome::Pending);
+        let (peers, sources, mut outcome) = (cx.book.members(), cx.reachable(), Outcome::Pending);
         // With no peer in reach nothing can be concluded, for a while: connections take a moment to come up.
         let is_conclusive = !sources.is_empty()
-            || cx.config.size == 1
+            || cx.log.configuration().is_lone()
             || self.progress_at + cx.config.election_timeout / 2 <= cx.now;
         // A machine that has lost power closes no connection. It is asked last, and nothing waits for it.
         let awake = peers.filter(|peer| cx.heard_lately(peer) || !self.fetcher.is_tardy(peer));

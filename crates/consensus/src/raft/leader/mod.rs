@@ -1,15 +1,22 @@
 //! Leading: proposing, heartbeats, and transferring the leadership.
 //!
 //! `replication` gets the log to each follower, and `quorums` works out what their acknowledgements add up to.
+//! `attendance` decides whom to count on, and `membership` changes the configuration.
 
+mod attendance;
+mod membership;
 mod progress;
 mod quorums;
 mod replication;
 
 use crate::context::Context;
-use crate::message::{Ack, AppendPayload, Fitness};
-use crate::{Batch, EntryId, Event, Index, LeaderId, Member, Members, PerMember, Time};
+use crate::message::{Ack, AppendPayload, Attendance, Fitness, History};
+use crate::{
+    Batch, Configuration, EntryId, Event, Index, Introduction, LeaderId, Member, Members, PerMember, Time,
+};
 use progress::Progress;
+use std::collections::VecDeque;
+use std::sync::Arc;
 
 /// How much may be uncommitted, in I/O units.
 const BACKLOG_UNITS: u64 = 8;
@@ -21,16 +28,24 @@ pub struct Leader {
     followers: PerMember<Progress>,
     /// How far this node's own log is synced. A leader counts itself only up to here.
     synced: EntryId,
-    /// The trio that it asks permits for, while no fourth node keeps up. It is in that trio.
-    trio: Option<Members>,
+    /// What its appends say. It is in any trio that it asks for.
+    attendance: Attendance,
     /// How often that has changed.
-    trio_changes: u32,
-    /// The newest entry of this leader that four nodes hold. It only rises.
-    on_four: Option<Index>,
+    attendance_changes: u32,
+    /// The one voter that is silent, and since when.
+    absentee: Option<(Member, Time)>,
+    /// The voters that some live voter has on record as away, as of the last heartbeat.
+    shunned: Members,
+    /// The newest entry of this leader that a quorum without permits holds. It only rises.
+    wide: Option<Index>,
     /// Raft's read index: the newest number handed out for reads, and whether any append has carried it yet.
     read_seq: u64,
     is_read_seq_sent: bool,
     heartbeat_at: Time,
+    /// Its appends say that the next may take an election timeout (R14).
+    is_idle: bool,
+    /// It is not idle before this.
+    busy_until: Time,
     /// When followers are told of the commit, unless an append does it first.
     announce_at: Time,
     transfer: Option<Transfer>,
@@ -38,8 +53,18 @@ pub struct Leader {
     stays_until: Time,
     /// A state that was loaded counts as loaded until then, for it falls behind for a moment after a large commit.
     loaded_until: Time,
-    /// The barred seats open once this entry is committed (R7).
-    seats_open_at: Option<Index>,
+    /// The entry with its first configuration, or with the last one that changed anything.
+    configured_at: EntryId,
+    /// The configuration that is to be appended next.
+    next_configuration: Option<Arc<Configuration>>,
+    /// When to give up the change that is announced, if its voters still lack a live majority.
+    give_up_at: Option<Time>,
+    /// A voter whose labels are to be put on record.
+    relabel: Option<Introduction>,
+    /// For learners: past states of the committed log that are ageing, the newest that has, and when that was last sent.
+    lessons: VecDeque<History>,
+    lesson: Option<History>,
+    taught_at: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -55,21 +80,28 @@ pub struct MajorityLost;
 impl Leader {
     pub fn new(voters: Members, trio: Option<Members>, cx: &mut Context) -> Leader {
         assert!(cx.log.is_whole(), "promise 4: a damaged node never leads");
-        assert!(voters.len() >= cx.config.majority() && voters.contains(cx.config.me));
+        assert!(cx.is_voter() && voters.len() >= cx.voters().majority() && voters.contains(cx.config.me));
         let (end, now) = (cx.log.end(), cx.now);
         let mut followers = PerMember::<Progress>::default();
-        for peer in cx.config.peers().iter() {
+        for peer in cx.fellow_voters().iter() {
+            followers[peer] = Progress::new(end, now);
             // A vote that is still on its way is no reason to ask for a trio.
-            followers[peer] = Progress::new(end, now, voters.contains(peer) || voters.len() > 3);
+            if voters.contains(peer) || trio.is_none() {
+                followers[peer].assume_alive(voters.contains(peer), now);
+            }
         }
         let mut leader = Leader {
             id: LeaderId { term: cx.term(), nonce: cx.rng.draw() },
             since: now,
             followers,
             synced: EntryId::GENESIS,
-            trio,
-            trio_changes: 0,
-            on_four: None,
+            attendance: Attendance { trio, silent: cx.voters().all().except(voters), away: None },
+            attendance_changes: 0,
+            absentee: None,
+            shunned: Members::default(),
+            wide: None,
+            is_idle: false,
+            busy_until: now,
             read_seq: 0,
             is_read_seq_sent: true,
             heartbeat_at: now,
@@ -77,7 +109,13 @@ impl Leader {
             transfer: None,
             stays_until: now + cx.config.heartbeat_interval,
             loaded_until: now,
-            seats_open_at: None,
+            configured_at: end,
+            next_configuration: None,
+            give_up_at: None,
+            relabel: None,
+            lessons: VecDeque::new(),
+            lesson: None,
+            taught_at: Time::ZERO,
         };
         leader.begin_round(cx);
         cx.peers.forget_reported_losses();
@@ -89,31 +127,26 @@ impl Leader {
         self.id
     }
 
-    pub fn since(&self) -> Time {
-        self.since
-    }
-
-    pub fn deadline(&self) -> Time {
-        let is_due = self.followers.0.iter().any(Progress::is_due);
+    pub fn deadline(&self, cx: &Context) -> Time {
+        let is_due = self
+            .followers
+            .iter()
+            .any(|(peer, follower)| follower.is_due() && cx.voters().directory(peer).is_some());
         if is_due { Time::ZERO } else { self.heartbeat_at.min(self.announce_at) }
     }
 
     pub fn forget_acks(&mut self) {
-        self.followers.0.iter_mut().for_each(Progress::forget_ack);
+        self.followers.values_mut().for_each(Progress::forget_ack);
     }
 
     pub fn ask_again(&mut self, peers: Members, cx: &Context) {
-        self.contact(peers);
-        self.wake_by(cx.now + cx.config.heartbeat_interval);
+        self.contact(peers.filter(|peer| cx.voters().all().contains(peer)));
+        self.stay_busy(cx);
     }
 
-    /// Something has changed, so the cluster is no longer idle.
+    /// Has the next heartbeat come no later than `at`.
     pub fn wake_by(&mut self, at: Time) {
         self.heartbeat_at = self.heartbeat_at.min(at);
-    }
-
-    pub fn restart_moves(&mut self) {
-        self.seats_open_at = None;
     }
 
     /// The oldest entries that live followers still need.
@@ -127,25 +160,28 @@ impl Leader {
         self.transfer.is_none() && (!self.has_opened(cx) || backlog < BACKLOG_UNITS * cx.config.io_unit_bytes)
     }
 
-    /// Whether the protocol needs an entry, however empty: Raft's first entry of a term, or one to complete a move.
-    pub fn needs_entry(&self, cx: &Context) -> bool {
-        let is_moving = !cx.hard.seats().barred(cx.config.peers()).is_empty();
-        is_moving && self.seats_open_at.is_none() || !self.has_opened(cx)
-    }
-
     pub fn propose(&mut self, batch: Batch, cx: &mut Context) {
         assert!(self.may_propose(cx));
         assert_eq!((batch.range.leader_id(), self.id.term), (self.id, cx.term()));
-        if !cx.hard.seats().barred(cx.config.peers()).is_empty() {
-            self.seats_open_at.get_or_insert(batch.range.last.index);
-        }
+        let (stated, wanted) =
+            (batch.configurations.last().map(|logged| &logged.configuration), self.wanted_entry(cx));
+        let is_step = stated.is_some() && stated == wanted.as_ref();
+        assert!(is_step || self.has_opened(cx), "a leader's first entry states the configuration");
+        assert!(is_step || stated.is_none_or(|stated| stated == cx.log.configuration()));
+        let before = is_step.then(|| cx.voters().clone());
         cx.append(batch);
-        cx.config.peers().iter().for_each(|peer| self.replicate(peer, cx));
+        if let Some(before) = before {
+            (self.configured_at, self.next_configuration, self.give_up_at) = (cx.log.end(), None, None);
+            self.on_reconfigured(&before, cx);
+            assert!(cx.is_voter(), "a leader never removes itself");
+        }
+        self.stay_busy(cx);
+        cx.fellow_voters().iter().for_each(|peer| self.replicate(peer, cx));
     }
 
     /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign once it has them all.
     pub fn transfer_to(&mut self, to: Option<Member>, cx: &Context) {
-        let Some(to) = to.or_else(|| self.fittest(cx)).filter(|&to| cx.config.peers().contains(to)) else {
+        let Some(to) = to.or_else(|| self.fittest(cx)).filter(|&to| cx.fellow_voters().contains(to)) else {
             return;
         };
         self.transfer = Some(Transfer { to, until: cx.now + cx.config.election_timeout });
@@ -161,8 +197,8 @@ impl Leader {
         if announces {
             self.announce_at = Time::MAX;
         }
-        self.is_read_seq_sent |= cx.config.peers().is_empty();
-        for peer in cx.config.peers().iter() {
+        self.is_read_seq_sent |= cx.fellow_voters().is_empty();
+        for peer in cx.fellow_voters().iter() {
             self.replicate(peer, cx);
             if self.followers[peer].is_due() {
                 self.send_append(peer, AppendPayload::Nothing, cx);
@@ -183,34 +219,45 @@ impl Leader {
     fn begin_round(&mut self, cx: &mut Context) {
         cx.begin_round();
         self.forget_acks();
-        self.ask_again(cx.config.peers(), cx);
+        self.ask_again(cx.fellow_voters(), cx);
     }
 
     fn contact(&mut self, peers: Members) {
         peers.iter().for_each(|peer| self.followers[peer].set_due());
     }
 
-    fn heartbeat(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {
-        let (now, config) = (cx.now, &cx.config);
-        let interval = if self.is_idle(cx) { config.election_timeout * 3 / 10 } else { cx.lag.delay(now) };
-        self.heartbeat_at = now + interval.max(config.heartbeat_interval);
-        self.transfer.take_if(|transfer| transfer.until <= now);
-        self.contact(
-            config
-                .peers()
-                .filter(|peer| self.followers[peer].sent_at() + config.heartbeat_interval / 2 <= now),
-        );
+    /// Something has happened, so the followers should notice quickly if this node fails.
+    fn stay_busy(&mut self, cx: &Context) {
+        (self.is_idle, self.busy_until) = (false, cx.now + cx.config.election_timeout);
+        self.wake_by(cx.now + cx.suspicion_time() / 3);
+    }
 
-        let heard =
-            config.peers().filter(|peer| self.followers[peer].was_heard_within(cx.patience() * 2, now));
-        if heard.len() + 1 < config.majority() {
+    fn heartbeat(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {
+        let (now, fellows) = (cx.now, cx.fellow_voters());
+        let heard = fellows.filter(|peer| self.followers[peer].was_heard_within(cx.patience() * 5 / 4, now));
+        if heard.len() + 1 < cx.voters().majority() {
             return Err(MajorityLost);
         }
+        self.transfer.take_if(|transfer| transfer.until <= now);
         if cx.fitness.loaded {
-            self.loaded_until = now + config.election_timeout;
+            self.loaded_until = now + cx.config.election_timeout;
         }
-        self.choose_trio(cx);
+        self.take_attendance(cx);
+        self.count_acks(cx);
+        self.shunned = self.find_shunned(cx);
+        self.plan_members(cx);
+        self.teach(cx);
         self.transfer_to_fitter(cx);
+
+        // A follower hears from a busy leader at least twice in the time after which it would suspect it.
+        self.is_idle = self.busy_until <= now && self.has_nothing_to_do(cx);
+        let interval =
+            if self.is_idle { cx.config.election_timeout * 3 / 10 } else { cx.suspicion_time() / 3 };
+        let interval = interval.min(cx.patience() * 3 / 10);
+        self.heartbeat_at = now + interval;
+        self.contact(
+            fellows.filter(|peer| self.is_idle || self.followers[peer].sent_at() + interval / 2 <= now),
+        );
         Ok(())
     }
 
@@ -225,17 +272,20 @@ impl Leader {
 
     /// Everyone is there and has everything, so a heartbeat's only job is to keep them from campaigning. Most of an idle
     /// node's cost is in waking for those.
-    fn is_idle(&self, cx: &Context) -> bool {
-        let is_content = |ack: Ack| ack.upto == cx.log.end() && ack.fitness.serving;
+    fn has_nothing_to_do(&self, cx: &Context) -> bool {
+        let is_content = |ack: &Ack| ack.upto == cx.log.end() && ack.fitness.serving;
         let resting = self.alive(cx).filter(|peer| self.followers[peer].ack().is_some_and(is_content));
-        self.trio.is_none() && resting == cx.config.peers()
+        let is_settled =
+            self.attendance.trio.is_none() && self.shunned.is_empty() && !self.is_reconfiguring(cx);
+        is_settled && resting == cx.fellow_voters() && cx.log.commit() == cx.log.end()
     }
 
+    /// The other voters that have lately answered from their named directories.
     fn alive(&self, cx: &Context) -> Members {
         let patience = cx.patience();
         let is_alive =
             |peer| !cx.peers.is_disconnected(peer) && self.followers[peer].was_heard_within(patience, cx.now);
-        cx.config.peers().filter(is_alive)
+        cx.fellow_voters().filter(is_alive)
     }
 
     fn fittest(&self, cx: &Context) -> Option<Member> {
@@ -243,7 +293,7 @@ impl Leader {
             let follower = &self.followers[peer];
             follower.fitness().serving && follower.lags_less_than(cx.config.election_timeout / 2, cx.now)
         });
-        let is_in_trio = |peer: Member| self.trio.is_none_or(|trio| trio.contains(peer));
+        let is_in_trio = |peer: Member| self.attendance.trio.is_none_or(|trio| trio.contains(peer));
         ready.iter().max_by_key(|&peer| (self.followers[peer].fitness(), is_in_trio(peer)))
     }
 }

@@ -2,8 +2,19 @@
 
 use crate::fetch_window::FetchWindow;
 use crate::message::{Ack, Fitness};
-use crate::{Config, EntryId, Offset, Time};
+use crate::{Config, EntryId, Introduction, Offset, Time};
 use std::time::Duration;
+
+/// R14: a follower that stalls this often within `STEADY_AFTER` counts as silent, until it has gone as long without a stall.
+const STALLS: usize = 3;
+const STEADY_AFTER: Duration = Duration::from_secs(5);
+
+/// What a node that gets no appends last said of itself, in this round.
+#[derive(Clone, Debug)]
+pub struct Learner {
+    pub own: Introduction,
+    pub holds: Offset,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
@@ -35,25 +46,59 @@ pub struct Progress {
     caught_up_to: Option<Time>,
     /// Where the leader's log ended at some time. Reaching that point moves `caught_up_to` to that time.
     goal: (Offset, Time),
+    /// It has voted or replied, and is not merely assumed to be there.
+    has_answered: bool,
+    /// When the first append since its last reply went out.
+    awaited_since: Option<Time>,
+    /// That was too long ago.
+    is_stalled: bool,
+    /// When its last stalls began, the oldest first.
+    stalls: [Option<Time>; STALLS],
+    unsteady_until: Time,
+    learner: Option<Learner>,
 }
 
 impl Progress {
     /// As in Raft, a new leader assumes that the follower has its whole log, and steps back if not.
-    pub fn new(end: EntryId, now: Time, is_alive: bool) -> Progress {
-        let heard_at = is_alive.then_some(now);
-        Progress {
-            sent: end,
-            landed: end.end,
-            is_due: true,
-            heard_at,
-            caught_up_to: heard_at,
-            goal: (end.end, now),
-            ..Progress::default()
-        }
+    pub fn new(end: EntryId, now: Time) -> Progress {
+        Progress { sent: end, landed: end.end, is_due: true, goal: (end.end, now), ..Progress::default() }
     }
 
-    pub fn ack(&self) -> Option<Ack> {
-        self.ack
+    /// Gives it the benefit of the doubt until its first reply is overdue.
+    pub fn assume_alive(&mut self, has_voted: bool, now: Time) {
+        (self.heard_at, self.caught_up_to, self.has_answered) = (Some(now), Some(now), has_voted);
+    }
+
+    pub fn ack(&self) -> Option<&Ack> {
+        self.ack.as_ref()
+    }
+
+    pub fn learner(&self) -> Option<&Learner> {
+        self.learner.as_ref()
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.has_answered
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub fn is_steady(&self, now: Time) -> bool {
+        self.unsteady_until <= now
+    }
+
+    /// A follower stalls when it leaves an append unanswered for `limit`.
+    pub fn watch_for_stalls(&mut self, limit: Duration, now: Time) {
+        if !self.is_stalled && self.awaited_since.is_some_and(|since| since + limit <= now) {
+            self.is_stalled = true;
+            self.stalls.rotate_left(1);
+            self.stalls[STALLS - 1] = Some(now);
+            if !self.is_steady(now) || self.stalls[0].is_some_and(|first| now < first + STEADY_AFTER) {
+                self.unsteady_until = now + STEADY_AFTER;
+            }
+        }
     }
 
     pub fn sent(&self) -> EntryId {
@@ -99,7 +144,7 @@ impl Progress {
     }
 
     pub fn forget_ack(&mut self) {
-        self.ack = None;
+        (self.ack, self.learner) = (None, None);
     }
 
     pub fn set_due(&mut self) {
@@ -114,6 +159,7 @@ impl Progress {
     /// An append that ends at `last`, and tells of `commit`, has gone out.
     pub fn on_sent(&mut self, last: EntryId, commit: EntryId, now: Time) {
         assert!(last.end >= self.sent.end);
+        self.awaited_since.get_or_insert(now);
         (self.sent, self.is_due, self.sent_at, self.commit_sent) = (last, false, now, commit.end);
     }
 
@@ -147,16 +193,36 @@ impl Progress {
         if self.ack.is_none_or(|best| (best.upto.end, best.read_seq) <= (ack.upto.end, ack.read_seq)) {
             self.ack = Some(ack);
         }
-        (self.heard_at, self.fitness) = (Some(now), ack.fitness);
+        self.on_reply(now);
+        (self.fitness, self.learner) = (ack.fitness, None);
         if ack.upto.end > self.landed {
             (self.landed, self.is_stuck) = (ack.upto.end, false);
         }
-        if ack.upto.end >= self.goal.0 {
-            self.caught_up_to = Some(if ack.upto.end >= leaders_end { now } else { self.goal.1 });
-            self.goal = (leaders_end, now);
-        }
+        self.pursue(ack.upto.end, leaders_end, now);
         if ack.upto.end >= leaders_end {
             self.window = FetchWindow::default();
+        }
+    }
+
+    /// It holds the log up to `holds`, and has been taught up to `taught`, if at all.
+    pub fn on_learner(&mut self, own: Introduction, holds: Offset, taught: Option<Offset>, now: Time) {
+        self.learner = Some(Learner { own, holds });
+        if let Some(taught) = taught.filter(|_| holds > 0) {
+            self.goal.0 = self.goal.0.min(taught);
+            self.pursue(holds, taught, now);
+        }
+    }
+
+    /// It has replied to an append.
+    pub fn on_reply(&mut self, now: Time) {
+        (self.heard_at, self.has_answered, self.awaited_since, self.is_stalled) =
+            (Some(now), true, None, false);
+    }
+
+    fn pursue(&mut self, reached: Offset, end: Offset, now: Time) {
+        if reached >= self.goal.0 {
+            self.caught_up_to = Some(if reached >= end { now } else { self.goal.1 });
+            self.goal = (end, now);
         }
     }
 

@@ -1,11 +1,9 @@
-//! What the followers' acknowledgements add up to (R3): commits, confirmed reads, a point to trim to, and whether to ask
-//! for a trio.
+//! What the followers' acknowledgements add up to (R3): commits, confirmed reads, and a point to trim to.
 
 use super::Leader;
 use crate::context::Context;
 use crate::message::Ack;
-use crate::quorum::is_quorum;
-use crate::{EntryId, Event, Member};
+use crate::{EntryId, MAX_VOTERS, Member, Members};
 
 impl Leader {
     /// Raft's read index: starts to confirm that this node still leads. It has once `confirmed` reaches the result.
@@ -13,7 +11,8 @@ impl Leader {
         if std::mem::take(&mut self.is_read_seq_sent) {
             self.read_seq += 1;
         }
-        self.contact(cx.config.peers());
+        self.contact(cx.fellow_voters());
+        self.stay_busy(cx);
         self.read_seq
     }
 
@@ -23,33 +22,36 @@ impl Leader {
         if cx.log.commit().leader_id != self.id {
             return 0;
         }
-        self.majority_reaches(self.read_seq, |ack| ack.read_seq, |&read_seq| read_seq, cx)
+        self.majority_reaches(cx.voters().all(), self.read_seq, |ack| ack.read_seq, |&read_seq| read_seq, cx)
     }
 
-    /// R9: a checkpoint that a majority has aged, so that the log may be trimmed up to it.
+    /// R9: a checkpoint that a majority has aged, so that the log may be trimmed up to it. During a change a recovery may
+    /// ask either set of voters. Only those in force acknowledge, so the other set may have to wait.
     pub fn trimmable(&self, cx: &Context) -> Option<EntryId> {
-        let reached = self.majority_reaches(cx.log.aged_checkpoint(), |ack| ack.checkpoint, |at| at.end, cx);
-        Some(reached).filter(|at| at.end > 0)
+        let reached = |voters| {
+            self.majority_reaches(voters, cx.log.aged_checkpoint(), |ack| ack.checkpoint, |at| at.end, cx)
+        };
+        cx.log
+            .configuration()
+            .voter_sets()
+            .map(reached)
+            .into_iter()
+            .min_by_key(|at| at.end)
+            .filter(|at| at.end > 0)
     }
 
     /// Whether a write would find its quorum.
     pub fn takes_writes(&self, cx: &Context) -> bool {
-        let (me, alive) = (cx.config.me, self.alive(cx));
-        let permit = |member| match self.followers[member].ack() {
-            _ if member == me => self.trio.filter(|&trio| cx.hard.permits().is_aged(trio, cx.now)),
-            ack => ack?.permit,
-        };
-        let is_quorum = |members| is_quorum(&cx.config, members, permit);
-        let live_trio = self.trio.filter(|trio| trio.without(me).except(alive).is_empty());
-        cx.log.commit().leader_id == self.id
-            && (is_quorum(alive.with(me)) || live_trio.is_some_and(is_quorum))
+        let mut quorums =
+            cx.voters().quorums(self.alive(cx).with(cx.config.me), |voter| self.conditions_of(voter, cx));
+        cx.log.commit().leader_id == self.id && quorums.next().is_some()
     }
 
     /// Whether too few disks have room.
     pub fn is_full(&self, cx: &Context) -> bool {
         let alive = self.alive(cx);
         let full = alive.filter(|peer| self.followers[peer].ack().is_some_and(|ack| !ack.fitness.has_room));
-        !cx.fitness.has_room || !full.is_empty() && alive.except(full).len() + 1 < cx.config.majority()
+        !cx.fitness.has_room || !full.is_empty() && alive.except(full).len() + 1 < cx.voters().majority()
     }
 
     pub fn on_own_log_synced(&mut self, cx: &mut Context) {
@@ -57,83 +59,70 @@ impl Leader {
         self.count_acks(cx);
     }
 
-    /// R3: asks for a trio when only three keep up, and keeps it until a fourth is near the log's end.
-    pub(super) fn choose_trio(&mut self, cx: &mut Context) {
-        if !cx.config.has_trios() {
-            return;
-        }
-        let (me, alive) = (cx.config.me, self.alive(cx));
-        let within = |lag| alive.filter(|peer| self.followers[peer].lags_less_than(lag, cx.now));
-        let (near, keeping_up) = (within(cx.config.heartbeat_interval * 2), within(cx.patience()));
-        let trio = match self.trio {
-            _ if near.len() >= 3 => None,
-            Some(trio) if trio.without(me).except(keeping_up).is_empty() => Some(trio),
-            _ if keeping_up.len() >= 3 => None,
-            _ if keeping_up.len() == 2 => Some(keeping_up.with(me)),
-            _ if alive.len() == 2 => Some(alive.with(me)),
-            unchanged => unchanged,
-        };
-        if std::mem::replace(&mut self.trio, trio) != trio {
-            self.trio_changes = self.trio_changes.saturating_add(1);
-            self.contact(cx.config.peers());
-            cx.out.tell(Event::TrioChanged(trio));
-        }
-        self.count_acks(cx);
+    /// An entry that no power loss can take from a majority of the voters.
+    pub(super) fn aged_on_majority(&self, cx: &Context) -> EntryId {
+        self.majority_reaches(
+            cx.voters().all(),
+            cx.aged_up_to(self.synced),
+            |ack| ack.aged,
+            |aged| aged.end,
+            cx,
+        )
     }
 
     /// Commits the newest entry that has a quorum. As in Raft, a leader counts copies only of its own entries.
     pub(super) fn count_acks(&mut self, cx: &mut Context) {
-        let own = (self.synced, cx.use_permit(self.trio, self.synced.index));
-        let promise = |member: Member| match self.followers[member].ack() {
-            _ if member == cx.config.me => Some(own),
-            ack => ack.map(|ack| (ack.upto, ack.permit)),
+        let own = (
+            self.synced,
+            cx.aged_up_to(self.synced),
+            cx.conditions(self.attendance, Some(self.synced.index)),
+        );
+        let (voters, me) = (cx.voters(), cx.config.me);
+        let promise = |voter: Member| match self.followers[voter].ack() {
+            _ if voter == me => own,
+            ack => ack.map(|ack| (ack.upto, ack.aged, ack.conditions)).unwrap_or_default(),
         };
-        let (everyone, mut commit, mut on_four) = (cx.config.everyone(), cx.log.commit(), self.on_four);
-        for (entry, _) in everyone.iter().filter_map(promise).filter(|(entry, _)| entry.leader_id == self.id)
-        {
-            let holders =
-                everyone.filter(|member| promise(member).is_some_and(|(upto, _)| upto.end >= entry.end));
-            if entry.end > commit.end && is_quorum(&cx.config, holders, |holder| promise(holder)?.1) {
-                commit = entry;
+        let (mut commit, mut wide) = (cx.log.commit(), self.wide);
+        for entry in voters.all().iter().map(promise).flat_map(|(upto, aged, _)| [upto, aged]) {
+            if entry.leader_id != self.id || Some(entry.index) <= wide {
+                continue;
             }
-            if holders.len() >= cx.config.wide_quorum() {
-                on_four = on_four.max(Some(entry.index));
+            // R13: the members of one rack could lose power together, and all forget what has not aged.
+            let is_safe = |quorum: &Members| {
+                !voters.share_a_rack(*quorum) || quorum.iter().all(|voter| promise(voter).1.end >= entry.end)
+            };
+            let holders = voters.all().filter(|voter| promise(voter).0.end >= entry.end);
+            if let Some(quorum) = voters.quorums(holders, |voter| promise(voter).2).find(is_safe) {
+                commit = std::cmp::max_by_key(commit, entry, |entry| entry.end);
+                wide = wide.max(Some(entry.index).filter(|_| quorum.len() == voters.wide_quorum()));
             }
         }
-        self.on_four = on_four;
+        self.wide = wide;
         if commit != cx.log.commit() {
             self.announce_at = cx.now + cx.config.commit_delay;
         }
         cx.learn_commit(commit);
-        cx.release_permits(self.trio, on_four);
-        if self.seats_open_at.is_some_and(|index| commit.index >= index) {
-            self.open_seats(cx);
-        }
+        cx.review_permits(self.attendance.trio, wide);
     }
 
-    /// R7: a quorum now refuses the old holders.
-    fn open_seats(&mut self, cx: &mut Context) {
-        for member in cx.hard.seats().barred(cx.config.peers()).iter() {
-            if cx.raise_seat(member, cx.hard.seats().opened(member))
-                && cx.hard.seats().moved_to(member).is_some()
-            {
-                self.begin_round(cx);
-                self.restart_moves();
-            }
-        }
-    }
-
-    /// The highest value that a majority has reached, counting `own` and each acknowledgement's.
+    /// The highest value that a majority of `voters` has reached, counting `own` and each acknowledgement's.
     fn majority_reaches<T: Copy + Default>(
         &self,
+        voters: Members,
         own: T,
-        of: impl Fn(Ack) -> T,
+        of: impl Fn(&Ack) -> T,
         size: impl Fn(&T) -> u64,
         cx: &Context,
     ) -> T {
-        let mut values = self.followers.0.each_ref().map(|follower| follower.ack().map_or(T::default(), &of));
-        values[cx.config.me.position()] = own;
+        let mut values = [T::default(); MAX_VOTERS];
+        for (value, voter) in values.iter_mut().zip(voters.iter()) {
+            *value = if voter == cx.config.me {
+                own
+            } else {
+                self.followers[voter].ack().map(&of).unwrap_or_default()
+            };
+        }
         values.sort_unstable_by_key(|value| std::cmp::Reverse(size(value)));
-        values[cx.config.majority() - 1]
+        values[voters.majority() - 1]
     }
 }

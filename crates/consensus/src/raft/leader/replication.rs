@@ -12,7 +12,10 @@ impl Leader {
     /// News of the commit for `peer`, if it has not had it. It promises nothing, so need wait for no sync.
     pub fn commit_news(&mut self, peer: Member, cx: &Context) -> Option<Message> {
         let commit = cx.log.commit();
-        self.followers[peer].tell_of_commit(commit).then(|| cx.message(Body::Note(Note::Commit(commit))))
+        // A notice of an earlier leader's commit could reach a node whose term does not rule out a leader that lacks it.
+        let is_own = commit.leader_id == self.id && cx.voters().directory(peer).is_some();
+        (is_own && self.followers[peer].tell_of_commit(commit))
+            .then(|| cx.message(Body::Note(Note::Commit(commit))))
     }
 
     /// Entries have been read from disk for `peer`, or with `None` the read failed.
@@ -33,7 +36,10 @@ impl Leader {
 
     pub fn on_ack(&mut self, from: Member, ack: Ack, cx: &mut Context) {
         let (follower, chain, end) = (&mut self.followers[from], cx.log.chain(), cx.log.end());
-        if !chain.allows(ack.upto) {
+        if !chain.allows(ack.upto)
+            || !chain.allows(ack.aged)
+            || cx.log.voters().directory(from) != Some(ack.directory)
+        {
             return;
         }
         follower.on_ack(ack, end.end, cx.now);
@@ -45,14 +51,17 @@ impl Leader {
         self.count_acks(cx);
         self.replicate(from, cx);
         if ack.upto == end && self.transfer.is_some_and(|transfer| transfer.to == from) {
-            cx.request(from, Request::TimeoutNow { trio: self.trio });
+            cx.request(from, Request::TimeoutNow { trio: self.attendance.trio });
         }
     }
 
     /// An append did not join the follower's chain, which is `theirs`.
     pub fn on_mismatch(&mut self, from: Member, attempt: u32, theirs: &Chain, cx: &mut Context) {
+        if cx.voters().directory(from).is_none() {
+            return;
+        }
         let follower = &mut self.followers[from];
-        follower.on_heard(cx.now);
+        follower.on_reply(cx.now);
         if attempt == follower.attempt() {
             // With nothing shared, the follower ends before this node's log begins, and will be sent a jump.
             let shared = cx.log.chain().shared(theirs).unwrap_or(EntryId::GENESIS);
@@ -63,6 +72,9 @@ impl Leader {
 
     /// Sends `peer` what it lacks, as far as its window allows.
     pub(super) fn replicate(&mut self, peer: Member, cx: &mut Context) {
+        if cx.voters().directory(peer).is_none() {
+            return;
+        }
         let window = WINDOW_UNITS * cx.config.io_unit_bytes;
         loop {
             let follower = &self.followers[peer];
@@ -83,7 +95,9 @@ impl Leader {
     }
 
     pub(super) fn send_append(&mut self, peer: Member, payload: AppendPayload, cx: &mut Context) {
-        let (follower, commit) = (&mut self.followers[peer], cx.log.commit());
+        let Some(directory) = cx.voters().directory(peer) else { return };
+        let (counts, commit) = (self.counts(peer, cx), cx.log.commit());
+        let follower = &mut self.followers[peer];
         let after = follower.sent();
         let last = if let AppendPayload::Entries(batch) = &payload { batch.range.last } else { after };
         follower.on_sent(last, commit, cx.now);
@@ -94,9 +108,12 @@ impl Leader {
             payload,
             commit,
             trim: cx.log.trim(),
-            trio: self.trio,
-            trio_changes: self.trio_changes,
-            on_four: self.on_four,
+            directory,
+            attendance: self.attendance,
+            attendance_changes: self.attendance_changes,
+            wide: self.wide,
+            silence: if self.is_idle { cx.config.election_timeout } else { cx.suspicion_time() },
+            counts,
             read_seq: self.read_seq,
             attempt: follower.attempt(),
         };
@@ -105,9 +122,9 @@ impl Leader {
 
     fn begin_read(&mut self, peer: Member, cx: &mut Context) {
         // The machine's budget puts first the reads that commits are waiting for.
-        let urgent = match self.trio {
+        let urgent = match self.attendance.trio {
             Some(trio) => trio.contains(peer),
-            None => self.alive(cx).len() < cx.config.wide_quorum(),
+            None => self.alive(cx).len() < cx.voters().wide_quorum(),
         };
         let follower = &mut self.followers[peer];
         let bytes = follower.begin_read(cx.now, &cx.config);
@@ -118,6 +135,6 @@ impl Leader {
     fn send_jump(&mut self, peer: Member, cx: &mut Context) {
         let commit = cx.log.commit();
         self.followers[peer].skip_to(commit);
-        self.send_append(peer, AppendPayload::Jump(cx.log.chain().up_to(commit)), cx);
+        self.send_append(peer, AppendPayload::Jump(cx.committed_history()), cx);
     }
 }

@@ -1,0 +1,337 @@
+//! R11 and R12: who the members are, which directory counts for each, and how that changes.
+//!
+//! As in Raft, the configuration is an entry of the log, and takes effect as soon as it is appended. Raft's change of one
+//! voter in one entry is not safe here, because a node that has forgotten the entry could recover by asking the old
+//! voters while the new ones commit. So a change takes three entries, which are the three [`Step`]s.
+
+use crate::{Member, Members};
+use serde::{Deserialize, Serialize};
+
+/// The most voters that a cluster can have.
+pub const MAX_VOTERS: usize = 5;
+/// The most voters and learners together.
+pub const MAX_MEMBERS: usize = 8;
+/// How many removed members are remembered, so that they can be refused.
+const MAX_REMOVED: usize = 16;
+/// The longest address, name or rack. Every copy of the metadata holds them all.
+const MAX_LABEL_BYTES: usize = 255;
+
+/// Drawn at random when a data directory is first used. A member that refilled an empty directory, and later found its old
+/// one mounted again, would deny all that it had promised in between. So only one directory counts for each member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DirectoryId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Who a node is, in its own words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Introduction {
+    /// Its `--name`.
+    pub name: String,
+    /// Its advertised peer address.
+    pub address: String,
+    /// Its `--rack`.
+    pub rack: Option<String>,
+    /// The directory that it runs on.
+    pub directory: DirectoryId,
+}
+
+impl Introduction {
+    /// The member that it speaks for.
+    pub fn member(&self) -> Member {
+        Member::at(&self.address)
+    }
+}
+
+/// What the cluster has on record of one member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberInfo {
+    /// Empty until it has started.
+    pub name: String,
+    /// Its peer address.
+    pub address: String,
+    /// Its rack, if it has given one.
+    pub rack: Option<String>,
+    /// The only directory that votes or acknowledges for it. With `None` the member is *vacant*, and none does.
+    pub directory: Option<DirectoryId>,
+    /// It is a learner that becomes a voter as soon as it has caught up.
+    pub promote: bool,
+}
+
+impl MemberInfo {
+    /// The member that this is of.
+    pub fn member(&self) -> Member {
+        Member::at(&self.address)
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let labels = [&self.name, &self.address].into_iter().chain(&self.rack);
+        !self.address.is_empty() && labels.into_iter().all(|label| label.len() <= MAX_LABEL_BYTES)
+    }
+}
+
+impl From<Introduction> for MemberInfo {
+    fn from(Introduction { name, address, rack, directory }: Introduction) -> MemberInfo {
+        MemberInfo { name, address, rack, directory: Some(directory), promote: false }
+    }
+}
+
+/// Where a change of voters stands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Quorums are among the old voters. A recovery must satisfy both sets.
+    Announce,
+    /// Quorums are among the new voters. A recovery must satisfy both sets.
+    Switch,
+    /// There is one set. After `Announce`, a `Finish` with the old voters gives the change up.
+    #[default]
+    Finish,
+}
+
+/// What an administrator can ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds a learner.
+    Add {
+        /// Its peer address.
+        address: String,
+        /// Make it a voter once it has caught up.
+        promote: bool,
+    },
+    /// Makes a learner a voter.
+    Promote(Member),
+    /// Removes a learner or a voter.
+    Remove(Member),
+}
+
+/// Why a change was not begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ChangeError {
+    #[error("this node does not lead; try again")]
+    NotLeader,
+    #[error("another change is under way; try again")]
+    Busy,
+    #[error("a member has that peer address already")]
+    Exists,
+    #[error("there is no such member")]
+    NotFound,
+    #[error("that member is not a learner")]
+    NotLearner,
+    #[error("that learner has not caught up")]
+    LearnerBehind,
+    #[error(
+        "a cluster has at most {MAX_VOTERS} voters; add a learner, and remove a voter before promoting it"
+    )]
+    TooManyVoters,
+    #[error("a cluster has at most {MAX_MEMBERS} members")]
+    TooManyMembers,
+    #[error("the last voter cannot be removed")]
+    LastVoter,
+    #[error("only {live} of the voters that would be left are working, and they need {needed}")]
+    NoQuorum { live: usize, needed: usize },
+    #[error("an address must not be empty, and no address, name or rack may be over {MAX_LABEL_BYTES} bytes")]
+    BadAddress,
+}
+
+/// The members of a cluster. The default has none, and stands for a configuration that is not known.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Configuration {
+    /// Voters and learners, in the order in which they were added. Their addresses differ.
+    members: Vec<MemberInfo>,
+    /// Quorums are counted among these.
+    voters: Members,
+    /// The new voters in `Announce`, the old ones in `Switch`, and otherwise the same.
+    other_voters: Members,
+    step: Step,
+    /// The most recently removed members, oldest first.
+    removed: Vec<Member>,
+}
+
+impl Configuration {
+    /// A cluster in which all of `founders` vote.
+    pub fn founding(founders: &[Introduction]) -> Result<Configuration, ChangeError> {
+        Configuration::of_voters(founders.iter().cloned().map(MemberInfo::from).collect())
+    }
+
+    pub(crate) fn of_voters(members: Vec<MemberInfo>) -> Result<Configuration, ChangeError> {
+        if members.len() > MAX_VOTERS {
+            return Err(ChangeError::TooManyVoters);
+        }
+        let voters = members.iter().map(MemberInfo::member).collect();
+        Configuration { members, voters, other_voters: voters, ..Configuration::default() }.checked()
+    }
+
+    /// Voters and learners.
+    pub fn members(&self) -> &[MemberInfo] {
+        &self.members
+    }
+
+    /// What is on record of `member`.
+    pub fn get(&self, member: Member) -> Option<&MemberInfo> {
+        self.members.iter().find(|info| info.member() == member)
+    }
+
+    /// Those among whom quorums are counted.
+    pub fn voters(&self) -> Members {
+        self.voters
+    }
+
+    /// During a change, the voters that it leads to or comes from. Otherwise the same as `voters`.
+    pub fn other_voters(&self) -> Members {
+        self.other_voters
+    }
+
+    /// The members that are in neither set of voters.
+    pub fn learners(&self) -> Members {
+        self.everyone().except(self.voters).except(self.other_voters)
+    }
+
+    /// Where a change of voters stands.
+    pub fn step(&self) -> Step {
+        self.step
+    }
+
+    /// Whether a voter is being added or removed.
+    pub fn is_changing(&self) -> bool {
+        self.step != Step::Finish
+    }
+
+    /// Whether one voter is the whole cluster, so that it has nobody to ask.
+    pub fn is_lone(&self) -> bool {
+        self.voters.len() == 1 && !self.is_changing()
+    }
+
+    /// Whether `directory` is the one that counts for `member`.
+    pub fn names(&self, member: Member, directory: DirectoryId) -> bool {
+        self.get(member).is_some_and(|info| info.directory == Some(directory))
+    }
+
+    /// Whether `member` has lately been removed, and not added again.
+    pub fn was_removed(&self, member: Member) -> bool {
+        self.removed.contains(&member)
+    }
+
+    /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
+    pub(crate) fn is_mislabelled(&self, own: &Introduction) -> bool {
+        let mut named = self
+            .members
+            .iter()
+            .filter(|info| info.directory == Some(own.directory) && info.address == own.address);
+        named.any(|info| info.name != own.name || info.rack != own.rack)
+    }
+
+    /// The same, after `old`: whoever was a member of that and is none of this counts as removed.
+    pub(crate) fn replacing(self, old: &Configuration) -> Configuration {
+        let gone = old
+            .removed
+            .iter()
+            .copied()
+            .chain(old.everyone().iter())
+            .filter(|&member| self.get(member).is_none());
+        gone.fold(self.clone(), |next, member| next.without_member(member))
+    }
+
+    pub(crate) fn everyone(&self) -> Members {
+        self.members.iter().map(MemberInfo::member).collect()
+    }
+
+    /// The sets of voters that a recovery must satisfy.
+    pub(crate) fn voter_sets(&self) -> [Members; 2] {
+        [self.voters, self.other_voters]
+    }
+
+    pub(crate) fn with_learner(&self, address: String, promote: bool) -> Result<Configuration, ChangeError> {
+        let mut next = self.clone();
+        next.removed.retain(|&member| member != Member::at(&address));
+        next.members.push(MemberInfo { name: String::new(), address, rack: None, directory: None, promote });
+        next.checked()
+    }
+
+    /// `member` must not be a voter.
+    pub(crate) fn without_member(&self, member: Member) -> Configuration {
+        let mut next = self.clone();
+        next.members.retain(|info| info.member() != member);
+        next.removed.push(member);
+        next.removed.drain(..next.removed.len().saturating_sub(MAX_REMOVED));
+        next.checked().expect("only a learner is taken out in one step")
+    }
+
+    /// Changes the record of `member`, which keeps its address. Returns `None` if a label is too long.
+    pub(crate) fn with_edit(
+        &self,
+        member: Member,
+        edit: impl FnOnce(&mut MemberInfo),
+    ) -> Option<Configuration> {
+        let mut next = self.clone();
+        edit(next.members.iter_mut().find(|info| info.member() == member)?);
+        next.checked().ok()
+    }
+
+    /// Begins a change to `voters`, which differ from the present ones by one member.
+    pub(crate) fn announce(&self, voters: Members) -> Result<Configuration, ChangeError> {
+        assert!(!self.is_changing());
+        Configuration { other_voters: voters, step: Step::Announce, ..self.clone() }.checked()
+    }
+
+    pub(crate) fn switch(&self) -> Configuration {
+        assert_eq!(self.step, Step::Announce);
+        Configuration {
+            voters: self.other_voters,
+            other_voters: self.voters,
+            step: Step::Switch,
+            ..self.clone()
+        }
+    }
+
+    /// Ends the change with the voters that are in force: after `Switch` that completes it, and before it gives it up.
+    pub(crate) fn finish(&self) -> Configuration {
+        assert!(self.is_changing());
+        let mut next = Configuration { other_voters: self.voters, step: Step::Finish, ..self.clone() };
+        next.members.iter_mut().for_each(|info| info.promote &= !self.voters.contains(info.member()));
+        let left = self.other_voters.except(self.voters).iter().next().filter(|_| self.step == Step::Switch);
+        left.map_or(next.clone(), |member| next.without_member(member))
+    }
+
+    /// If the lone voter has `own`'s directory at another address, the same with that voter at `own`'s address.
+    pub(crate) fn with_lone_voter_at(&self, own: &Introduction) -> Option<Configuration> {
+        let old =
+            self.voters.iter().next().filter(|&old| old != own.member() && self.names(old, own.directory))?;
+        let voters = Members::default().with(own.member());
+        let mut next = Configuration { voters, other_voters: voters, ..self.clone() };
+        *next.members.iter_mut().find(|info| info.member() == old)? = own.clone().into();
+        next.removed.retain(|&member| member != own.member());
+        next.checked().ok().filter(|_| self.is_lone())
+    }
+
+    fn checked(self) -> Result<Configuration, ChangeError> {
+        if self.members.len() > MAX_MEMBERS || self.removed.len() > MAX_REMOVED {
+            return Err(ChangeError::TooManyMembers);
+        }
+        let ([voters, others], everyone) = (self.voter_sets(), self.everyone());
+        let difference = voters.except(others).len() + others.except(voters).len();
+        match () {
+            () if !self.members.iter().all(MemberInfo::is_well_formed) => Err(ChangeError::BadAddress),
+            () if everyone.len() < self.members.len() => Err(ChangeError::Exists),
+            () if voters.is_empty() || others.is_empty() => Err(ChangeError::LastVoter),
+            () if voters.len().max(others.len()) > MAX_VOTERS => Err(ChangeError::TooManyVoters),
+            () if !everyone.contains_all(voters) || !everyone.contains_all(others) => {
+                Err(ChangeError::NotFound)
+            }
+            () if difference != usize::from(self.is_changing()) => Err(ChangeError::Busy),
+            () => Ok(self),
+        }
+    }
+}
+
+impl Serialize for Configuration {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Configuration::serialize(self, serializer)
+    }
+}
+
+/// A configuration from a disk or a peer is checked like one that is made here.
+impl<'de> Deserialize<'de> for Configuration {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Configuration, D::Error> {
+        Configuration::deserialize(deserializer)?.checked().map_err(serde::de::Error::custom)
+    }
+}

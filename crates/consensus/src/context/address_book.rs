@@ -1,0 +1,69 @@
+//! Whom a node talks to.
+//!
+//! A node admits only addresses that the cluster has on record. But one that has been away may not have the newest
+//! configuration, and so may not know the leader. It therefore also believes what its peers say of the members. That
+//! *hearsay* only gives it someone to ask. It never counts towards a quorum.
+
+use crate::{Config, Configuration, Configurations, MAX_PEERS, Member, Members};
+
+/// Uncommitted configurations that are kept of all that peers tell of.
+const PENDING_HEARD: usize = 4;
+
+#[derive(Default)]
+pub struct AddressBook {
+    hearsay: Configurations,
+    /// Without this node.
+    entries: Vec<(Member, String)>,
+    members: Members,
+    /// The newest committed configuration that this node has or has heard of.
+    committed: Option<std::sync::Arc<Configuration>>,
+}
+
+impl AddressBook {
+    pub fn entries(&self) -> &[(Member, String)] {
+        &self.entries
+    }
+
+    pub fn members(&self) -> Members {
+        self.members
+    }
+
+    pub fn was_removed(&self, member: Member) -> bool {
+        let is_removed = self.committed.as_ref().is_some_and(|committed| committed.was_removed(member));
+        is_removed && !self.members.contains(member)
+    }
+
+    pub fn hear(&mut self, theirs: &Configurations) {
+        self.hearsay.merge(theirs);
+        let kept: Vec<_> = self.hearsay.iter().take(PENDING_HEARD).map(|logged| logged.at).collect();
+        self.hearsay.retain_pending(|at| kept.contains(&at));
+    }
+
+    pub fn forget_hearsay(&mut self) {
+        self.hearsay = Configurations::default();
+    }
+
+    /// Works the book out again, from this node's `own` configurations. Returns whether it has changed.
+    pub fn update(&mut self, own: &Configurations, config: &Config) -> bool {
+        let mut known = own.clone();
+        known.merge(&self.hearsay);
+        self.committed = known.committed().map(|logged| logged.configuration.clone());
+        let on_record =
+            known.iter().flat_map(|logged| logged.configuration.members()).map(|info| &info.address);
+        let is_removed =
+            |address| self.committed.as_ref().is_some_and(|it| it.was_removed(Member::at(address)));
+        let mut entries = Vec::<(Member, String)>::new();
+        for address in on_record.chain(config.seeds.iter().filter(|address| !is_removed(address))) {
+            let member = Member::at(address);
+            if member != config.me
+                && entries.len() + 1 < MAX_PEERS
+                && entries.iter().all(|entry| entry.0 != member)
+            {
+                entries.push((member, address.clone()));
+            }
+        }
+        entries.sort();
+        self.members = entries.iter().map(|(member, _)| *member).collect();
+        std::mem::replace(&mut self.entries, entries) != self.entries
+    }
+}

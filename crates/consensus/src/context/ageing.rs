@@ -1,0 +1,45 @@
+//! How far this node's log is beyond the reach of a power loss.
+
+use crate::{EntryId, Time};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Syncs are grouped into this many spans of W, so that the list stays short. That makes ageing slower by one span.
+const SPANS: u32 = 32;
+
+#[derive(Default)]
+pub struct LogAgeing {
+    aged: EntryId,
+    /// Later ends of the chain, in order. Each has the time at which its span began, and at which it will have aged.
+    ageing: VecDeque<(EntryId, Time, Time)>,
+}
+
+impl LogAgeing {
+    /// An entry of the chain, or one before its start.
+    pub fn aged(&self, now: Time) -> EntryId {
+        self.ageing
+            .iter()
+            .take_while(|(.., aged_at)| *aged_at <= now)
+            .last()
+            .map_or(self.aged, |(entry, ..)| *entry)
+    }
+
+    /// The chain has been replaced, and ages afresh.
+    pub fn reset(&mut self) {
+        *self = LogAgeing::default();
+    }
+
+    pub fn on_synced(&mut self, end: EntryId, now: Time, window: Duration) {
+        while let Some((entry, ..)) = self.ageing.pop_front_if(|(.., aged_at)| *aged_at <= now) {
+            self.aged = entry;
+        }
+        match self.ageing.back_mut() {
+            Some((last, ..)) if *last == end => {}
+            Some((last, began_at, aged_at)) if now < *began_at + window / SPANS => {
+                (*last, *aged_at) = (end, now + window)
+            }
+            None if self.aged == end => {}
+            _ => self.ageing.push_back((end, now, now + window)),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! R11 and R12: who the members are, changing that, and following the log as a learner.
+
+use super::Consensus;
+use crate::health::Recovery;
+use crate::message::{History, Learn, Note, Reply};
+use crate::{AckBound, Change, ChangeError, Configuration, Event, Member, Term, TermIndex, Time};
+use std::sync::Arc;
+
+impl Consensus {
+    /// Everyone whom this node should connect to and admit, and nobody else.
+    pub fn peers(&self) -> &[(Member, String)] {
+        self.cx.book.entries()
+    }
+
+    /// The configuration at the log's end, committed or not. It has no members if this node knows of none.
+    pub fn configuration(&self) -> &Arc<Configuration> {
+        self.cx.log.configuration()
+    }
+
+    /// The newest configuration that is known to be committed.
+    pub fn committed_configuration(&self) -> Option<&Arc<Configuration>> {
+        self.cx.log.configurations().committed().map(|logged| &logged.configuration)
+    }
+
+    /// Whether `member` is known to have been removed.
+    pub fn was_removed(&self, member: Member) -> bool {
+        self.cx.book.was_removed(member)
+    }
+
+    /// If this node leads and the protocol needs an entry, the configuration that it must state. That is so for Raft's first
+    /// entry of a term, and for each step of a change.
+    pub fn wanted_entry(&self) -> Option<Arc<Configuration>> {
+        self.health.leader()?.wanted_entry(&self.cx)
+    }
+
+    /// Begins a change. It is done when the committed configuration shows it and is not changing. It may also be given up,
+    /// or be lost with its leader.
+    pub fn change_members(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {
+        self.cx.now = now;
+        self.health.leader_mut().ok_or(ChangeError::NotLeader)?.change_members(change, &self.cx)
+    }
+
+    /// On a leader: how many bytes of the committed log a learner lacks, if it has said.
+    pub fn learner_lag(&self, member: Member) -> Option<u64> {
+        self.health.leader()?.learner_lag(member, &self.cx)
+    }
+
+    pub(super) fn advance_members(&mut self) {
+        self.cx.review_members();
+        if !self.is_serving() || !self.may_remind() {
+            return;
+        }
+        match self.leader() {
+            // The leader may be a member that this node has never heard of, and so refuses.
+            None => self.cx.note_to_all(Note::KnowsMembersAt(self.newest_configuration_at())),
+            Some((leader, _))
+                if leader != self.cx.config.me
+                    && self.configuration().is_mislabelled(&self.cx.config.own) =>
+            {
+                self.cx.note(leader, Note::Labels(self.cx.config.own.clone()));
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Returns true at most twice in an election timeout.
+    pub(super) fn may_remind(&mut self) -> bool {
+        let is_due = self.remind_at <= self.cx.now;
+        if is_due {
+            self.remind_at = self.cx.now + self.cx.config.election_timeout / 2;
+        }
+        is_due
+    }
+
+    pub(super) fn tell_of_members(&mut self, peer: Member, theirs: TermIndex) {
+        if self.newest_configuration_at() > theirs {
+            self.cx.note(peer, Note::Members(self.cx.log.configurations().clone()));
+        }
+    }
+
+    fn newest_configuration_at(&self) -> TermIndex {
+        self.cx.log.configurations().newest().map(|logged| logged.at.term_index()).unwrap_or_default()
+    }
+
+    pub(super) fn introduce(&self) -> Reply {
+        let log = &self.cx.log;
+        let can_serve = !self.is_proven() && log.is_anchored() && log.rebuild_from().is_some();
+        let holds = log.holes().first().map_or(log.end(), |hole| hole.after).end;
+        Reply::Learner { own: Box::new(self.cx.config.own.clone()), holds: if can_serve { holds } else { 0 } }
+    }
+
+    pub(super) fn on_learn(
+        &mut self,
+        from: Member,
+        term: Term,
+        Learn { leader_id, aged }: Learn,
+    ) -> Option<Reply> {
+        // It says how far it had got before this, so that a learner that keeps up is seen to.
+        let reply = self.introduce();
+        if let Some(history) = aged {
+            self.learn(history);
+        }
+        // A voter may get this late, or from a deposed leader.
+        if term >= self.cx.term() && !self.is_proven() || !self.cx.is_voter() {
+            self.follow(from, leader_id, self.cx.config.election_timeout, false);
+            if self
+                .recovery
+                .as_mut()
+                .is_some_and(|recovery| !recovery.has_target() && recovery.on_taught(&self.cx))
+            {
+                self.cx.out.tell(Event::Learning);
+            }
+        }
+        Some(reply)
+    }
+
+    /// Takes `history` as this node's chain. That is no target, for it lacks the newest commits. So it is taken only if it is
+    /// above all that this node has, and the node can no longer say what it acknowledged.
+    fn learn(&mut self, History { chain, trim, configurations }: History) {
+        let (log, end) = (&self.cx.log, chain.end());
+        let own =
+            log.intact().map(|range| range.last).chain([log.end()]).map(|entry| entry.term_index()).max();
+        // After a boot the log may be just this history, and need only be anchored in it again.
+        if own > Some(end.term_index()) || own == Some(end.term_index()) && log.is_anchored() {
+            return;
+        }
+        self.resign("it is no longer a voter");
+        if self.is_proven() || self.recovery.as_ref().is_none_or(Recovery::has_target) {
+            self.recovery = Some(Recovery::begin(&mut self.cx));
+            self.change_nonce();
+        }
+        self.health.doubt(self.evidence().with_bound(AckBound::OPEN_ENDED));
+        self.raise_term_quietly(end.leader_id.term);
+        if self.adopt(chain, trim, &configurations) {
+            self.cx.learn_commit(end);
+            self.repair.restart(self.cx.now);
+        }
+    }
+}

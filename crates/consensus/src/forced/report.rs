@@ -1,0 +1,54 @@
+//! What one member tells `caulk recover`.
+
+use super::fence::Inventory;
+use crate::answer::Answer;
+use crate::{Chain, EntryId, EntryRange, ForcedRecovery, LeaderId, Manifest, Term, TermIndex};
+use serde::{Deserialize, Serialize};
+
+/// What one member tells `caulk recover`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberReport {
+    pub(crate) term: Term,
+    pub(crate) forced_recovery: Option<ForcedRecovery>,
+    pub(crate) answer: Answer,
+    /// The history that it can name, whether or not it holds it.
+    pub(crate) chain: Chain,
+    /// See [`crate::Found::ruined_next`].
+    pub(crate) ruined_next: Option<EntryRange>,
+    /// The state that it has in memory. It writes that out once it is fenced.
+    pub applied: Option<EntryId>,
+    pub fenced_for: Option<LeaderId>,
+    /// The permits that it recorded with its fence have yet to age.
+    pub may_forget_fence: bool,
+    pub(crate) inventory: Inventory,
+}
+
+impl MemberReport {
+    /// It is still reading its checkpoints, and may have more or less than it says.
+    pub fn is_searching(&self) -> bool {
+        self.inventory.searches > 0
+    }
+
+    pub fn manifest(&self, at: EntryId) -> Option<&Manifest> {
+        self.inventory.manifests.iter().find(|manifest| manifest.at == at)
+    }
+
+    pub fn has_searched_for(&self, at: EntryId) -> bool {
+        self.inventory.brought.contains(&at)
+    }
+
+    /// Its ruling, if it knows of an entry that was written under that.
+    pub(crate) fn forced_recovery_in_use(&self) -> Option<&ForcedRecovery> {
+        let named = [self.chain.end(), self.answer.commit];
+        let newest =
+            self.answer.intact().map(|range| range.last).chain(named).map(|entry| entry.leader_id.term).max();
+        self.forced_recovery.as_ref().filter(|forced_recovery| newest >= Some(forced_recovery.era.term))
+    }
+
+    /// The last entry of everything that this member holds or can name.
+    pub(super) fn last_entries(&self) -> impl Iterator<Item = TermIndex> {
+        let held = self.answer.intact().map(|range| range.last);
+        let entries = held.chain([self.answer.commit, self.chain.end()]).chain(self.applied);
+        entries.map(|entry| entry.term_index()).chain([self.answer.written_at_least])
+    }
+}

@@ -1,0 +1,98 @@
+//! Who the members are after a forced recovery.
+//!
+//! The log cannot admit a new directory or a new address without a quorum, and a forced recovery is for when there is none.
+//! So each voter is taken to be the node that answered for it, wherever that is and whatever directory it has.
+
+use super::MemberReport;
+use crate::{Configuration, Configurations, Introduction, MAX_VOTERS, MemberInfo, Members};
+
+/// Who answered `caulk recover`, against the voters. The lists are of names.
+#[derive(Clone, Debug, Default)]
+pub struct RollCall {
+    /// The voters of the new era. Learners must be added again.
+    pub configuration: Configuration,
+    /// Voters that did not answer. Whatever only they hold is given up.
+    pub absent: Vec<String>,
+    /// Voters that answered from another address or another directory than the one on record.
+    pub moved: Vec<String>,
+    /// Nodes that answered, and are no voters.
+    pub strangers: Vec<String>,
+    /// The absent must be too few to carry the old history on, so `answered` must reach `needed`. During a change of
+    /// voters these are for the set that is worse off.
+    pub answered: usize,
+    /// A majority.
+    pub needed: usize,
+}
+
+/// `seeds` are the names and addresses of `--initial-cluster`, for when no disk says who the members are.
+pub fn call_roll(
+    present: &[(Introduction, Option<MemberReport>)],
+    reports: &[&MemberReport],
+    seeds: &[(String, String)],
+) -> RollCall {
+    let known = newest_configuration(reports).or_else(|| {
+        let vacant = |(name, address): &(String, String)| MemberInfo {
+            name: name.clone(),
+            address: address.clone(),
+            rack: None,
+            directory: None,
+            promote: false,
+        };
+        Configuration::of_voters(seeds.iter().take(MAX_VOTERS).map(vacant).collect()).ok()
+    });
+    let Some(known) = known else { return RollCall { needed: 1, ..RollCall::default() } };
+
+    // A node stands for the member of its name, or failing that for the one at its address.
+    let nodes = || present.iter().map(|(own, _)| own);
+    let is_named = |own: &Introduction| known.members().iter().any(|info| info.name == own.name);
+    let node_of = |info: &MemberInfo| {
+        let namesake =
+            nodes().filter(|own| own.name == info.name).max_by_key(|own| own.address == info.address);
+        namesake.or_else(|| nodes().find(|own| own.address == info.address && !is_named(own)))
+    };
+    let answered: Members =
+        known.members().iter().filter(|info| node_of(info).is_some()).map(MemberInfo::member).collect();
+    let counts = known
+        .voter_sets()
+        .map(|voters| (voters.filter(|voter| answered.contains(voter)).len(), voters.majority()));
+    let (answered, needed) = counts
+        .into_iter()
+        .max_by_key(|(answered, needed)| needed.saturating_sub(*answered))
+        .unwrap_or_default();
+
+    let mut call = RollCall { answered, needed, ..RollCall::default() };
+    let mut voters = Vec::new();
+    for info in known.members().iter().filter(|info| known.voters().contains(info.member())) {
+        match node_of(info) {
+            Some(own) if own.address == info.address && Some(own.directory) == info.directory => {}
+            Some(own) => call.moved.push(own.name.clone()),
+            None => call.absent.push(info.name.clone()),
+        }
+        voters.push(node_of(info).map_or(info.clone(), |own| own.clone().into()));
+    }
+    let is_voter =
+        |own: &&Introduction| voters.iter().any(|info| info.address == own.address && info.name == own.name);
+    call.strangers = nodes().filter(|own| !is_voter(own)).map(|own| own.name.clone()).collect();
+    // That fails if a node has moved to the address of one that is absent.
+    match Configuration::of_voters(voters) {
+        Ok(configuration) => RollCall { configuration: configuration.replacing(&known), ..call },
+        Err(_) => RollCall { answered: 0, ..call },
+    }
+}
+
+/// Of the newest era, committed or not: the old history could go on under it.
+fn newest_configuration(reports: &[&MemberReport]) -> Option<Configuration> {
+    let era_of = |report: &&MemberReport| report.forced_recovery.as_ref().map(|forced| forced.era);
+    let era = reports.iter().map(era_of).max().flatten();
+    let mut known = Configurations::default();
+    reports
+        .iter()
+        .filter(|report| era_of(report) == era)
+        .for_each(|report| known.merge(&report.answer.configurations));
+    // A node that has lost its metadata does not know its era, but its entries' terms show it.
+    let others = reports.iter().filter_map(|report| report.answer.configurations.newest());
+    others
+        .filter(|logged| Some(logged.at.leader_id.term) >= era.map(|era| era.term))
+        .for_each(|logged| known.insert(logged.clone()));
+    known.newest().map(|logged| (*logged.configuration).clone())
+}

@@ -1,0 +1,265 @@
+//! R3: a node's *records*, which say which quorums it cannot have been part of.
+//!
+//! A recovering node must hear from every quorum that may have formed (R5). It can pass over a quorum if one of its
+//! members has records that forbid it: no permit for that trio, or an away record for another of its members.
+//!
+//! A disk can forget its last W of writes. So whenever a record comes to forbid less, the node waits until that has aged
+//! before it makes a promise that the old record would deny.
+
+use crate::{Member, Members, TermIndex, Time};
+use serde::{Deserialize, Serialize};
+
+/// A node's records, as they are saved and as a survey is told them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records {
+    /// The node could not read which permits it gave, so it must assume that it gave them all.
+    has_every_permit: bool,
+    permits: Vec<Members>,
+    /// Those of them that a boot may use at once (R13). A permit is listed here only after it has aged in every copy of the
+    /// metadata, and is dropped only W after it was taken off again. So a copy that lists it proves that no copy lacks it.
+    aged: Vec<Members>,
+    absence: Absence,
+    /// Records say nothing about the past. Whatever the node promised while they forbade less is at or below this.
+    promised_at_most: TermIndex,
+}
+
+/// The one member, if any, together with whom this node is never counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Absence {
+    #[default]
+    None,
+    /// On the way to `Away`, or back from it. The node already behaves as under `Away`, but this forbids nothing. It moves
+    /// on only once this has aged, so that no disk can show `None` and `Away` by turns.
+    Unsettled(Member),
+    Away(Member),
+}
+
+impl Records {
+    /// The records of a node that cannot read its own. They forbid nothing.
+    pub fn unreadable() -> Records {
+        Records { has_every_permit: true, ..Records::default() }
+    }
+
+    /// Whether a copy of the metadata that has these may be left alone when `new` is saved. It must mislead nobody if it
+    /// turns out to be the only copy that survives.
+    pub fn may_stand_for(&self, new: &Records) -> bool {
+        let has_permits = self.has_every_permit
+            || !new.has_every_permit && new.permits.iter().all(|trio| self.permits.contains(trio));
+        let has_absence = match (self.absence, new.absence) {
+            (Absence::Unsettled(_), Absence::None) => true,
+            (Absence::Unsettled(old), Absence::Away(member)) => old == member,
+            (old, new) => old == new,
+        };
+        has_permits && has_absence && self.aged.iter().all(|trio| new.aged.contains(trio))
+    }
+
+    /// Whether the node may have been counted in this trio without a fourth.
+    pub fn has_permit(&self, trio: Members) -> bool {
+        self.has_every_permit || self.permits.contains(&trio)
+    }
+
+    /// The member that is on record as away.
+    pub fn away(&self) -> Option<Member> {
+        if let Absence::Away(member) = self.absence { Some(member) } else { None }
+    }
+
+    pub(crate) fn has_every_permit(&self) -> bool {
+        self.has_every_permit
+    }
+
+    pub(crate) fn promised_at_most(&self) -> TermIndex {
+        self.promised_at_most
+    }
+
+    /// Whether they show that `quorum`, of five voters, was promised nothing by this node above `target`.
+    pub(crate) fn rule_out(&self, quorum: Members, target: TermIndex) -> bool {
+        let lacks_permit = quorum.len() == 3 && !self.has_permit(quorum);
+        target >= self.promised_at_most
+            && (lacks_permit || self.away().is_some_and(|away| quorum.contains(away)))
+    }
+}
+
+/// When a write to the records is beyond the reach of a power loss. It is `None` until the write has been synced.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ageing(Option<Time>);
+
+impl Ageing {
+    const DONE: Ageing = Ageing(Some(Time::ZERO));
+
+    fn is_done(self, now: Time) -> bool {
+        self.0.is_some_and(|at| at <= now)
+    }
+}
+
+#[derive(Debug)]
+struct Permit {
+    trio: Members,
+    recorded: Ageing,
+    /// It is in [`Records::aged`].
+    is_listed: bool,
+    /// Since it may last have been in there.
+    unlisted: Ageing,
+}
+
+/// The records in memory, with how far each has aged. A method that returns true has changed what must be saved.
+#[derive(Debug)]
+pub struct RecordKeeper {
+    every_permit: Option<Ageing>,
+    permits: Vec<Permit>,
+    absence: (Absence, Ageing),
+    promised_at_most: TermIndex,
+    /// The highest promise made under a permit. A vote counts as index 0 of its term.
+    owed: TermIndex,
+    /// The records before the last drop of permits, which a disk can bring back until the drop has aged.
+    before_drop: (Records, Ageing),
+}
+
+impl RecordKeeper {
+    /// What a boot finds may be only in the disk's cache, so it ages afresh.
+    pub fn new(
+        Records { has_every_permit, permits, aged, absence, promised_at_most }: Records,
+    ) -> RecordKeeper {
+        let found = |trio| {
+            let is_listed = aged.contains(&trio);
+            let recorded = if is_listed { Ageing::DONE } else { Ageing::default() };
+            Permit { trio, recorded, is_listed, unlisted: Ageing::default() }
+        };
+        RecordKeeper {
+            every_permit: has_every_permit.then(Ageing::default),
+            permits: permits.into_iter().map(found).collect(),
+            absence: (absence, Ageing::default()),
+            promised_at_most,
+            owed: TermIndex::default(),
+            before_drop: Default::default(),
+        }
+    }
+
+    pub fn to_saved(&self) -> Records {
+        Records {
+            has_every_permit: self.every_permit.is_some(),
+            permits: self.permits.iter().map(|permit| permit.trio).collect(),
+            aged: self.permits.iter().filter(|permit| permit.is_listed).map(|permit| permit.trio).collect(),
+            absence: self.absence.0,
+            promised_at_most: self.promised_at_most,
+        }
+    }
+
+    /// All of it is on disk, and will be beyond the reach of a power loss at `aged_at`.
+    pub fn on_synced(&mut self, aged_at: Time) {
+        let permits = self.permits.iter_mut().flat_map(|permit| [&mut permit.recorded, &mut permit.unlisted]);
+        for ageing in
+            permits.chain(&mut self.every_permit).chain([&mut self.absence.1, &mut self.before_drop.1])
+        {
+            ageing.0.get_or_insert(aged_at);
+        }
+    }
+
+    /// Whether the disk could show a permit for `trio` after a power loss.
+    pub fn may_show_permit(&self, trio: Members, now: Time) -> bool {
+        let (before, drop) = &self.before_drop;
+        self.every_permit.is_some()
+            || self.find(trio).is_some()
+            || !drop.is_done(now) && before.has_permit(trio)
+    }
+
+    pub fn is_aged(&self, trio: Members, now: Time) -> bool {
+        self.find(trio).is_some_and(|permit| permit.recorded.is_done(now)) || self.is_every_permit_aged(now)
+    }
+
+    pub fn is_every_permit_aged(&self, now: Time) -> bool {
+        self.every_permit.is_some_and(|ageing| ageing.is_done(now))
+    }
+
+    /// The member with whom no promise of this node may be counted.
+    pub fn without(&self) -> Option<Member> {
+        match self.absence.0 {
+            Absence::None => None,
+            Absence::Unsettled(member) | Absence::Away(member) => Some(member),
+        }
+    }
+
+    #[must_use]
+    pub fn record_permit(&mut self, trio: Members) -> bool {
+        assert_eq!(trio.len(), 3);
+        let is_new = self.find(trio).is_none();
+        if is_new {
+            let recorded = self.every_permit.unwrap_or_default();
+            self.permits.push(Permit { trio, recorded, is_listed: false, unlisted: Ageing::DONE });
+        }
+        is_new && self.every_permit.is_none()
+    }
+
+    /// R13: keeps a permit for each of the `standing` trios, and lists just those as aged, once they are.
+    #[must_use]
+    pub fn keep_standing(&mut self, standing: impl Iterator<Item = Members> + Clone, now: Time) -> bool {
+        let mut has_changed = false;
+        standing.clone().for_each(|trio| has_changed |= self.record_permit(trio));
+        for permit in &mut self.permits {
+            let is_listed = permit.recorded.is_done(now) && standing.clone().any(|trio| trio == permit.trio);
+            if std::mem::replace(&mut permit.is_listed, is_listed) != is_listed {
+                (permit.unlisted, has_changed) = (Ageing::default(), true);
+            }
+        }
+        has_changed
+    }
+
+    pub fn owe(&mut self, promise: TermIndex) {
+        self.owed = self.owed.max(promise);
+    }
+
+    pub fn owe_exactly(&mut self, bound: TermIndex) {
+        self.owed = bound;
+    }
+
+    /// A quorum that needs no permits holds `wide`. If that covers all that was promised under a permit, then no trio hides
+    /// anything, and every permit that is not `standing` is dropped.
+    #[must_use]
+    pub fn release(&mut self, wide: TermIndex, standing: &[Members], now: Time) -> bool {
+        let stays = |permit: &Permit| {
+            standing.contains(&permit.trio) || permit.is_listed || !permit.unlisted.is_done(now)
+        };
+        let is_released =
+            wide >= self.owed && (self.every_permit.is_some() || !self.permits.iter().all(stays));
+        if is_released {
+            let (mut before, (earlier, drop)) = (self.to_saved(), &self.before_drop);
+            if !drop.is_done(now) {
+                before.has_every_permit |= earlier.has_every_permit;
+                before.permits.extend(earlier.permits.iter().filter(|&&trio| self.find(trio).is_none()));
+            }
+            self.before_drop = (before, Ageing::default());
+            self.permits.retain(stays);
+            (self.every_permit, self.promised_at_most) = (None, self.promised_at_most.max(wide));
+        }
+        is_released
+    }
+
+    /// Follows what a leader or a candidate says: it does not hear the `silent` voters serving, and four have gone on for a
+    /// while without the one that is `away`. This node has promised nothing above `promised`.
+    #[must_use]
+    pub fn follow_attendance(
+        &mut self,
+        silent: Members,
+        away: Option<Member>,
+        promised: TermIndex,
+        now: Time,
+    ) -> bool {
+        let (absence, ageing) = self.absence;
+        let next = match (absence, away) {
+            (Absence::None, Some(member)) => Absence::Unsettled(member),
+            (Absence::Away(member), _) if !silent.contains(member) => Absence::Unsettled(member),
+            (Absence::Unsettled(_), _) if !ageing.is_done(now) => return false,
+            (Absence::Unsettled(member), _) if !silent.contains(member) => Absence::None,
+            (Absence::Unsettled(member), Some(away)) if away == member => {
+                self.promised_at_most = self.promised_at_most.max(promised);
+                Absence::Away(member)
+            }
+            _ => return false,
+        };
+        self.absence = (next, Ageing::default());
+        true
+    }
+
+    fn find(&self, trio: Members) -> Option<&Permit> {
+        self.permits.iter().find(|permit| permit.trio == trio)
+    }
+}

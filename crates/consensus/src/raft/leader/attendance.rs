@@ -1,0 +1,99 @@
+//! R3, R13 and R14: whom a leader counts on. It asks for a trio when no fourth voter keeps up, and says who is away.
+
+use super::Leader;
+use crate::context::Context;
+use crate::message::Attendance;
+use crate::quorum::{Conditions, RACK_PATIENCE};
+use crate::{Event, Member, Members};
+use std::time::Duration;
+
+/// How long four voters go on before the fifth is called away. Their records then take another W to forbid anything. A
+/// member that is only restarted is back sooner.
+const AWAY_AFTER: Duration = Duration::from_secs(3);
+
+impl Leader {
+    pub(super) fn take_attendance(&mut self, cx: &mut Context) {
+        let (now, fellows, suspicion_time) = (cx.now, cx.fellow_voters(), cx.suspicion_time());
+        fellows.iter().for_each(|peer| self.followers[peer].watch_for_stalls(suspicion_time, now));
+        let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
+        let trio = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
+
+        let absentee =
+            silent.iter().next().filter(|_| cx.voters().has_trios() && silent.len() == 1 && trio.is_none());
+        self.absentee = absentee
+            .map(|member| self.absentee.filter(|&(known, _)| known == member).unwrap_or((member, now)));
+        let away = self.absentee.filter(|&(_, since)| since + AWAY_AFTER <= now).map(|(member, _)| member);
+
+        let before = std::mem::replace(&mut self.attendance, Attendance { trio, silent, away });
+        if before != self.attendance {
+            self.attendance_changes = self.attendance_changes.saturating_add(1);
+            self.contact(fellows);
+        }
+        if before.trio != trio {
+            cx.out.tell(Event::TrioChanged(trio));
+        }
+    }
+
+    /// The conditions of `voter`'s last acknowledgement, or this node's own.
+    pub(super) fn conditions_of(&self, voter: Member, cx: &Context) -> Conditions {
+        if voter == cx.config.me {
+            let records = cx.hard.records();
+            let permit = self.attendance.trio.filter(|&trio| records.is_aged(trio, cx.now));
+            return Conditions { permit, without: records.without() };
+        }
+        self.followers[voter].ack().map(|ack| ack.conditions).unwrap_or_default()
+    }
+
+    /// Whether `peer` keeps up, and no live voter has it on record as away.
+    pub(super) fn counts(&self, peer: Member, cx: &Context) -> bool {
+        let follower = &self.followers[peer];
+        follower.has_answered()
+            && follower.lags_less_than(cx.patience(), cx.now)
+            && !self.shunned.contains(peer)
+    }
+
+    /// Those whom some live voter has on record as away.
+    pub(super) fn find_shunned(&self, cx: &Context) -> Members {
+        let shunned = self
+            .alive(cx)
+            .with(cx.config.me)
+            .iter()
+            .filter_map(|voter| self.conditions_of(voter, cx).without);
+        shunned.filter(|&member| cx.voters().all().contains(member)).collect()
+    }
+
+    /// A permit can hold up a later recovery, so a trio is asked for late, and is given up as soon as four can commit.
+    /// Only a standing trio costs nothing, because its permits are there anyway.
+    fn choose_trio(&self, cx: &Context) -> Option<Members> {
+        let (me, now, alive) = (cx.config.me, cx.now, self.alive(cx));
+        let within = |lag| alive.filter(|peer| self.followers[peer].lags_less_than(lag, now)).with(me);
+        let (near, keeping_up) = (within(cx.config.heartbeat_interval * 2), within(cx.patience()));
+        let prompt =
+            |voters: Members| voters.filter(|voter| voter == me || !self.followers[voter].is_stalled());
+        let steady =
+            |voters: Members| voters.filter(|voter| voter == me || self.followers[voter].is_steady(now));
+        let four_can_commit = |voters| {
+            let without_permit = |voter| Conditions { permit: None, ..self.conditions_of(voter, cx) };
+            cx.voters().quorums(voters, without_permit).next().is_some()
+        };
+        let wanted = match self.attendance.trio {
+            _ if four_can_commit(steady(prompt(near))) => return None,
+            _ if cx.voters().standing().contains(&prompt(keeping_up)) => return Some(prompt(keeping_up)),
+            Some(trio) if keeping_up.contains_all(trio) => return Some(trio),
+            _ if steady(keeping_up).len() == 3 => steady(keeping_up),
+            _ if keeping_up.len() > 3 => return None,
+            _ if keeping_up.len() == 3 => keeping_up,
+            _ if alive.len() == 2 => alive.with(me),
+            unchanged => return unchanged,
+        };
+        // R13: a rack's switch often dies seconds before its power. If the rack's three took permits meanwhile, the other two
+        // could not vouch for them afterwards.
+        let is_gone = |peer| {
+            let is_long_behind = !self.followers[peer].lags_less_than(RACK_PATIENCE, now);
+            cx.peers.has_closed(peer) || is_long_behind && self.since + RACK_PATIENCE <= now
+        };
+        let may_ask =
+            !cx.voters().share_a_rack(wanted) || cx.voters().all().except(wanted).iter().all(is_gone);
+        Some(wanted).filter(|&wanted| may_ask || self.attendance.trio == Some(wanted))
+    }
+}

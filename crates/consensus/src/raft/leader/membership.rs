@@ -1,0 +1,241 @@
+//! R11 and R12: a leader's part in changing the members, replacing a member's directory, and teaching learners.
+//!
+//! One configuration follows another only when the last one, and an entry of this leader, are committed. The two steps
+//! that let somebody new be counted, `Switch` and naming a directory, also wait until that has aged on a majority.
+//! Otherwise the disks could forget the step before, and a recovery would not know to ask the newcomer.
+
+use super::Leader;
+use super::progress::Progress;
+use crate::context::Context;
+use crate::message::{Learn, Request};
+use crate::quorum::Voters;
+use crate::{
+    Change, ChangeError, Configuration, Introduction, MAX_VOTERS, Member, MemberInfo, Members, Offset, Step,
+};
+use std::sync::Arc;
+
+/// An announced change is given up if its voters lack a live majority for this many election timeouts after it has aged.
+const GIVE_UP_TIMEOUTS: u32 = 3;
+/// How many past states of the log wait to age for the learners. One is added with each heartbeat that teaches them.
+const MAX_LESSONS: usize = 256;
+
+impl Leader {
+    /// The configuration that the protocol needs logged now. A leader's first entry states the present one again.
+    pub fn wanted_entry(&self, cx: &Context) -> Option<Arc<Configuration>> {
+        if self.has_opened(cx) {
+            self.next_configuration.clone()
+        } else {
+            Some(cx.log.configuration().clone())
+        }
+    }
+
+    pub fn change_members(&mut self, change: Change, cx: &Context) -> Result<(), ChangeError> {
+        let current = cx.log.configuration();
+        if !self.may_reconfigure(cx) || current.is_changing() {
+            return Err(ChangeError::Busy);
+        }
+        let next = match change {
+            Change::Add { address, promote } => {
+                let next = current.with_learner(address, promote)?;
+                let joining = next.members().iter().filter(|info| info.promote).count();
+                if promote && current.voters().len() + joining > MAX_VOTERS {
+                    return Err(ChangeError::TooManyVoters);
+                }
+                next
+            }
+            Change::Promote(member) | Change::Remove(member) if current.get(member).is_none() => {
+                return Err(ChangeError::NotFound);
+            }
+            Change::Promote(member) => self.promotion(member, cx)?,
+            Change::Remove(member) if !current.voters().contains(member) => current.without_member(member),
+            Change::Remove(member) => {
+                let next = self.announcement(current.voters().without(member), cx)?;
+                if member == cx.config.me {
+                    // A leader that is no voter would be one more case in every rule.
+                    self.transfer_to(None, cx);
+                    return Err(ChangeError::Busy);
+                }
+                next
+            }
+        };
+        self.next_configuration = Some(Arc::new(next));
+        Ok(())
+    }
+
+    /// How many bytes of the log `member` lacks, if it is following as a learner.
+    pub fn learner_lag(&self, member: Member, cx: &Context) -> Option<u64> {
+        Some(cx.log.commit().end.saturating_sub(self.followers[member].learner()?.holds))
+    }
+
+    /// A node has answered `Learn`, or an append that was meant for another directory.
+    pub fn on_learner(&mut self, from: Member, own: Introduction, holds: Offset, cx: &Context) {
+        if own.member() == from && cx.log.configuration().get(from).is_some() {
+            let taught = self.lesson.as_ref().map(|history| history.chain.end().end);
+            self.followers[from].on_learner(own, holds, taught, cx.now);
+        }
+    }
+
+    /// A voter's name or rack is not the one on record.
+    pub fn on_labels(&mut self, from: Member, own: Introduction, cx: &Context) {
+        if own.member() == from && cx.log.configuration().names(from, own.directory) {
+            self.relabel = Some(own);
+            self.stay_busy(cx);
+        }
+    }
+
+    /// Another configuration has been appended. What was known of a member says nothing of its next directory.
+    pub(super) fn on_reconfigured(&mut self, before: &Voters, cx: &Context) {
+        self.followers.retain(cx.log.configuration().everyone().without(cx.config.me));
+        for peer in cx.log.configuration().everyone().without(cx.config.me).iter() {
+            if before.directory(peer) != cx.voters().directory(peer) {
+                self.followers[peer] = Progress::new(cx.log.end(), cx.now);
+                if !before.all().contains(peer) {
+                    self.followers[peer].on_heard(cx.now);
+                }
+            }
+        }
+        if self.attendance.trio.take_if(|_| before.all() != cx.voters().all()).is_some() {
+            self.attendance_changes = self.attendance_changes.saturating_add(1);
+        }
+    }
+
+    /// Takes the next step of whatever is under way, if it is due.
+    pub(super) fn plan_members(&mut self, cx: &Context) {
+        if self.may_reconfigure(cx) && self.takes_writes(cx) {
+            let next =
+                self.next_step(cx).or_else(|| self.next_directory(cx)).or_else(|| self.next_labels(cx));
+            self.next_configuration = next.or_else(|| self.next_promotion(cx)).map(Arc::new);
+        }
+    }
+
+    /// Sends each member that gets no appends the history that has aged.
+    pub(super) fn teach(&mut self, cx: &mut Context) {
+        let learners =
+            cx.log.configuration().everyone().filter(|member| cx.voters().directory(member).is_none());
+        if learners.is_empty() {
+            (self.lessons, self.lesson) = Default::default();
+            return;
+        }
+        if cx.now < self.taught_at + cx.config.heartbeat_interval {
+            return;
+        }
+        self.taught_at = cx.now;
+        let newest = self.lessons.back().or(self.lesson.as_ref()).map(|history| history.chain.end());
+        if cx.log.commit().leader_id == self.id
+            && newest != Some(cx.log.commit())
+            && self.lessons.len() < MAX_LESSONS
+        {
+            self.lessons.push_back(cx.committed_history());
+        }
+        let aged = self.aged_on_majority(cx);
+        while let Some(history) = self.lessons.pop_front_if(|history| history.chain.end().end <= aged.end) {
+            self.lesson = Some(history);
+        }
+        let learn = Learn { leader_id: self.id, aged: self.lesson.clone() };
+        learners.iter().for_each(|learner| cx.request(learner, Request::Learn(Box::new(learn.clone()))));
+    }
+
+    /// Whether a step may be waiting only for time to pass.
+    pub(super) fn is_reconfiguring(&self, cx: &Context) -> bool {
+        let is_joining = |info: &MemberInfo| {
+            self.followers[info.member()].learner().is_some() && (info.promote || info.directory.is_none())
+        };
+        cx.log.configuration().is_changing() || cx.log.configuration().members().iter().any(is_joining)
+    }
+
+    fn may_reconfigure(&self, cx: &Context) -> bool {
+        let is_committed = self.has_opened(cx) && cx.log.commit().end >= self.configured_at.end;
+        is_committed && self.next_configuration.is_none() && self.transfer.is_none()
+    }
+
+    fn has_configuration_aged(&self, cx: &Context) -> bool {
+        self.aged_on_majority(cx).end >= self.configured_at.end
+    }
+
+    fn next_step(&mut self, cx: &Context) -> Option<Configuration> {
+        let current = cx.log.configuration();
+        match current.step() {
+            Step::Finish => None,
+            Step::Switch => Some(current.finish()),
+            Step::Announce if !current.other_voters().contains(cx.config.me) => Some(current.finish()),
+            Step::Announce if !self.has_configuration_aged(cx) => None,
+            Step::Announce if self.check_live_majority(current.other_voters(), cx).is_ok() => {
+                Some(current.switch())
+            }
+            Step::Announce => {
+                let give_up_at =
+                    *self.give_up_at.get_or_insert(cx.now + cx.config.election_timeout * GIVE_UP_TIMEOUTS);
+                (give_up_at <= cx.now).then(|| current.finish())
+            }
+        }
+    }
+
+    /// R12: a member's old and new directories could each join a quorum. So the old one is first replaced by none.
+    fn next_directory(&self, cx: &Context) -> Option<Configuration> {
+        let current = cx.log.configuration();
+        current.members().iter().find_map(|info| {
+            let own = &self.followers[info.member()].learner()?.own;
+            let next = match info.directory {
+                Some(named) if named == own.directory => return None,
+                Some(_) => current.with_edit(info.member(), |info| info.directory = None)?,
+                None if !self.has_configuration_aged(cx) => return None,
+                None => current.with_edit(info.member(), |info| label(info, own))?,
+            };
+            let named =
+                current.voters().filter(|voter| next.get(voter).is_some_and(|info| info.directory.is_some()));
+            (named.len() >= current.voters().majority()).then_some(next)
+        })
+    }
+
+    fn next_labels(&mut self, cx: &Context) -> Option<Configuration> {
+        let (current, told) = (cx.log.configuration(), self.relabel.take());
+        let learners = self.followers.values().filter_map(|follower| Some(&follower.learner()?.own));
+        let mut named =
+            learners.chain(&told).chain([&cx.config.own]).filter(|own| current.is_mislabelled(own));
+        named.find_map(|own| current.with_edit(own.member(), |info| label(info, own)))
+    }
+
+    fn next_promotion(&self, cx: &Context) -> Option<Configuration> {
+        let current = cx.log.configuration();
+        let mut joining = current.members().iter().filter(|info| info.promote && !current.is_changing());
+        joining.find_map(|info| self.promotion(info.member(), cx).ok())
+    }
+
+    fn promotion(&self, member: Member, cx: &Context) -> Result<Configuration, ChangeError> {
+        let voters = cx.voters().all();
+        match () {
+            () if voters.contains(member) => Err(ChangeError::NotLearner),
+            () if voters.len() == MAX_VOTERS => Err(ChangeError::TooManyVoters),
+            () if !self.has_caught_up(member, cx) => Err(ChangeError::LearnerBehind),
+            () => self.announcement(voters.with(member), cx),
+        }
+    }
+
+    fn announcement(&self, voters: Members, cx: &Context) -> Result<Configuration, ChangeError> {
+        let next = cx.log.configuration().announce(voters)?;
+        self.check_live_majority(voters, cx).map(|()| next)
+    }
+
+    /// A change takes effect as soon as it is appended, so one without a working majority could never be undone.
+    fn check_live_majority(&self, voters: Members, cx: &Context) -> Result<(), ChangeError> {
+        let alive = self.alive(cx).filter(|peer| self.followers[peer].has_answered()).with(cx.config.me);
+        let live = voters.filter(|voter| alive.contains(voter) || self.has_caught_up(voter, cx)).len();
+        if live >= voters.majority() {
+            Ok(())
+        } else {
+            Err(ChangeError::NoQuorum { live, needed: voters.majority() })
+        }
+    }
+
+    /// Whether `member` is a learner on its named directory, and lags by little more than W.
+    fn has_caught_up(&self, member: Member, cx: &Context) -> bool {
+        let follower = &self.followers[member];
+        let is_named =
+            follower.learner().is_some_and(|it| cx.log.configuration().names(member, it.own.directory));
+        is_named && follower.lags_less_than(cx.patience(), cx.now)
+    }
+}
+
+fn label(info: &mut MemberInfo, own: &Introduction) {
+    *info = MemberInfo { promote: info.promote, ..own.clone().into() };
+}
