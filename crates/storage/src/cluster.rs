@@ -4,7 +4,7 @@
 //! disk can zero a block, or put one in the wrong place, and such a block must not pass for one that was never
 //! written.
 
-use caulk_consensus::{Hash, Offset, Rng};
+use caulk_consensus::{DirectoryId, Hash, Offset, Rng};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -22,6 +22,12 @@ impl ClusterId {
     /// The `cluster_id` of etcd's headers. Never zero.
     pub fn public(self) -> u64 {
         xxh3_64(&self.0.to_le_bytes()).max(1)
+    }
+
+    /// The id of the restored directory of the member at `address`. Members are restored apart, and must still agree on
+    /// each other's.
+    pub fn restored_directory(self, address: &str) -> DirectoryId {
+        DirectoryId(xxh3_64_with_seed(address.as_bytes(), self.seed(7)).max(1))
     }
 
     /// A hash that depends on the cluster and on `place`, so that bytes from anywhere else fail their check.

@@ -6,7 +6,8 @@
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
 use crate::{ClusterId, envelope};
-use caulk_consensus::{Batch, EntryId, EntryRange, Index, LeaderId, Offset};
+use caulk_consensus::{Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset};
+use std::sync::Arc;
 
 /// A batch that a leader is putting together.
 pub struct Draft {
@@ -15,6 +16,8 @@ pub struct Draft {
     segment_bytes: u64,
     after: EntryId,
     leader_id: LeaderId,
+    /// The one that is in force from the first entry that states it.
+    configuration: Arc<Configuration>,
     headers: Vec<Header>,
     bytes: Vec<u8>,
 }
@@ -26,11 +29,12 @@ impl Draft {
         segment_bytes: u64,
         after: EntryId,
         leader_id: LeaderId,
+        configuration: Arc<Configuration>,
     ) -> Draft {
         let (headers, bytes) = Default::default();
-        let mut draft = Draft { cluster, block_bytes, segment_bytes, after, leader_id, headers, bytes };
+        let mut draft = Draft { cluster, block_bytes, segment_bytes, after, leader_id, configuration, headers, bytes };
         if leader_id != after.leader_id {
-            draft.place(Kind::Opening, &envelope::encode(&after.leader_id));
+            draft.place(Kind::Opening, &envelope::encode(&(after.leader_id, &*draft.configuration)));
         }
         draft
     }
@@ -57,7 +61,12 @@ impl Draft {
 
     /// Adds an entry which says that the log up to and including `to` may be deleted, and returns its index.
     pub fn push_trim(&mut self, to: EntryId) -> Index {
-        self.push_within_a_segment(Kind::Trim, &envelope::encode(&to))
+        self.push_within_a_segment(Kind::Trim, &envelope::encode(&(to, &*self.configuration)))
+    }
+
+    /// Adds an entry that holds only the draft's configuration.
+    pub fn push_configuration(&mut self) -> Index {
+        self.push_within_a_segment(Kind::Configuration, &envelope::encode(&*self.configuration))
     }
 
     /// Pads the batch to whole blocks, and hashes its entries. The next batch then shares no block with this one, and
@@ -74,7 +83,10 @@ impl Draft {
             last = header.id;
         }
         assert!(last.end == self.end() && last.end.is_multiple_of(self.block_bytes));
-        let batch = Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into() };
+        let stating = self.headers.iter().filter(|header| header.kind.has_configuration());
+        let logged = |header: &Header| LoggedConfiguration { at: header.id, configuration: self.configuration.clone() };
+        let configurations = stating.map(logged).collect();
+        let batch = Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into(), configurations };
         debug_assert!(crate::entry::verify(self.cluster, &batch), "followers would refuse {batch:?}");
         batch
     }

@@ -6,7 +6,7 @@
 use crate::ClusterId;
 use crate::cluster::WORD;
 use bytes::Bytes;
-use caulk_consensus::{Batch, EntryId, Hash, Index, LeaderId, Offset, Term};
+use caulk_consensus::{Batch, Configuration, EntryId, Hash, Index, LeaderId, LoggedConfiguration, Offset, Term};
 
 /// The size of every entry's header.
 pub const HEADER_BYTES: usize = 64;
@@ -14,7 +14,7 @@ pub const HEADER_BYTES: usize = 64;
 pub const MAX_PAYLOAD_BYTES: usize = (1 << KIND_SHIFT) - 1;
 
 /// The kind shares a word with the payload's length.
-const KIND_SHIFT: u32 = 30;
+const KIND_SHIFT: u32 = 29;
 /// The header's checksum covers the rest of the header, from here.
 const CHECKED_FROM: usize = 4;
 /// The entry's hash covers the header from here, and the payload. It does not cover the padding.
@@ -31,7 +31,8 @@ pub struct Entry {
     pub content: Content,
 }
 
-/// What an entry says.
+/// What an entry says. The first entry of a leader, and each trim, also restate the configuration, so that the log which
+/// is left after any trim has one. [`configurations`] reads those.
 #[derive(Clone, Debug)]
 pub enum Content {
     /// A leader's first entry. Its payload names the leader of the entry before.
@@ -40,6 +41,8 @@ pub enum Content {
     Seal,
     /// The log up to and including the entry that this names may be deleted.
     Trim(EntryId),
+    /// Holds only a configuration.
+    Configuration,
     /// Opaque to storage.
     Data(Bytes),
 }
@@ -51,6 +54,15 @@ pub enum Kind {
     Seal,
     Opening,
     Trim,
+    Configuration,
+}
+
+impl Kind {
+    const ALL: [Kind; 5] = [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim, Kind::Configuration];
+
+    pub(crate) fn has_configuration(self) -> bool {
+        !matches!(self, Kind::Data | Kind::Seal)
+    }
 }
 
 /// An entry's header, whose checksum is right. That says nothing of the payload.
@@ -92,8 +104,7 @@ impl Header {
         let leader_id = LeaderId { term, nonce: u64::from_le_bytes(field(bytes, 32)) };
         Some(Header {
             start,
-            kind: [Kind::Data, Kind::Seal, Kind::Opening, Kind::Trim]
-                [(kind_and_length >> KIND_SHIFT) as usize],
+            kind: *Kind::ALL.get((kind_and_length >> KIND_SHIFT) as usize)?,
             payload_bytes,
             id: EntryId {
                 leader_id,
@@ -157,6 +168,18 @@ impl Header {
         (self.kind == Kind::Trim).then(|| postcard::from_bytes(self.payload(entry)).ok())?
     }
 
+    /// The configuration in `entry`, if it has one.
+    pub fn configuration(&self, entry: &[u8]) -> Option<LoggedConfiguration> {
+        let rest = match self.kind {
+            Kind::Data | Kind::Seal => return None,
+            Kind::Opening => postcard::take_from_bytes::<LeaderId>(self.payload(entry)).ok()?.1,
+            Kind::Trim => postcard::take_from_bytes::<EntryId>(self.payload(entry)).ok()?.1,
+            Kind::Configuration => self.payload(entry),
+        };
+        let configuration = postcard::from_bytes::<Configuration>(rest).ok()?.into();
+        Some(LoggedConfiguration { at: self.id, configuration })
+    }
+
     /// Whether the padding of `entry` is all zeros, as it was written.
     pub fn has_clean_padding(&self, entry: &[u8]) -> bool {
         entry[self.padding_from()..self.stride()].iter().fold(0, |any, byte| any | byte) == 0
@@ -175,7 +198,8 @@ pub fn verify(cluster: ClusterId, batch: &Batch) -> bool {
         let Some((entry, after)) = rest.split_at_checked(header.stride()) else { return false };
         let follows =
             header.verify(cluster, entry) == Some(last) && header.id.leader_id == batch.range.leader_id();
-        if !follows || !header.has_clean_padding(entry) {
+        let is_complete = !header.kind.has_configuration() || header.configuration(entry).is_some();
+        if !follows || !is_complete || !header.has_clean_padding(entry) {
             return false;
         }
         (last, rest) = (header.id, after);
@@ -191,9 +215,20 @@ pub fn entries(batch: &Batch) -> impl Iterator<Item = Entry> + use<> {
         let content = match header.kind {
             Kind::Data => Content::Data(rest.slice(HEADER_BYTES..header.padding_from())),
             Kind::Opening => Content::Opening,
+            Kind::Configuration => Content::Configuration,
             Kind::Seal | Kind::Trim => header.trim(&rest).map_or(Content::Seal, Content::Trim),
         };
         bytes::Buf::advance(&mut rest, header.stride());
         Some(Entry { parent: std::mem::replace(&mut parent, header.id), id: header.id, content })
     })
+}
+
+/// The configurations in a batch that has been verified, in order.
+pub fn configurations(batch: &Batch) -> Vec<LoggedConfiguration> {
+    let (mut start, mut rest, mut found) = (batch.range.after.end, &batch.bytes[..], Vec::new());
+    while let Some(header) = Header::parse(start, rest) {
+        found.extend(header.configuration(rest));
+        (start, rest) = (header.id.end, &rest[header.stride()..]);
+    }
+    found
 }

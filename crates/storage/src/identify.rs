@@ -8,11 +8,12 @@
 //! in that file is *in place*, and is good evidence of whose directory this is. One that is not may be misplaced.
 
 use crate::envelope::{self, Purpose};
-use crate::metadata::{self, ANY_MEMBER, COPIES, Copy};
+use crate::metadata::{self, COPIES, Copy, Owner};
 use crate::scan::file_length;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk, checkpoint, segments};
-use std::collections::BTreeMap;
+use caulk_consensus::DirectoryId;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The directory is not this node's to use. Nothing in it has been changed.
 #[derive(Debug, thiserror::Error)]
@@ -22,15 +23,6 @@ pub enum Refusal {
     OtherMember {
         /// That member's name.
         owner: String,
-    },
-    /// The member was started with a different list of members.
-    #[error(
-        "this data directory belongs to a cluster of {}, and --initial-cluster must name just those; nothing was changed",
-        members.join(", ")
-    )]
-    OtherMembers {
-        /// The list in the metadata.
-        members: Vec<String>,
     },
     /// A file is intact, but another version of caulk wrote it.
     #[error(
@@ -81,25 +73,45 @@ fn heaviest<T: Ord>(claims: impl Iterator<Item = (T, bool)>) -> Option<(T, Weigh
 
 /// The cluster that the files are of, by the segments' names and the copies of the metadata.
 pub fn cluster(files: &[(String, u64)], copies: &[Copy]) -> Option<ClusterId> {
-    let named = files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|(_, id)| (id, true));
+    let named = files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| (name.cluster, true));
     heaviest(named.chain(copies.iter().map(|copy| (copy.stored.cluster, !copy.copied)))).map(|(id, _)| id)
 }
 
-/// The member that most of the evidence names. There is none in a restored directory that has not been used.
-pub fn owner(copies: &[Copy]) -> Option<&str> {
-    let claims = copies.iter().map(|copy| (copy.stored.member.as_str(), !copy.copied));
-    heaviest(claims.filter(|&(member, _)| member != ANY_MEMBER)).map(|(member, _)| member)
+/// The node that most of the evidence names.
+pub fn owner(copies: &[Copy]) -> Owner {
+    let claims = copies.iter().map(|copy| ((&copy.stored.owner.name, &copy.stored.owner.address), !copy.copied));
+    let owner = heaviest(claims.filter(|((name, _), _)| !name.is_empty()));
+    owner.map_or_else(Owner::default, |((name, address), _)| Owner { name: name.clone(), address: address.clone() })
 }
 
-/// The copies of the metadata that are `member`'s in `cluster`. The rest count as damaged, unless they show that the
+/// Stands in the names of a restored directory's segments, until its first start gives it an id.
+pub const NO_DIRECTORY: DirectoryId = DirectoryId(0);
+
+/// The id that the directory already has, if it has one (R12). Copies of the metadata that are of another are dropped.
+///
+/// The metadata decides. Without any, the segments' names do, but only if they all agree. A directory that is wrongly
+/// taken for new only has to be admitted again, but one that took a wrong id would answer for another's promises.
+pub fn directory(files: &[(String, u64)], cluster: ClusterId, copies: &mut Vec<Copy>) -> Option<DirectoryId> {
+    let names = files.iter().filter_map(|(name, _)| segments::parse_name(name));
+    let named: BTreeSet<_> = names.filter(|name| name.cluster == cluster).map(|name| name.directory).collect();
+    let is_misplaced = |copy: &Copy, id| copy.copied && !named.is_empty() && !named.contains(&id);
+    copies.retain(|copy| copy.stored.directory.is_none_or(|id| !is_misplaced(copy, id)));
+    let claimed = heaviest(copies.iter().filter_map(|copy| Some((copy.stored.directory?, !copy.copied))));
+    let claimed = claimed.map(|(id, _)| id);
+    copies.retain(|copy| copy.stored.directory.is_none() || copy.stored.directory == claimed);
+    let agreed = named.first().copied().filter(|&id| named.len() == 1 && id != NO_DIRECTORY);
+    if copies.is_empty() { agreed } else { claimed }
+}
+
+/// The copies of the metadata that are `node`'s in `cluster`. The rest count as damaged, unless they show that the
 /// directory is someone else's.
-pub fn own_copies(copies: Vec<Copy>, cluster: Option<ClusterId>, member: &str) -> Result<Vec<Copy>, Refusal> {
+pub fn own_copies(copies: Vec<Copy>, cluster: Option<ClusterId>, node: &Owner) -> Result<Vec<Copy>, Refusal> {
     let (own, others): (Vec<Copy>, Vec<Copy>) = copies
         .into_iter()
         .filter(|copy| Some(copy.stored.cluster) == cluster)
-        .partition(|copy| [member, ANY_MEMBER].contains(&copy.stored.member.as_str()));
+        .partition(|copy| copy.stored.owner.admits(node));
     let ours = heaviest(own.iter().map(|copy| ((), !copy.copied))).unwrap_or_default().1;
-    let rival = heaviest(others.iter().map(|copy| (copy.stored.member.clone(), !copy.copied)));
+    let rival = heaviest(others.iter().map(|copy| (copy.stored.owner.name.clone(), !copy.copied)));
     let one_misplaced_block = Weight { in_place: 0, elsewhere: 1 };
     match rival {
         Some((owner, theirs)) if ours.in_place == 0 && theirs.in_place >= 2 => {

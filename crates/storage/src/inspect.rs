@@ -4,7 +4,7 @@ use crate::checkpoint::{self, Checkpoints};
 use crate::identify;
 use crate::metadata::{self, COPIES, Copy};
 use crate::scan::{self, Depth, Scan};
-use crate::segments::Segments;
+use crate::segments::{self, Segments};
 use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
 use crate::{ClusterId, Disk};
@@ -18,6 +18,8 @@ use std::sync::Arc;
 pub struct Inspection {
     /// The member that the metadata names.
     pub name: Option<String>,
+    /// The directory's id, in hexadecimal, if it has one.
+    pub directory: Option<String>,
     /// The term in the metadata, if any copy can be read.
     pub term: Option<u32>,
     /// The first entry that is intact.
@@ -52,9 +54,9 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     let copies = report.read_metadata(&*disk, &files);
     let cluster = identify::cluster(&files, &copies);
     identify::check_format(&*disk, &files, &copies, cluster).map_err(io::Error::other)?;
-    let member = identify::owner(&copies).unwrap_or_default().to_owned();
-    let (readable, copies) =
-        (copies.len(), identify::own_copies(copies, cluster, &member).unwrap_or_default());
+    let owner = identify::owner(&copies);
+    let (readable, mut copies) =
+        (copies.len(), identify::own_copies(copies, cluster, &owner).unwrap_or_default());
     if copies.len() < readable {
         report.damage.push("some of the metadata is another member's, or another cluster's".into());
     }
@@ -62,20 +64,27 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         report.damage = vec!["the directory holds no cluster's data".into()];
         return Ok(report);
     };
+    let directory = identify::directory(&files, cluster, &mut copies);
+    report.directory = directory.map(|id| format!("{:016x}", id.0));
+    let mut named = files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| name.directory);
+    let directory = directory.or(named.clone().next()).unwrap_or(identify::NO_DIRECTORY);
+    if named.any(|other| other != directory) {
+        report.notes.push("some segments have another directory's name, and were not read; a start takes them in".into());
+    }
     report.metadata_copies = copies.len();
     let metadata =
         copies.into_iter().max_by_key(|copy| copy.stored.sequence).map(|copy| copy.stored.metadata);
-    report.name = Some(member).filter(|name| !name.is_empty());
+    report.name = Some(owner.name).filter(|name| !name.is_empty());
     report.term = metadata.as_ref().map(|metadata| metadata.hard_state.term.0);
     report.synced_to = metadata.as_ref().map(|metadata| metadata.synced_to.end());
-    report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.head);
+    report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.acked_at_most);
     if report.saved_bound.is_some() {
         report.notes.push("the node had not finished recovering".into());
     }
     if scan::file_length(&files, REPAIR_JOURNAL).is_some_and(|length| length > 0) {
         report.notes.push("a repair was interrupted; the next start finishes it".into());
     }
-    let segments = Segments::new(disk.clone(), cluster, &files);
+    let segments = Segments::new(disk.clone(), cluster, directory, &files);
     let term = metadata.as_ref().map(|metadata| metadata.hard_state.term);
     let scan = scan::scan(&segments, metadata.as_ref(), term, &files, Depth::FULL);
     report.check_log(&segments, &files, metadata.as_ref(), &scan);

@@ -6,16 +6,17 @@
 //! the metadata.
 
 use crate::envelope::{self, Purpose};
-use crate::metadata::Copy;
+use crate::metadata::{Copy, Owner};
 use crate::{ClusterId, Memory, Origin};
-use caulk_consensus::{AckBound, MemoFile, MemoMatch};
+use caulk_consensus::{AckBound, DirectoryId, FoundMemo, MemoFile};
 use serde::{Deserialize, Serialize};
 use std::io;
 
 #[derive(Serialize, Deserialize)]
 pub struct StoredMemo {
     pub cluster: ClusterId,
-    pub member: String,
+    pub owner: Owner,
+    pub directory: DirectoryId,
     pub run_id: u64,
     /// The run id that the disk had at boot, until the new one has been written there. A crash in between must not
     /// look like a change of disk.
@@ -28,8 +29,8 @@ pub struct StoredMemo {
 }
 
 impl StoredMemo {
-    pub fn load(memory: &mut dyn Memory, member: &str) -> Option<StoredMemo> {
-        envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &StoredMemo| memo.member == member)
+    pub fn load(memory: &mut dyn Memory, node: &Owner) -> Option<StoredMemo> {
+        envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &StoredMemo| memo.owner.admits(node))
     }
 
     /// If it cannot be stored, the old one is deleted. A missing memo only costs a recovery, but a stale one would be
@@ -40,43 +41,41 @@ impl StoredMemo {
 
     /// After a failed sync the memo cannot vouch for the disk, so this deletes all of it but `acked_at_most`. That is
     /// still true, and useful: the failure may have garbled the log's end, where nothing was acknowledged.
-    pub fn revoke(memory: &mut dyn Memory, member: &str) -> io::Result<()> {
-        let file = StoredMemo::load(memory, member);
+    pub fn revoke(memory: &mut dyn Memory, node: &Owner) -> io::Result<()> {
+        let file = StoredMemo::load(memory, node);
         memory.delete()?;
         let Some(file) = file else { return Ok(()) };
-        let kept = MemoFile { head: file.acked_at_most(), ..MemoFile::default() };
+        let kept = MemoFile { acked_at_most: file.acked_at_most(), ..MemoFile::default() };
         StoredMemo { kept, revoked: true, ..file }.store(memory)
     }
 
     /// The most that the node may have acknowledged, whether it was proven or not.
     pub fn acked_at_most(&self) -> Option<AckBound> {
-        self.kept.memo.as_ref().map(|memo| AckBound::of(memo.chain.end())).or(self.kept.head)
+        self.kept.memo.as_ref().map(|memo| AckBound::of(memo.chain.end())).or(self.kept.acked_at_most)
     }
 
-    /// Drops what the memo says of the log, if this very disk has since been on another machine and recovered there.
-    /// That recovery may rightly have cut entries that the memo still names.
-    pub fn unless_superseded(mut self, copies: &[Copy], newest: Option<&Copy>) -> StoredMemo {
-        let (origin, sequence) = self.written;
-        let is_same_disk = copies.iter().any(|copy| !copy.copied && copy.stored.origin == origin);
-        if let Some(Copy { stored, copied: false, .. }) = newest
-            && is_same_disk
-            && stored.sequence > sequence
-            && !self.is_of(Some(stored.run_id))
-            && (stored.metadata.head.is_none() || stored.metadata.refilling != AckBound::default())
-        {
-            (self.kept.memo, self.kept.head) = (None, None);
+    /// How this relates to a directory with these `copies` of the metadata. Consensus weighs that.
+    pub fn compared_with(self, directory: DirectoryId, copies: &[Copy], newest: Option<&Copy>) -> FoundMemo {
+        FoundMemo {
+            is_same_directory: self.directory == directory,
+            is_same_run: newest.is_some_and(|copy| self.is_of(copy.stored.run_id)),
+            is_revoked: self.revoked,
+            is_superseded: newest.is_some_and(|newest| self.is_superseded_by(copies, newest)),
+            file: self.kept,
         }
-        self
     }
 
-    /// What this says of a disk whose metadata has `run_id`.
-    pub fn about(self, run_id: Option<u64>) -> MemoMatch {
-        let disk = if self.is_of(run_id) { MemoMatch::ThisDisk } else { MemoMatch::AnotherDisk };
-        disk(self.kept)
+    /// Whether these very files have since been on another machine and recovered there. That recovery may rightly have
+    /// cut entries that the memo still names.
+    fn is_superseded_by(&self, copies: &[Copy], Copy { stored, copied, .. }: &Copy) -> bool {
+        let (origin, sequence) = self.written;
+        let is_same_disk = !copied && copies.iter().any(|copy| !copy.copied && copy.stored.origin == origin);
+        let has_run_since = stored.sequence > sequence && !self.is_of(stored.run_id);
+        let has_had_a_target = stored.metadata.acked_at_most.is_none() || stored.metadata.refilling != AckBound::default();
+        is_same_disk && has_run_since && has_had_a_target
     }
 
-    /// Whether this was written on the disk whose metadata has `run_id`.
-    pub fn is_of(&self, run_id: Option<u64>) -> bool {
-        run_id.is_some() && (run_id == Some(self.run_id) || run_id == self.previous_run_id)
+    fn is_of(&self, run_id: u64) -> bool {
+        run_id == self.run_id || Some(run_id) == self.previous_run_id
     }
 }

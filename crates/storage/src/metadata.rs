@@ -5,19 +5,17 @@
 //! drops syncs can tear every copy that was written in its last W. So one copy *rests* through each save, and is a
 //! little out of date.
 //!
-//! That is safe because peers can tell a recovering node its term and its log. They cannot tell it which permits it
-//! gave. So a copy may rest only if it has every permit already, and whichever copy survives has them all.
+//! That is safe because peers can tell a recovering node its term and its log. They cannot tell it its *records*: which
+//! permits it gave, and whom it counts as away. So a copy may rest only if its records would mislead nobody, should it
+//! be the only one to survive.
 
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::{Metadata, Offset, Trios};
+use caulk_consensus::{DirectoryId, Metadata, Offset, Records};
 use serde::{Deserialize, Serialize};
 use std::io;
-
-/// The owner of a restored directory that no member has run on yet.
-pub const ANY_MEMBER: &str = "";
 
 pub const COPIES: usize = 4;
 /// The copy that never rests. It alone takes the frequent updates of `synced_to`.
@@ -25,12 +23,30 @@ const BUSY: usize = 3;
 /// Stands for no machine, so that a restart does not make a disk that has just been moved look at home (R6).
 const IN_TRANSIT: u64 = 0;
 
+/// The node that uses a directory. The default is nobody: a restored directory belongs to the first that runs on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// Its `--name`.
+    pub name: String,
+    /// Its advertised peer address.
+    pub address: String,
+}
+
+impl Owner {
+    /// Whether `node` may use what this owner left. A node may be renamed, or moved to another address, but one that
+    /// differs in both is another member.
+    pub(crate) fn admits(&self, node: &Owner) -> bool {
+        self.name.is_empty() || self.name == node.name || !self.address.is_empty() && self.address == node.address
+    }
+}
+
 /// What one copy holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MetadataFile {
     pub cluster: ClusterId,
-    pub member: String,
-    pub members: Vec<String>,
+    pub owner: Owner,
+    /// `None` in a restored directory that has not been started.
+    pub directory: Option<DirectoryId>,
     /// Of the copies that can be read, the one with the highest counts.
     pub sequence: u64,
     /// Drawn at each start, and kept in the memo too (R6).
@@ -56,7 +72,7 @@ pub struct Copy {
 
 impl Copy {
     fn is_sound(&self) -> bool {
-        !self.copied && !self.overlong && self.stored.member != ANY_MEMBER
+        !self.copied && !self.overlong && self.stored.directory.is_some()
     }
 }
 
@@ -80,7 +96,7 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
 pub struct Writer {
     /// What was last written. Its `sequence` is at least that of every copy.
     stored: MetadataFile,
-    /// What is in each copy, if it is known to be intact and synced. After a `save`, each of these has every permit.
+    /// What is in each copy, if it is known to be intact and synced. After a `save`, the records of each may stand for the newest.
     copies: [Option<Summary>; COPIES],
     /// False if the disk is trusted. A node then does not ask its peers for its term and vote, so every copy needs
     /// them.
@@ -88,10 +104,9 @@ pub struct Writer {
     machine: u64,
 }
 
-#[derive(Clone, Copy)]
 struct Summary {
     sequence: u64,
-    permits: Trios,
+    records: Records,
     log_start: Offset,
     /// The length of the file, whose name is known to be durable.
     length: u64,
@@ -100,19 +115,19 @@ struct Summary {
 impl Summary {
     fn of(stored: &MetadataFile, length: u64) -> Summary {
         let MetadataFile { sequence, metadata, .. } = stored;
-        let (permits, log_start) = (metadata.hard_state.permits, metadata.synced_to.start().end);
-        Summary { sequence: *sequence, permits, log_start, length }
+        let (records, log_start) = (metadata.hard_state.records.clone(), metadata.synced_to.start().end);
+        Summary { sequence: *sequence, records, log_start, length }
     }
 
-    fn has_permits_of(&self, metadata: &Metadata) -> bool {
-        self.permits.covers(metadata.hard_state.permits)
+    fn may_stand_for(&self, metadata: &Metadata) -> bool {
+        self.records.may_stand_for(&metadata.hard_state.records)
     }
 }
 
 impl Writer {
     /// `stored.metadata` is never written: `save` comes first, and replaces it.
     pub fn new(mut stored: MetadataFile, found: &[Copy], moved: bool, rests_one: bool) -> Writer {
-        let (machine, mut copies) = (stored.machine, [None; COPIES]);
+        let (machine, mut copies) = (stored.machine, [const { None }; COPIES]);
         if moved {
             // Every copy counts as unknown, so none will rest. One that kept its run id would let the other machine's
             // memo vouch for this disk.
@@ -128,17 +143,16 @@ impl Writer {
     /// Writes every copy but the one that rests. The damaged and the oldest go first, so that the newest intact copy
     /// is the last to be put at risk.
     pub fn save(&mut self, disk: &dyn Disk, metadata: Metadata) -> Result<(), Failure> {
-        let has_permits = |copy: &usize| self.copies[*copy].is_some_and(|it| it.has_permits_of(&metadata));
-        let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(has_permits);
+        let may_rest = |copy: &usize| self.copies[*copy].as_ref().is_some_and(|it| it.may_stand_for(&metadata));
+        let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(may_rest);
         let resting = resting.filter(|_| self.rests_one);
         self.set(metadata);
         self.oldest_first()
             .into_iter()
             .filter(|&copy| Some(copy) != resting)
             .try_for_each(|copy| self.write(disk, copy))?;
-        let has_permits =
-            |copy: &Option<Summary>| copy.is_some_and(|it| it.has_permits_of(&self.stored.metadata));
-        assert!(self.copies.iter().all(has_permits), "a copy that survived alone would lack a permit");
+        let is_safe = |copy: &Option<Summary>| copy.as_ref().is_some_and(|it| it.may_stand_for(&self.stored.metadata));
+        assert!(self.copies.iter().all(is_safe), "a copy that survived alone would deny a promise");
         Ok(())
     }
 
@@ -166,7 +180,7 @@ impl Writer {
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
         let sound = |copy: &Copy| {
             copy.is_sound()
-                && self.copies[copy.number].is_some_and(|known| known.sequence == copy.stored.sequence)
+                && self.copies[copy.number].as_ref().is_some_and(|known| known.sequence == copy.stored.sequence)
         };
         let bad: Vec<usize> =
             (0..COPIES).filter(|&copy| !read(disk, copy).as_ref().is_some_and(sound)).collect();
@@ -178,7 +192,7 @@ impl Writer {
     }
 
     fn set(&mut self, metadata: Metadata) {
-        if metadata.head.is_none() {
+        if metadata.acked_at_most.is_none() {
             self.stored.machine = self.machine;
         }
         self.stored.metadata = metadata;
@@ -191,7 +205,7 @@ impl Writer {
 
     fn oldest_first(&self) -> [usize; COPIES] {
         let mut order = std::array::from_fn(|copy| copy);
-        order.sort_by_key(|&copy| self.copies[copy].map(|known| known.sequence));
+        order.sort_by_key(|&copy| self.copies[copy].as_ref().map(|known| known.sequence));
         order
     }
 

@@ -8,7 +8,7 @@ use crate::cluster::WORD;
 use crate::cursor::{Cursor, Intact};
 use crate::segments::Segments;
 use crate::tail::{self, Tail};
-use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, Metadata, Offset, Term, Unchained};
+use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, LoggedConfiguration, Metadata, Offset, Term, Unchained};
 use std::ops::Range;
 
 /// What checking some entries showed.
@@ -114,6 +114,8 @@ pub struct Scan {
     pub checked_from: Offset,
     /// Entries that the metadata does not list. They may never have been synced.
     pub unlisted: Vec<EntryRange>,
+    /// The configurations in those entries, and in the unchained ones.
+    pub configurations: Vec<LoggedConfiguration>,
 }
 
 /// Checks part of what `metadata` lists, and searches everywhere else for entries that it does not. `term` is the
@@ -138,6 +140,7 @@ pub fn scan(
         searched_to: Offset::MAX,
         checked_from: 0,
         unlisted: Vec::new(),
+        configurations: Vec::new(),
     };
     let owed_from = metadata.map_or(0, |metadata| metadata.trim.end);
     scan.search(segments, listed_to.max(owed_from)..segments.end(), depth);
@@ -176,7 +179,7 @@ impl Scan {
         let known: Vec<EntryId> = match metadata {
             // The saved bound is infinite already. Reading on could not raise it, and might mean reading a whole
             // refilled log.
-            Some(Metadata { head: Some(AckBound::OPEN_ENDED), .. }) => {
+            Some(Metadata { acked_at_most: Some(AckBound::OPEN_ENDED), .. }) => {
                 return Tail { acked_at_most: AckBound::OPEN_ENDED, cases: Vec::new() };
             }
             // The search has already verified the entries that follow `synced_to` without a gap, so the tail begins
@@ -243,6 +246,7 @@ impl Scan {
         let id = entry.header.id;
         self.written_to = self.written_to.max(id.end);
         self.findings.note_trim(cursor, entry);
+        self.configurations.extend(entry.header.configuration(cursor.entry(&entry.header)));
         match BadPadding::of(cursor, entry) {
             Some(bad) if bad.hides_an_entry(cursor) => {
                 self.unchained.insert(bad.entry);

@@ -1,11 +1,11 @@
 //! The log's bytes as one address space, which is cut into files called segments.
 //!
-//! A segment has no header that could be damaged. Its name says which cluster it is of, and which of the log's bytes
+//! A segment has no header that could be damaged. Its name says which cluster and which directory it is of, and which of the log's bytes
 //! it holds.
 
 use crate::failure::{Failure, sync_file};
 use crate::{ClusterId, Disk, File};
-use caulk_consensus::Offset;
+use caulk_consensus::{DirectoryId, Offset};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,26 +23,41 @@ pub const TEMPORARY: &str = "tmp-";
 pub struct Segments {
     pub disk: Arc<dyn Disk>,
     pub cluster: ClusterId,
+    pub directory: DirectoryId,
     /// Each segment's end, by its start. No segment is empty, none overlap, and both ends are on block boundaries.
     spans: Arc<BTreeMap<Offset, Offset>>,
     bytes_read: Arc<AtomicU64>,
 }
 
-pub fn parse_name(name: &str) -> Option<(Range<Offset>, ClusterId)> {
-    let mut parts = name.strip_prefix("log-")?.splitn(3, '-');
+/// What a segment's name says.
+#[derive(Clone)]
+pub struct Name {
+    pub span: Range<Offset>,
+    pub cluster: ClusterId,
+    /// It is here so that the directory's id outlasts the loss of all its metadata (R12).
+    pub directory: DirectoryId,
+}
+
+impl std::fmt::Display for Name {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Name { span, cluster, directory } = self;
+        write!(f, "log-{:016x}-{:x}-{:032x}-{:016x}", span.start, span.end - span.start, cluster.0, directory.0)
+    }
+}
+
+pub fn parse_name(name: &str) -> Option<Name> {
+    let mut parts = name.strip_prefix("log-")?.splitn(4, '-');
     let start = u64::from_str_radix(parts.next()?, 16).ok()?;
     let end = start.checked_add(u64::from_str_radix(parts.next()?, 16).ok()?)?;
     let cluster = ClusterId(u128::from_str_radix(parts.next()?, 16).ok()?);
-    (start < end && end < 1 << 62 && name == name_of(&(start..end), cluster)).then_some((start..end, cluster))
-}
-
-fn name_of(span: &Range<Offset>, cluster: ClusterId) -> String {
-    format!("log-{:016x}-{:x}-{:032x}", span.start, span.end - span.start, cluster.0)
+    let directory = DirectoryId(u64::from_str_radix(parts.next()?, 16).ok()?);
+    Some(Name { span: start..end, cluster, directory })
+        .filter(|parsed| start < end && end < 1 << 62 && parsed.to_string() == name)
 }
 
 impl Segments {
-    pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, files: &[(String, u64)]) -> Segments {
-        let mut segments = Segments { disk, cluster, spans: Arc::default(), bytes_read: Arc::default() };
+    pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, directory: DirectoryId, files: &[(String, u64)]) -> Segments {
+        let mut segments = Segments { disk, cluster, directory, spans: Arc::default(), bytes_read: Arc::default() };
         segments.relist(files);
         segments
     }
@@ -50,12 +65,28 @@ impl Segments {
     /// Takes the segments from a listing of the directory. A name that would break the rules of `spans` is ignored.
     pub fn relist(&mut self, files: &[(String, u64)]) {
         self.spans = Arc::default();
-        for (span, cluster) in files.iter().filter_map(|(name, _)| parse_name(name)) {
-            if cluster == self.cluster && self.is_aligned(&span) && self.within(span.clone()).next().is_none()
-            {
-                self.insert(span);
+        for name in files.iter().filter_map(|(name, _)| parse_name(name)) {
+            if name.directory == self.directory && self.has_place_for(&name) {
+                self.insert(name.span);
             }
         }
+    }
+
+    /// Takes in the segments that have another directory's name, such as those copied from a peer, unless this one has
+    /// its own in their place. They are renamed. Returns whether there were any.
+    pub fn adopt(&mut self, files: &[(String, u64)]) -> Result<bool, Failure> {
+        let known = self.spans.len();
+        for name in files.iter().filter_map(|(name, _)| parse_name(name)) {
+            if self.has_place_for(&name) {
+                self.disk.rename(&name.to_string(), &self.name(&name.span))?;
+                self.insert(name.span);
+            }
+        }
+        Ok(self.spans.len() > known)
+    }
+
+    fn has_place_for(&self, Name { span, cluster, .. }: &Name) -> bool {
+        *cluster == self.cluster && self.is_aligned(span) && self.within(span.clone()).next().is_none()
     }
 
     pub fn block_bytes(&self) -> u64 {
@@ -71,7 +102,7 @@ impl Segments {
     }
 
     pub fn name(&self, segment: &Range<Offset>) -> String {
-        name_of(segment, self.cluster)
+        Name { span: segment.clone(), cluster: self.cluster, directory: self.directory }.to_string()
     }
 
     pub fn all(&self) -> impl DoubleEndedIterator<Item = Range<Offset>> + '_ {

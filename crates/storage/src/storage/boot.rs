@@ -5,16 +5,16 @@
 
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
-use crate::failure::Failure;
-use crate::identify::{self, Refusal};
+use crate::failure::{Failure, sync_names};
+use crate::identify::{self, NO_DIRECTORY, Refusal};
 use crate::memo::StoredMemo;
-use crate::metadata::{self, COPIES, Copy, MetadataFile};
+use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::writer::Writer;
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory};
 use caulk_consensus::{
-    Checkpoint, ChunkSet, EntryRange, Found, Index, MemoMatch, Metadata, Offset, Rng, Stage,
+    Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng, Stage,
 };
 use std::sync::Arc;
 
@@ -29,14 +29,23 @@ pub enum OpenError {
     Disk(#[from] Failure),
 }
 
+/// What a directory becomes if it cannot say what it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Fallback {
+    /// Its cluster, if the memo names none either.
+    pub cluster: Option<ClusterId>,
+    /// Its id, which must never have been used. `None` is for a restore, whose directory gets its id at its first start.
+    pub directory: Option<DirectoryId>,
+}
+
 /// An opened directory, and what was found in it.
 pub struct Boot {
     /// Ready for consensus's writes.
     pub storage: Storage,
-    /// What the disk holds.
+    /// What the disk and the machine's memory hold.
     pub found: Found,
-    /// What the machine's memory holds.
-    pub remembered: MemoMatch,
+    /// It was restored from a backup and has not been started, so its metadata has no configuration.
+    pub is_restored: bool,
     /// Entries that the metadata listed, and that are not intact.
     pub damage: Vec<EntryRange>,
     /// How many copies of the metadata and stretches of padding were bad. Repairing those needs no peer.
@@ -49,111 +58,101 @@ pub struct Boot {
 
 impl Storage {
     /// Opens a directory. Returns `None`, and changes nothing, if neither the disk nor the memo knows of a cluster
-    /// and none is given to `join`.
+    /// and `fallback` has none.
     pub fn open(
         disk: Arc<dyn Disk>,
         memory: &mut dyn Memory,
         mut settings: Settings,
         seed: u64,
-        join: Option<ClusterId>,
+        fallback: Fallback,
     ) -> Result<Option<Boot>, OpenError> {
         assert!(disk.block_bytes().is_power_of_two() && disk.block_bytes() >= HEADER_BYTES as u64);
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
         let files = disk.list().map_err(Failure::Write)?;
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
-        let memo = StoredMemo::load(memory, &settings.member);
+        let memo = StoredMemo::load(memory, &settings.owner);
         let cluster = identify::cluster(&files, &copies);
         identify::check_format(&*disk, &files, &copies, cluster)?;
-        let copies = identify::own_copies(copies, cluster, &settings.member)?;
-        let mut lists = copies.iter().map(|copy| &copy.stored.members);
-        if let Some(members) = lists.find(|&members| !members.is_empty() && *members != settings.members) {
-            return Err(Refusal::OtherMembers { members: members.clone() }.into());
-        }
-        let Some(cluster) = cluster.or(memo.as_ref().map(|memo| memo.cluster)).or(join) else {
+        let mut copies = identify::own_copies(copies, cluster, &settings.owner)?;
+        let Some(cluster) = cluster.or(memo.as_ref().map(|memo| memo.cluster)).or(fallback.cluster) else {
             return Ok(None);
         };
-        let memo = memo.filter(|memo| memo.cluster == cluster);
-        let member = settings.member.clone();
-        let opened =
-            Storage::boot(Segments::new(disk, cluster, &files), memory, settings, seed, &files, copies, memo);
-        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &member))?))
+        let directory = match identify::directory(&files, cluster, &mut copies) {
+            Some(known) => known,
+            None if copies.is_empty() => fallback.directory.unwrap_or(NO_DIRECTORY),
+            None => cluster.restored_directory(&settings.owner.address),
+        };
+        let (memo, owner) = (memo.filter(|memo| memo.cluster == cluster), settings.owner.clone());
+        let segments = Segments::new(disk, cluster, directory, &files);
+        let opened = Storage::boot(segments, memory, settings, seed, files, copies, memo);
+        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &owner))?))
     }
 
     /// The cluster that a disk says it is of. This only reads, so it can succeed where `open` fails.
-    pub fn cluster_of(disk: &dyn Disk, member: &str) -> Option<ClusterId> {
+    pub fn cluster_of(disk: &dyn Disk, node: &Owner) -> Option<ClusterId> {
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(disk, copy)).collect();
         let cluster = identify::cluster(&disk.list().ok()?, &copies);
-        identify::own_copies(copies, cluster, member).ok().and(cluster)
+        identify::own_copies(copies, cluster, node).ok().and(cluster)
     }
 
     fn boot(
-        segments: Segments,
+        mut segments: Segments,
         memory: &dyn Memory,
         settings: Settings,
         seed: u64,
-        files: &[(String, u64)],
+        mut files: Vec<(String, u64)>,
         copies: Vec<Copy>,
         memo: Option<StoredMemo>,
     ) -> Result<Boot, Failure> {
-        let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
-        let newest = newest(&copies);
-        let last_run_id = newest.map(|copy| copy.stored.run_id);
-        let moved = has_moved(files, &copies, memory);
-        let copied = newest.is_some_and(|copy| copy.copied);
-        let memo = memo.map(|memo| memo.unless_superseded(&copies, newest));
-        let memo_bound = memo.as_ref().and_then(|memo| memo.kept.head);
-        // A copy has its original's run id.
-        let is_same_disk = !copied && memo.as_ref().is_some_and(|memo| memo.is_of(last_run_id));
-        let memo = memo.filter(|memo| !memo.revoked);
-        let remembered = memo.map_or(MemoMatch::Nothing, |memo| memo.about(last_run_id));
+        if segments.adopt(&files)? {
+            sync_names(&*segments.disk)?;
+            files = segments.disk.list()?;
+        }
+        let (newest, moved) = (newest(&copies), has_moved(&files, &copies, memory));
         let metadata = newest.map(|copy| &copy.stored.metadata);
+        let memo = memo.map(|memo| memo.compared_with(segments.directory, &copies, newest));
+        let mut storage = Storage::new(segments.clone(), memory, settings, seed, &files, &copies, moved);
+        // If the memo shows that these are not the files of the last run, the next one must go on showing that.
+        let is_another_run = memo.as_ref().is_some_and(|it| it.is_same_directory && !it.is_revoked && !it.is_same_run);
+        storage.memo_file.previous_run_id = newest.map(|copy| copy.stored.run_id).filter(|_| !is_another_run);
 
-        let mut storage = Storage::new(segments.clone(), memory, settings, seed, files, &copies, moved);
-        storage.memo_file.previous_run_id =
-            last_run_id.filter(|_| !matches!(remembered, MemoMatch::AnotherDisk(_)));
         // A copy that is left alone may be the one that rested through the last elections.
         let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
             || metadata.is_some_and(|metadata| metadata.term_may_be_old);
-        let scan = storage.scan_log(&segments, files, metadata, term_may_be_old)?;
-
-        // Where a disk may drop a write, fill does not prove that nothing after it was acknowledged. A lone
-        // member has nobody to tell it that from a tear, and would refuse after an honest power loss.
-        let trusts_gaps = !storage.settings.may_lie || storage.settings.members.len() == 1;
-        if trusts_gaps {
-            storage.empty_old_spares(files)?;
+        let scan = storage.scan_log(&segments, &files, metadata, term_may_be_old)?;
+        // Only these two take the fill as proof that nothing follows it.
+        let known = metadata.and_then(|metadata| metadata.configurations.newest());
+        let is_lone = known.into_iter().chain(&scan.configurations).any(|it| it.configuration.is_lone());
+        if !storage.settings.may_lie || is_lone {
+            storage.empty_old_spares(&files)?;
         }
-        let acked_at_most =
-            if trusts_gaps { scan.tail.acked_at_most } else { scan.tail.acked_at_most.max(scan.corrupt) };
-        // A log that is half refilled looks garbled, but a node acknowledges nothing while it recovers.
-        let acked_at_most = memo_bound
-            .filter(|_| is_same_disk && !moved)
-            .map_or(acked_at_most, |left| acked_at_most.min(left));
         let listed = metadata.map_or(&[][..], |metadata| &metadata.checkpoints);
-        let (checkpoints, unnamed) = storage.find_checkpoints(files, listed);
+        let (checkpoints, unnamed) = storage.find_checkpoints(&files, listed);
         let is_second_look = storage.settings.effort == Effort::SecondLook;
         let found = Found {
             ruined_next: is_second_look.then(|| scan.ruined_next(&segments)).flatten(),
-            copied,
+            metadata: metadata.cloned(),
+            memo,
+            copied: newest.is_some_and(|copy| copy.copied),
             moved,
             term_may_be_old,
             holdings: scan.holdings,
             unchained: scan.unchained,
-            head: acked_at_most,
+            configurations: scan.configurations,
+            tail: scan.tail.acked_at_most,
+            corrupt: scan.corrupt,
             searched_to: scan.searched_to,
             trim: scan.findings.trim,
             checkpoints,
             unnamed,
-            // A disk that comes from another machine is not older than what was left here.
-            other_disks_head: memo_bound.filter(|_| copied || !is_same_disk && !moved),
-            record: metadata.cloned(),
         };
-        let (damage, local_damage) = (scan.findings.holes, bad_copies + scan.findings.bad_padding.len());
+        let bad_copies = if copies.is_empty() { 0 } else { COPIES - copies.len() };
         Ok(Boot {
             storage,
             found,
-            remembered,
-            damage,
-            local_damage,
+            is_restored: newest.is_some_and(|copy| copy.stored.directory.is_none()),
+            local_damage: bad_copies + scan.findings.bad_padding.len(),
+            damage: scan.findings.holes,
             bytes_read: segments.bytes_read(),
             checked_from: scan.checked_from,
         })
@@ -170,16 +169,16 @@ impl Storage {
         moved: bool,
     ) -> Storage {
         let (disk, cluster, mut rng) = (segments.disk.clone(), segments.cluster, Rng::new(seed));
-        let (run_id, member) = (rng.draw(), settings.member.clone());
+        let (run_id, directory) = (rng.draw(), segments.directory);
         let stored = MetadataFile {
             cluster,
-            member: member.clone(),
-            members: settings.members.clone(),
+            owner: settings.owner.clone(),
+            directory: Some(directory).filter(|&id| id != NO_DIRECTORY),
             sequence: newest(copies).map_or(0, |copy| copy.stored.sequence),
             run_id,
             machine: memory.machine(),
             origin: Default::default(),
-            metadata: Metadata::founding(&[]),
+            metadata: Metadata::blank(),
         };
         let names = files.iter().map(|(name, _)| name.clone());
         Storage {
@@ -188,7 +187,8 @@ impl Storage {
             checkpoints: Checkpoints::new(disk, cluster),
             memo_file: StoredMemo {
                 cluster,
-                member,
+                owner: settings.owner.clone(),
+                directory,
                 run_id,
                 previous_run_id: None,
                 written: Default::default(),

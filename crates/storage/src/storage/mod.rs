@@ -4,7 +4,7 @@
 mod boot;
 mod examine;
 
-pub use boot::{Boot, OpenError};
+pub use boot::{Boot, Fallback, OpenError};
 
 use crate::aside::{self, Reason};
 use crate::checkpoint::{self, Checkpoints};
@@ -13,9 +13,10 @@ use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::segments::Spare;
 use crate::writer::Writer;
-use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Reader};
-use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Write};
+use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader};
+use caulk_consensus::{AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Write};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Of entries that a later leader replaces, this many I/O units are set aside. The node waits for the copy.
 const UNITS_KEPT_OF_A_CUT: u64 = 8;
@@ -23,11 +24,8 @@ const UNITS_KEPT_OF_A_CUT: u64 = 8;
 /// What storage is told when it is opened.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The name of the member that is to use the directory.
-    pub member: String,
-    /// Every member's name. Quorums and permits would mean nothing under another list, so a directory that has
-    /// another is refused. It is empty for a restore.
-    pub members: Vec<String>,
+    /// The node that is to use the directory.
+    pub owner: Owner,
     /// The size of new segments. It is rounded up to whole blocks.
     pub segment_bytes: u64,
     /// The unit of bulk work. A boot verifies the newest eight units of the log.
@@ -74,6 +72,11 @@ impl Storage {
         self.log.segments.cluster
     }
 
+    /// The id of this directory (R12).
+    pub fn directory(&self) -> DirectoryId {
+        self.log.segments.directory
+    }
+
     /// The most that this node may have acknowledged, according to the memo that it last wrote.
     pub fn remembered_bound(&self) -> Option<AckBound> {
         self.memo_file.acked_at_most()
@@ -84,14 +87,15 @@ impl Storage {
         self.bytes_set_aside
     }
 
-    /// Begins a batch of this leader's that follows `after`.
-    pub fn draft(&self, after: EntryId, leader_id: LeaderId) -> Draft {
+    /// Begins a batch of this leader's that follows `after`. Whichever of its entries state a configuration, state this one.
+    pub fn draft(&self, after: EntryId, leader_id: LeaderId, configuration: Arc<Configuration>) -> Draft {
         Draft::new(
             self.cluster(),
             self.log.segments.block_bytes(),
             self.settings.segment_bytes,
             after,
             leader_id,
+            configuration,
         )
     }
 
@@ -182,14 +186,14 @@ impl Storage {
                 self.deletable_to = self.deletable_to.min(end);
                 self.log.cut(end)?;
             }
-            Write::Remember(kept) => {
+            Write::Memo(kept) => {
                 self.log.sync()?;
                 self.memo_file.kept = *kept;
                 self.remember(memory)?;
             }
             Write::Save(metadata) => {
                 self.log.sync()?;
-                let acked_at_most = metadata.head.filter(|_| metadata.refilling != AckBound::default());
+                let acked_at_most = metadata.acked_at_most.filter(|_| metadata.refilling != AckBound::default());
                 self.log.unacknowledged_from =
                     acked_at_most.map_or(Offset::MAX, |acked_at_most| acked_at_most.end);
                 self.metadata.save(&*disk, *metadata)?;
@@ -198,7 +202,7 @@ impl Storage {
                 }
                 self.delete_log()?;
             }
-            Write::Mark { record: metadata, refresh } => {
+            Write::SaveOneCopy { metadata, refresh } => {
                 self.log.sync()?;
                 self.metadata.save_lazily(&*disk, *metadata, refresh)?;
                 self.delete_log()?;
@@ -283,14 +287,14 @@ impl Storage {
 
     /// Ends the use of a disk that has failed, and gives the failure back.
     pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
-        forget_on_failed_sync(failure, memory, &self.settings.member)
+        forget_on_failed_sync(failure, memory, &self.settings.owner)
     }
 }
 
 /// R6: a failed sync is as bad as a power loss, so the memo must not vouch for the disk.
-fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory, member: &str) -> Failure {
+fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory, node: &Owner) -> Failure {
     if let Failure::Sync(_) = failure {
-        StoredMemo::revoke(memory, member)
+        StoredMemo::revoke(memory, node)
             .expect("a memo that cannot be deleted would vouch for a failed disk");
     }
     failure
