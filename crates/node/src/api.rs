@@ -3,10 +3,11 @@
 use crate::job::Job;
 use crate::packet::Outgoing;
 use bytes::Bytes;
-use caulk_consensus::{Hash, Index, Member};
+use caulk_consensus::{Change, ChangeError, Configuration, Hash, Index, Member};
 use caulk_kv as kv;
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Pairs a request with its reply. Chosen by the driver, and never used twice in one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -49,6 +50,10 @@ pub enum Request {
     Snapshot,
     /// Asks the leader to transfer leadership to this member.
     MoveLeader(Member),
+    /// Adds, promotes or removes a member. It is answered once that is complete and committed.
+    ChangeMembers(Change),
+    /// The committed configuration, as of a linearizable read.
+    ListMembers,
 }
 
 impl Request {
@@ -61,8 +66,8 @@ impl Request {
         }
     }
 
-    /// Whether the holder of `credential` may make this request of `store`. A move of the leader runs on no
-    /// state and never comes here, so its sender must have been authorized beforehand.
+    /// Whether the holder of `credential` may make this request of `store`. A move of the leader and a change of
+    /// members run on no state and never come here, so their senders must have been authorized beforehand.
     pub(crate) fn authorize(&self, credential: &kv::Credential, store: &kv::Store) -> Result<(), Error> {
         let grants = || store.grants(credential);
         let verdict = match self {
@@ -71,7 +76,8 @@ impl Request {
             Request::ReadLog { .. } => grants().require_log_read(),
             // An append that brings a receipt begins as a check.
             Request::Check(_) => grants().require_log_read().or_else(|_| grants().require_log_append()),
-            Request::Snapshot | Request::MoveLeader(_) => grants().require_root(),
+            Request::Snapshot | Request::MoveLeader(_) | Request::ChangeMembers(_) => grants().require_root(),
+            Request::ListMembers => Ok(()),
         };
         verdict.map_err(|why| Error::Kv(why.into()))
     }
@@ -103,6 +109,8 @@ pub enum Reply {
     Snapshot(Snapshot),
     /// To [`Request::MoveLeader`].
     LeaderMoved,
+    /// To [`Request::ChangeMembers`] and [`Request::ListMembers`].
+    Members(Arc<Configuration>),
 }
 
 /// A state, cut into the chunks of a checkpoint as they are asked for.
@@ -150,6 +158,9 @@ pub enum Error {
     /// The store refused the command.
     #[error(transparent)]
     Kv(#[from] kv::Error),
+    /// The leader refused a change of members.
+    #[error(transparent)]
+    Members(ChangeError),
     /// This node has known no leader for too long to wait for one.
     #[error("no leader")]
     NoLeader,
@@ -207,8 +218,8 @@ pub enum Founding {
     Found {
         /// The id that was reserved.
         cluster: ClusterId,
-        /// The members' peer addresses, in the order of their names.
-        addresses: Vec<String>,
+        /// The members, as they introduced themselves in the first phase.
+        configuration: Configuration,
     },
 }
 
@@ -240,13 +251,8 @@ pub enum Output {
         /// It is repair or catch-up traffic, which should not hold up other messages.
         bulk: bool,
     },
-    /// From now on, `member` is reached at `address` and not where the configuration says.
-    Moved {
-        /// The member.
-        member: Member,
-        /// Its new peer address.
-        address: String,
-    },
+    /// The result of `Node::peers` has changed.
+    PeersChanged,
     /// Answer a client.
     Reply {
         /// The request.

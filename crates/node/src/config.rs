@@ -1,17 +1,19 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
-use caulk_consensus::{Member, Time};
-use caulk_storage::{Disk, Effort, Memory};
+use caulk_consensus::{DirectoryId, Introduction, Member, Time};
+use caulk_storage::{Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Every member's name, sorted. There are 1, 3 or 5.
-    pub names: Vec<String>,
-    pub me: Member,
-    /// The peer address that this node advertises. A change is a move (R7).
+    /// This member's name, for people to read.
+    pub name: String,
+    /// The peer address that this node advertises. That is what makes it the member that it is (R11).
     pub address: String,
+    /// The names and peer addresses of `--initial-cluster`. They are only somewhere to ask: who the members are is in the
+    /// log.
+    pub initial_cluster: Vec<(String, String)>,
     /// This member's rack, or whatever else it loses power together with.
     pub rack: Option<String>,
     /// W: how far back a disk may silently forget.
@@ -54,11 +56,11 @@ impl Config {
     }
 
     /// The defaults of `caulk serve`.
-    pub fn new(names: Vec<String>, me: Member, address: String) -> Config {
+    pub fn new(name: String, address: String, initial_cluster: Vec<(String, String)>) -> Config {
         Config {
-            names,
-            me,
+            name,
             address,
+            initial_cluster,
             rack: None,
             fsync_window: Duration::from_secs(2),
             strict_recovery: false,
@@ -82,8 +84,7 @@ impl Config {
 
     pub(crate) fn storage(&self) -> caulk_storage::Settings {
         caulk_storage::Settings {
-            member: self.name(self.me).into(),
-            members: self.names.clone(),
+            owner: Owner { name: self.name.clone(), address: self.address.clone() },
             segment_bytes: self.segment_bytes,
             io_unit_bytes: self.io_unit_bytes,
             may_lie: !self.fsync_window.is_zero(),
@@ -91,8 +92,22 @@ impl Config {
         }
     }
 
-    pub fn name(&self, member: Member) -> &str {
-        &self.names[member.position()]
+    /// The member that this node is.
+    pub fn me(&self) -> Member {
+        Member::at(&self.address)
+    }
+
+    pub(crate) fn seeds(&self) -> impl Iterator<Item = &String> {
+        self.initial_cluster.iter().map(|(_, address)| address)
+    }
+
+    pub(crate) fn introduction(&self, directory: DirectoryId) -> Introduction {
+        Introduction {
+            name: self.name.clone(),
+            address: self.address.clone(),
+            rack: self.rack.clone(),
+            directory,
+        }
     }
 }
 

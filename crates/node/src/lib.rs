@@ -16,7 +16,10 @@ mod service;
 mod status;
 
 pub use api::*;
-pub use caulk_consensus::{Hash, Index, Member, Members, Time};
+pub use caulk_consensus::{
+    Change, ChangeError, Configuration, DirectoryId, Hash, Index, Introduction, Link, MAX_MEMBERS, MAX_PEERS,
+    MAX_VOTERS, Member, MemberInfo, Members, PerMember, Step, Time,
+};
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};

@@ -7,9 +7,10 @@ use crate::log::{RecoverError, RecoverReply, RecoverStep, Replica};
 use crate::service::Service;
 use crate::status::Status;
 use bytes::Bytes;
-use caulk_consensus::{EntryId, LeaderId, Member, Time};
+use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Time};
 use caulk_kv::{Credential, WatchRequest};
 use caulk_storage::Refusal;
+use std::sync::Arc;
 
 pub struct Node {
     replica: Replica,
@@ -32,9 +33,9 @@ impl Node {
     }
 
     /// A hint that the connection to `peer` was made, or broke. Only speed depends on it.
-    pub fn handle_link(&mut self, peer: Member, up: bool) {
-        self.replica.handle_link(peer, up);
-        self.service.handle_link(peer, up, &mut self.replica);
+    pub fn handle_link(&mut self, peer: Member, link: Link) {
+        self.replica.handle_link(peer, link);
+        self.service.handle_link(peer, link == Link::Up, &mut self.replica);
     }
 
     pub fn handle_request(&mut self, id: RequestId, credential: Credential, request: Request) {
@@ -54,7 +55,7 @@ impl Node {
         self.service.handle_watch_closed(stream);
     }
 
-    pub fn handle_founding(&mut self, founding: Founding) -> Result<(), FoundingError> {
+    pub fn handle_founding(&mut self, founding: Founding) -> Result<Introduction, FoundingError> {
         self.replica.handle_founding(founding)
     }
 
@@ -108,9 +109,25 @@ impl Node {
         self.replica.trim()
     }
 
-    /// The default, until there has been a ruling.
+    /// The default, until there has been a forced recovery.
     pub fn era(&self) -> LeaderId {
         self.replica.era().leader_id
+    }
+
+    /// Everyone to talk to and to admit, with their addresses, and nobody else. [`Output::PeersChanged`] says when this
+    /// changes. A member that has been removed stays among them for one more election timeout, to be told its answers.
+    pub fn peers(&self) -> Vec<(Member, String)> {
+        self.replica.peers()
+    }
+
+    /// The configuration at the end of this node's log, which may not be committed. `None` while it knows of none.
+    pub fn configuration(&self) -> Option<Arc<Configuration>> {
+        self.replica.configuration()
+    }
+
+    /// Whether this node knows that `member` has been removed from the cluster.
+    pub fn was_removed(&self, member: Member) -> bool {
+        self.replica.was_removed(member)
     }
 
     pub fn status(&self) -> Status {

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Seeds the checksum, so that a node which speaks another version is not misunderstood.
-const VERSION: u64 = 5;
+const VERSION: u64 = 6;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Packet {
     /// From a node with an empty disk: which cluster is this?
-    Hello { address: String },
+    Hello,
     /// The answer to `Hello`. `None` if this node's disk is empty too.
     Welcome(Option<ClusterId>),
     /// For the peer's consensus. It is dropped unless `cluster` is the peer's own.
@@ -97,7 +97,7 @@ impl Packet {
         let payload = match self {
             Packet::Consensus { message, .. } => message.batch().map_or(0, |batch| batch.bytes.len()),
             Packet::ForwardBatch { forwarded, .. } => forwarded.len(),
-            Packet::Hello { .. } | Packet::Welcome(_) => 0,
+            Packet::Hello | Packet::Welcome(_) => 0,
         };
         payload + 320
     }

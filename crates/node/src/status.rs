@@ -17,11 +17,22 @@ pub struct Status {
     pub loss: Option<Loss>,
     /// One sentence: what is going on, and why.
     pub detail: String,
-    /// What a person must do, if this node is not at the address where its peers expect it.
+    /// What a person must do, if the cluster has no member at this node's address.
     pub misplaced: Option<String>,
     /// The cluster's public id; zero while the node is blank.
     pub cluster_id: u64,
-    pub members: Vec<String>,
+    /// This node's directory id, in hexadecimal. It has none while it is blank.
+    pub directory: Option<String>,
+    /// As the end of this node's log has them, or `--initial-cluster` while it has no configuration.
+    pub members: Vec<MemberStatus>,
+    /// It follows the log without counting: it is no voter, or its directory is not yet the one on record.
+    pub learner: bool,
+    /// It is serving, is a voter on the directory on record, and its leader counts it.
+    pub counts: bool,
+    /// It knows that it has been removed from the cluster.
+    pub removed: bool,
+    /// The member that this node has on record as away, and is not counted together with.
+    pub away: Option<String>,
     /// This node's peer address.
     pub address: String,
     /// This node's `--rack`.
@@ -72,15 +83,48 @@ impl Status {
         self.quota_bytes > 0 && self.state_bytes >= self.quota_bytes
     }
 
-    /// The cluster has this member at `seat`, which is not the address that it was started with.
-    pub fn report_seat_elsewhere(&mut self, seat: &str) {
-        let Status { name, address, .. } = self;
-        self.detail = format!("it was started at {address}, but the cluster has {name} at {seat}");
-        self.misplaced = Some(format!(
-            "If {name}'s address is a mistake, start it with {seat} as its peer URL. If it has moved, stop any node \
-             there: a leader then admits this one, and without a leader `caulk recover` does."
-        ));
+    /// The names of `members`, in order. One that has not yet started has none, and is given by its address.
+    pub fn member_names(&self) -> Vec<String> {
+        let name = |member: &MemberStatus| {
+            if member.name.is_empty() { &member.address } else { &member.name }.clone()
+        };
+        self.members.iter().map(name).collect()
     }
+}
+
+/// What one node knows of a member.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MemberStatus {
+    /// Empty until it has started.
+    pub name: String,
+    /// Its peer address.
+    pub address: String,
+    /// Its `--rack`.
+    pub rack: Option<String>,
+    /// Whether it votes.
+    pub kind: MemberKind,
+    /// It is a learner that becomes a voter as soon as it has caught up.
+    pub promote: bool,
+    /// The only directory that counts for it, in hexadecimal. With `None`, none does.
+    pub directory: Option<String>,
+    /// How far it is behind, if it follows as a learner and this node leads.
+    pub lag_bytes: Option<u64>,
+}
+
+/// A member's part in the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberKind {
+    /// It counts in quorums.
+    #[default]
+    Voter,
+    /// It only follows the log.
+    Learner,
+    /// A change that makes it a voter is under way.
+    Joining,
+    /// A change that removes it is under way.
+    Leaving,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +196,9 @@ pub enum LossCause {
     NoIntactCopy,
     /// Members hold different entries at a committed index.
     TwoHistories,
+    /// So many voters run on other directories than the ones on record that the rest are no majority. Mounting the right
+    /// disks ends it.
+    OtherDirectories,
     /// `caulk recover` has halted the cluster, and has not finished.
     ForcedRecovery,
 }

@@ -142,7 +142,13 @@ impl<'a> Cursor<'a> {
             let wants_more = last.end < span.end && (batch.len() as u64) < bytes;
             match wants_more.then(|| intact(self, last.end)).flatten().filter(|next| next.parent == last) {
                 Some(next) => entry = next,
-                None => return Some(Batch { range: EntryRange { after, last }, bytes: batch.into(), configurations: Vec::new() }),
+                None => {
+                    return Some(Batch {
+                        range: EntryRange { after, last },
+                        bytes: batch.into(),
+                        configurations: Vec::new(),
+                    });
+                }
             }
         }
     }

@@ -6,7 +6,9 @@
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
 use crate::{ClusterId, envelope};
-use caulk_consensus::{Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset};
+use caulk_consensus::{
+    Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset,
+};
 use std::sync::Arc;
 
 /// A batch that a leader is putting together.
@@ -32,7 +34,8 @@ impl Draft {
         configuration: Arc<Configuration>,
     ) -> Draft {
         let (headers, bytes) = Default::default();
-        let mut draft = Draft { cluster, block_bytes, segment_bytes, after, leader_id, configuration, headers, bytes };
+        let mut draft =
+            Draft { cluster, block_bytes, segment_bytes, after, leader_id, configuration, headers, bytes };
         if leader_id != after.leader_id {
             draft.place(Kind::Opening, &envelope::encode(&(after.leader_id, &*draft.configuration)));
         }
@@ -84,9 +87,13 @@ impl Draft {
         }
         assert!(last.end == self.end() && last.end.is_multiple_of(self.block_bytes));
         let stating = self.headers.iter().filter(|header| header.kind.has_configuration());
-        let logged = |header: &Header| LoggedConfiguration { at: header.id, configuration: self.configuration.clone() };
+        let logged = |header: &Header| LoggedConfiguration {
+            at: header.id,
+            configuration: self.configuration.clone(),
+        };
         let configurations = stating.map(logged).collect();
-        let batch = Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into(), configurations };
+        let batch =
+            Batch { range: EntryRange { after: self.after, last }, bytes: self.bytes.into(), configurations };
         debug_assert!(crate::entry::verify(self.cluster, &batch), "followers would refuse {batch:?}");
         batch
     }

@@ -6,7 +6,9 @@
 use crate::ClusterId;
 use crate::cluster::WORD;
 use bytes::Bytes;
-use caulk_consensus::{Batch, Configuration, EntryId, Hash, Index, LeaderId, LoggedConfiguration, Offset, Term};
+use caulk_consensus::{
+    Batch, Configuration, EntryId, Hash, Index, LeaderId, LoggedConfiguration, Offset, Term,
+};
 
 /// The size of every entry's header.
 pub const HEADER_BYTES: usize = 64;

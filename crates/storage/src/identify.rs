@@ -73,15 +73,20 @@ fn heaviest<T: Ord>(claims: impl Iterator<Item = (T, bool)>) -> Option<(T, Weigh
 
 /// The cluster that the files are of, by the segments' names and the copies of the metadata.
 pub fn cluster(files: &[(String, u64)], copies: &[Copy]) -> Option<ClusterId> {
-    let named = files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| (name.cluster, true));
+    let named =
+        files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| (name.cluster, true));
     heaviest(named.chain(copies.iter().map(|copy| (copy.stored.cluster, !copy.copied)))).map(|(id, _)| id)
 }
 
 /// The node that most of the evidence names.
 pub fn owner(copies: &[Copy]) -> Owner {
-    let claims = copies.iter().map(|copy| ((&copy.stored.owner.name, &copy.stored.owner.address), !copy.copied));
+    let claims =
+        copies.iter().map(|copy| ((&copy.stored.owner.name, &copy.stored.owner.address), !copy.copied));
     let owner = heaviest(claims.filter(|((name, _), _)| !name.is_empty()));
-    owner.map_or_else(Owner::default, |((name, address), _)| Owner { name: name.clone(), address: address.clone() })
+    owner.map_or_else(Owner::default, |((name, address), _)| Owner {
+        name: name.clone(),
+        address: address.clone(),
+    })
 }
 
 /// Stands in the names of a restored directory's segments, until its first start gives it an id.
@@ -93,7 +98,8 @@ pub const NO_DIRECTORY: DirectoryId = DirectoryId(0);
 /// taken for new only has to be admitted again, but one that took a wrong id would answer for another's promises.
 pub fn directory(files: &[(String, u64)], cluster: ClusterId, copies: &mut Vec<Copy>) -> Option<DirectoryId> {
     let names = files.iter().filter_map(|(name, _)| segments::parse_name(name));
-    let named: BTreeSet<_> = names.filter(|name| name.cluster == cluster).map(|name| name.directory).collect();
+    let named: BTreeSet<_> =
+        names.filter(|name| name.cluster == cluster).map(|name| name.directory).collect();
     let is_misplaced = |copy: &Copy, id| copy.copied && !named.is_empty() && !named.contains(&id);
     copies.retain(|copy| copy.stored.directory.is_none_or(|id| !is_misplaced(copy, id)));
     let claimed = heaviest(copies.iter().filter_map(|copy| Some((copy.stored.directory?, !copy.copied))));

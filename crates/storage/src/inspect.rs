@@ -66,10 +66,13 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
     };
     let directory = identify::directory(&files, cluster, &mut copies);
     report.directory = directory.map(|id| format!("{:016x}", id.0));
-    let mut named = files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| name.directory);
+    let mut named =
+        files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| name.directory);
     let directory = directory.or(named.clone().next()).unwrap_or(identify::NO_DIRECTORY);
     if named.any(|other| other != directory) {
-        report.notes.push("some segments have another directory's name, and were not read; a start takes them in".into());
+        report.notes.push(
+            "some segments have another directory's name, and were not read; a start takes them in".into(),
+        );
     }
     report.metadata_copies = copies.len();
     let metadata =

@@ -71,7 +71,8 @@ impl StoredMemo {
         let (origin, sequence) = self.written;
         let is_same_disk = !copied && copies.iter().any(|copy| !copy.copied && copy.stored.origin == origin);
         let has_run_since = stored.sequence > sequence && !self.is_of(stored.run_id);
-        let has_had_a_target = stored.metadata.acked_at_most.is_none() || stored.metadata.refilling != AckBound::default();
+        let has_had_a_target =
+            stored.metadata.acked_at_most.is_none() || stored.metadata.refilling != AckBound::default();
         is_same_disk && has_run_since && has_had_a_target
     }
 

@@ -36,7 +36,9 @@ impl Owner {
     /// Whether `node` may use what this owner left. A node may be renamed, or moved to another address, but one that
     /// differs in both is another member.
     pub(crate) fn admits(&self, node: &Owner) -> bool {
-        self.name.is_empty() || self.name == node.name || !self.address.is_empty() && self.address == node.address
+        self.name.is_empty()
+            || self.name == node.name
+            || !self.address.is_empty() && self.address == node.address
     }
 }
 
@@ -143,7 +145,8 @@ impl Writer {
     /// Writes every copy but the one that rests. The damaged and the oldest go first, so that the newest intact copy
     /// is the last to be put at risk.
     pub fn save(&mut self, disk: &dyn Disk, metadata: Metadata) -> Result<(), Failure> {
-        let may_rest = |copy: &usize| self.copies[*copy].as_ref().is_some_and(|it| it.may_stand_for(&metadata));
+        let may_rest =
+            |copy: &usize| self.copies[*copy].as_ref().is_some_and(|it| it.may_stand_for(&metadata));
         let resting = self.oldest_first().into_iter().filter(|&copy| copy != BUSY).find(may_rest);
         let resting = resting.filter(|_| self.rests_one);
         self.set(metadata);
@@ -151,7 +154,8 @@ impl Writer {
             .into_iter()
             .filter(|&copy| Some(copy) != resting)
             .try_for_each(|copy| self.write(disk, copy))?;
-        let is_safe = |copy: &Option<Summary>| copy.as_ref().is_some_and(|it| it.may_stand_for(&self.stored.metadata));
+        let is_safe =
+            |copy: &Option<Summary>| copy.as_ref().is_some_and(|it| it.may_stand_for(&self.stored.metadata));
         assert!(self.copies.iter().all(is_safe), "a copy that survived alone would deny a promise");
         Ok(())
     }
@@ -180,7 +184,9 @@ impl Writer {
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
         let sound = |copy: &Copy| {
             copy.is_sound()
-                && self.copies[copy.number].as_ref().is_some_and(|known| known.sequence == copy.stored.sequence)
+                && self.copies[copy.number]
+                    .as_ref()
+                    .is_some_and(|known| known.sequence == copy.stored.sequence)
         };
         let bad: Vec<usize> =
             (0..COPIES).filter(|&copy| !read(disk, copy).as_ref().is_some_and(sound)).collect();

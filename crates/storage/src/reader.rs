@@ -138,5 +138,7 @@ fn read(
         last = header.id;
     }
     assert_eq!(bytes.len() as u64, last.end - range.after.end);
-    EntryRange::between(range.after, last).map(|range| Batch { range, bytes: bytes.into(), configurations: Vec::new() }).ok_or(error)
+    EntryRange::between(range.after, last)
+        .map(|range| Batch { range, bytes: bytes.into(), configurations: Vec::new() })
+        .ok_or(error)
 }

@@ -8,7 +8,9 @@ use crate::cluster::WORD;
 use crate::cursor::{Cursor, Intact};
 use crate::segments::Segments;
 use crate::tail::{self, Tail};
-use caulk_consensus::{AckBound, EntryId, EntryRange, Holdings, LoggedConfiguration, Metadata, Offset, Term, Unchained};
+use caulk_consensus::{
+    AckBound, EntryId, EntryRange, Holdings, LoggedConfiguration, Metadata, Offset, Term, Unchained,
+};
 use std::ops::Range;
 
 /// What checking some entries showed.

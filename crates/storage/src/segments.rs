@@ -41,7 +41,14 @@ pub struct Name {
 impl std::fmt::Display for Name {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Name { span, cluster, directory } = self;
-        write!(f, "log-{:016x}-{:x}-{:032x}-{:016x}", span.start, span.end - span.start, cluster.0, directory.0)
+        write!(
+            f,
+            "log-{:016x}-{:x}-{:032x}-{:016x}",
+            span.start,
+            span.end - span.start,
+            cluster.0,
+            directory.0
+        )
     }
 }
 
@@ -56,8 +63,14 @@ pub fn parse_name(name: &str) -> Option<Name> {
 }
 
 impl Segments {
-    pub fn new(disk: Arc<dyn Disk>, cluster: ClusterId, directory: DirectoryId, files: &[(String, u64)]) -> Segments {
-        let mut segments = Segments { disk, cluster, directory, spans: Arc::default(), bytes_read: Arc::default() };
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        cluster: ClusterId,
+        directory: DirectoryId,
+        files: &[(String, u64)],
+    ) -> Segments {
+        let mut segments =
+            Segments { disk, cluster, directory, spans: Arc::default(), bytes_read: Arc::default() };
         segments.relist(files);
         segments
     }

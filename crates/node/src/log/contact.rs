@@ -8,17 +8,17 @@ use caulk_consensus::Time;
 use std::time::Duration;
 
 impl Replica {
-    /// For a leader, how long it is since it had heard from a majority. Zero if no leader is known.
+    /// For a leader, how long it is since it had heard from a majority of the voters. Zero if no leader is known.
     pub(super) fn leader_silence(&self) -> Duration {
-        let (now, config) = (self.now(), self.context.consensus_config());
+        let (now, me, voters) = (self.now(), self.me(), self.context.roster.voters());
         let heard_at = match self.leader() {
             None => now,
-            Some((leader, _)) if leader != config.me => self.heard_at[leader],
+            Some((leader, _)) if leader != me => self.heard_at[leader],
             Some(_) => {
                 let mut times: Vec<Time> =
-                    config.peers().iter().map(|peer| self.heard_at[peer]).chain([now]).collect();
+                    voters.without(me).iter().map(|peer| self.heard_at[peer]).chain([now]).collect();
                 times.sort();
-                times[times.len() - config.majority()]
+                times[times.len().saturating_sub(voters.majority())]
             }
         };
         now.saturating_sub(heard_at)

@@ -1,88 +1,121 @@
-//! What a node does with an empty directory (R7).
+//! What a node does with an empty directory (R7), or a restored one.
 //!
 //! An empty directory may be a new member's, or that of a member whose disk was wiped or not mounted. If such nodes
 //! could found a cluster, three of them would start an empty one and forget all its data. So a blank node either
-//! learns from its peers that it is a member of a cluster, and recovers, or waits for `caulk init`.
+//! learns from its peers that it is a member of a cluster, and joins as a learner, or waits for `caulk init`.
 
-use super::{Life, Occasion, Replica};
+use super::{Context, Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
 use crate::packet::Packet;
-use caulk_consensus::{Member, Members, PerMember, Time};
-use caulk_storage::ClusterId;
+use caulk_consensus::{
+    Configuration, Configurations, DirectoryId, Introduction, LoggedConfiguration, Member, Members,
+    PerMember, Time,
+};
+use caulk_storage::{Boot, ClusterId};
 
 /// What a node without data has heard from its peers.
 #[derive(Default)]
 pub struct Blank {
     /// What each peer last said its cluster is. `Some(None)` is a peer that is blank too.
     answers: PerMember<Option<Option<ClusterId>>>,
+    /// Whether the peers have been asked again since one of them first named a cluster.
+    has_asked_again: bool,
     pub ask_at: Time,
+}
+
+/// The first phase of `caulk init` has reached this node.
+#[derive(Clone, Copy)]
+pub struct Reservation {
+    pub cluster: ClusterId,
+    at: Time,
+    /// The id that `init` was told the directory will have, until that has been used.
+    pub directory: Option<DirectoryId>,
 }
 
 impl Blank {
     /// If some peer knows of a cluster, the ones that have not said.
     pub fn waiting_for(&self, peers: Members) -> Option<Members> {
-        let heard_of_one = self.answers.0.iter().flatten().any(Option::is_some);
-        heard_of_one.then(|| peers.filter(|peer| self.answers[peer].is_none()))
+        self.named().next().map(|_| peers.filter(|peer| self.answers[peer].is_none()))
     }
 
-    /// The cluster that two peers name. One peer alone might be running on another cluster's disk, so it is believed
-    /// only if all the others have answered and are blank.
-    fn cluster(&self, peers: Members) -> Option<ClusterId> {
-        let known: Vec<ClusterId> = self.answers.0.iter().flatten().flatten().copied().collect();
-        let unopposed = known.len() == 1 && self.waiting_for(peers).is_some_and(Members::is_empty);
-        known
-            .iter()
-            .copied()
-            .find(|cluster| unopposed || known.iter().filter(|&other| other == cluster).count() >= 2)
+    /// A peer has come within reach. It too must have its chance to differ.
+    pub fn ask_soon(&mut self, now: Time) {
+        (self.ask_at, self.has_asked_again) = (now, false);
+    }
+
+    fn named(&self) -> impl Iterator<Item = ClusterId> + Clone {
+        self.answers.values().filter_map(|answer| answer.flatten())
+    }
+
+    /// The cluster to join. One peer alone might be running on another cluster's disk, so it is believed only once the
+    /// others have had their chance to differ.
+    fn cluster(&self, peers: Members, has_waited: bool) -> Option<ClusterId> {
+        let count = |cluster| self.named().filter(|&other| other == cluster).count();
+        let is_unopposed = self.named().count() == 1 && (has_waited || self.waiting_for(peers)?.is_empty());
+        self.named()
+            .max_by_key(|&cluster| count(cluster))
+            .filter(|&cluster| is_unopposed || count(cluster) >= 2)
     }
 }
 
 impl Replica {
-    /// One of the two phases of `caulk init`. It first reserves every member, and founds them only if all are blank.
-    /// So it can be interrupted, and run again.
-    pub fn handle_founding(&mut self, founding: Founding) -> Result<(), FoundingError> {
-        let (Founding::Reserve(cluster) | Founding::Found { cluster, .. }) = founding;
-        let is_reserved = self.reserved.is_some_and(|(reserved, _)| reserved == cluster);
-        match (&self.life, &founding) {
-            (Life::Failed { error, .. }, _) => Err(FoundingError::Disk(error.clone())),
-            (_, Founding::Found { .. }) if !is_reserved => Err(FoundingError::NotReserved),
-            // The others were quicker, and this node has already joined them.
-            (Life::Open(open), Founding::Found { .. })
-                if open.storage.cluster() == cluster
-                    && (open.consensus.is_proven() || !open.consensus.is_pristine()) =>
-            {
-                Ok(())
+    /// One of the two phases of `caulk init`. It first reserves every member, and founds them only if all are blank. So
+    /// it can be interrupted, and run again.
+    pub fn handle_founding(&mut self, founding: Founding) -> Result<Introduction, FoundingError> {
+        if let Life::Failed { error, .. } = &self.life {
+            return Err(FoundingError::Disk(error.clone()));
+        }
+        match founding {
+            Founding::Reserve(cluster) => self.reserve(cluster)?,
+            Founding::Found { cluster, configuration } => self.found(cluster, &configuration)?,
+        }
+        Ok(self.introduction())
+    }
+
+    fn reserve(&mut self, cluster: ClusterId) -> Result<(), FoundingError> {
+        let directory = match self.opened() {
+            Some(open) if !open.consensus.is_pristine() => return Err(FoundingError::AlreadyFounded),
+            Some(open) if open.storage.cluster() != cluster => {
+                return Err(FoundingError::Interrupted(open.storage.cluster()));
             }
-            (Life::Open(open), _) if !open.consensus.is_pristine() => Err(FoundingError::AlreadyFounded),
-            (Life::Open(open), _) if open.storage.cluster() != cluster => {
-                Err(FoundingError::Interrupted(open.storage.cluster()))
-            }
-            (_, Founding::Reserve(_)) => {
-                self.reserved = Some((cluster, self.now()));
-                Ok(())
-            }
-            (_, Founding::Found { addresses, .. }) => {
-                self.context.notice(Level::Info, format!("founding cluster {:x}", cluster.public()));
-                _ = self.open_disk(Occasion::Founding(cluster, addresses));
-                match &self.life {
-                    Life::Failed { error, .. } => Err(FoundingError::Disk(error.clone())),
-                    _ => Ok(()),
-                }
-            }
+            Some(_) => None,
+            None => self.reserved.and_then(|it| it.directory).or_else(|| Some(self.context.draw_directory())),
+        };
+        self.reserved = Some(Reservation { cluster, at: self.now(), directory });
+        Ok(())
+    }
+
+    fn found(&mut self, cluster: ClusterId, configuration: &Configuration) -> Result<(), FoundingError> {
+        let is_reserved = self.reserved.is_some_and(|reserved| reserved.cluster == cluster)
+            && self.opened().is_none_or(|open| open.storage.cluster() == cluster);
+        if !is_reserved || !configuration.names(self.me(), self.introduction().directory) {
+            return Err(FoundingError::NotReserved);
+        }
+        // Either this step is being repeated, or the others were quicker and this node has already joined them.
+        let is_done = self.consensus().is_some_and(|consensus| {
+            !consensus.is_pristine() || consensus.is_proven() && **consensus.configuration() == *configuration
+        });
+        if !is_done {
+            self.context.notice(Level::Info, format!("founding cluster {:x}", cluster.public()));
+            _ = self.open_disk(Occasion::Founding(cluster, configuration));
+        }
+        match &self.life {
+            Life::Failed { error, .. } => Err(FoundingError::Disk(error.clone())),
+            _ => Ok(()),
         }
     }
 
-    pub(super) fn on_hello(&mut self, from: Member, address: &str) {
-        let now = self.now();
-        let cluster = match &mut self.life {
-            Life::Failed { .. } => return,
-            Life::Blank(_) => None,
-            Life::Open(open) => {
-                open.consensus.handle_knock(now, from, address);
-                Some(open.storage.cluster())
-            }
-        };
-        self.context.send(from, Packet::Welcome(cluster));
+    /// Who this node is. While it is blank, it has a directory id only if it is reserved.
+    pub(super) fn introduction(&self) -> Introduction {
+        let reserved = self.reserved.and_then(|reserved| reserved.directory).unwrap_or_default();
+        self.context.config.introduction(self.opened().map_or(reserved, |open| open.storage.directory()))
+    }
+
+    pub(super) fn on_hello(&mut self, from: Member) {
+        if !matches!(self.life, Life::Failed { .. }) {
+            let cluster = self.opened().map(|open| open.storage.cluster());
+            self.context.send(from, Packet::Welcome(cluster));
+        }
     }
 
     pub(super) fn on_welcome(&mut self, from: Member, cluster: Option<ClusterId>) {
@@ -92,12 +125,14 @@ impl Replica {
     }
 
     pub(super) fn step_blank(&mut self) {
-        let (now, peers) = (self.now(), self.context.consensus_config().peers());
+        let (now, peers) = (self.now(), self.context.roster.peers());
         let Life::Blank(blank) = &mut self.life else { return };
         let config = &self.context.config;
         // An `init` that has founded the others is about to found this node too.
-        let expects_init = self.reserved.is_some_and(|(_, at)| now < at + config.election_timeout * 2);
-        if let Some(cluster) = blank.cluster(peers).filter(|_| !expects_init) {
+        let expects_init =
+            self.reserved.is_some_and(|reserved| now < reserved.at + config.election_timeout * 2);
+        let has_waited = blank.has_asked_again && blank.ask_at <= now;
+        if let Some(cluster) = blank.cluster(peers, has_waited).filter(|_| !expects_init) {
             let text = format!(
                 "this disk is empty, but its peers are of cluster {:x}: joining it",
                 cluster.public()
@@ -106,8 +141,38 @@ impl Replica {
             _ = self.open_disk(Occasion::Wiped(cluster));
         } else if blank.ask_at <= now {
             blank.ask_at = now + config.heartbeat_interval * 2;
-            let address = config.address.clone();
-            peers.iter().for_each(|peer| self.context.send(peer, Packet::Hello { address: address.clone() }));
+            let has_heard = blank.named().next().is_some();
+            blank.has_asked_again = has_heard;
+            peers.iter().for_each(|peer| self.context.send(peer, Packet::Hello));
+        }
+    }
+}
+
+impl Context {
+    pub(super) fn draw_directory(&mut self) -> DirectoryId {
+        DirectoryId(self.rng.draw().max(1))
+    }
+
+    /// A backup names no members, so a restored directory takes them from `--initial-cluster` at its first start.
+    pub(super) fn configure_restored(&mut self, boot: &mut Boot) {
+        let (cluster, config) = (boot.storage.cluster(), &self.config);
+        let introduce = |(name, address): &(String, String)| Introduction {
+            name: name.clone(),
+            address: address.clone(),
+            rack: None,
+            directory: cluster.restored_directory(address),
+        };
+        let mut founders: Vec<Introduction> = config.initial_cluster.iter().map(introduce).collect();
+        founders.sort_by(|a, b| a.name.cmp(&b.name));
+        match (Configuration::founding(&founders), &mut boot.found.metadata) {
+            (Ok(configuration), Some(metadata)) => {
+                let first = LoggedConfiguration { at: metadata.trim, configuration: configuration.into() };
+                metadata.configurations = Configurations::starting_with(first);
+            }
+            (Ok(_), None) => unreachable!("only its metadata shows that a directory was restored"),
+            (Err(error), _) => {
+                self.notice(Level::Error, format!("--initial-cluster cannot be used: {error}"))
+            }
         }
     }
 }

@@ -4,8 +4,11 @@ use super::{Context, Era, Life, Open, Replica};
 use crate::api::Chunks;
 use crate::packet::Packet;
 use bytes::Bytes;
-use caulk_consensus::{Batch, Condition, Consensus, EntryId, LeaderId, Log, Member, Time};
+use caulk_consensus::{
+    Batch, Change, ChangeError, Condition, Configuration, Consensus, EntryId, LeaderId, Log, Member, Time,
+};
 use caulk_storage::{Draft, Failure, Reader, Suspect};
+use std::sync::Arc;
 
 impl Replica {
     pub fn now(&self) -> Time {
@@ -27,10 +30,41 @@ impl Replica {
         self.consensus()?.leader()
     }
 
+    /// The member that this node is.
+    pub fn me(&self) -> Member {
+        self.context.roster.me()
+    }
+
+    /// Everyone to keep a connection to.
+    pub fn peers(&self) -> Vec<(Member, String)> {
+        self.context.roster.addresses()
+    }
+
+    /// The one at the end of the log, as last known.
+    pub fn configuration(&self) -> Option<Arc<Configuration>> {
+        self.context.roster.configuration().cloned()
+    }
+
+    /// The one that is in force at `commit`, or a later one that is committed too.
+    pub fn committed_configuration(&self) -> Option<Arc<Configuration>> {
+        self.consensus()?.committed_configuration().cloned()
+    }
+
+    pub fn was_removed(&self, member: Member) -> bool {
+        self.consensus().is_some_and(|consensus| consensus.was_removed(member))
+    }
+
+    /// On the leader: begins a change of members. It may yet be given up, so watch the committed configuration.
+    pub fn change_members(&mut self, change: Change) -> Result<(), ChangeError> {
+        let now = self.now();
+        self.consensus_mut().ok_or(ChangeError::NotLeader)?.change_members(now, change)
+    }
+
     /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.
     pub fn send_forward_batch(&mut self, to: Member, forwarded: Bytes) {
         let Some(cluster) = self.cluster() else { return };
         if let Life::Open(open) = &mut self.life
+            && self.context.roster.is_peer(to)
             && let Some(news) = open.consensus.commit_news(to)
         {
             open.send(&mut self.context, to, news);
@@ -89,7 +123,7 @@ impl Replica {
     pub fn draft(&mut self) -> Option<Draft> {
         let (open, end) = (self.opened()?, self.end());
         let leader_id = open.consensus.may_propose().filter(|&leader_id| leader_id == end.leader_id)?;
-        Some(open.storage.draft(end, leader_id))
+        Some(open.storage.draft(end, leader_id, open.consensus.configuration().clone()))
     }
 
     /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with

@@ -16,7 +16,9 @@ mod overheard;
 mod recover;
 mod report;
 mod restore;
+mod roster;
 mod scrub;
+mod words;
 mod work;
 
 pub use given_up::Preview;
@@ -30,12 +32,13 @@ use crate::packet::{Outgoing, Packet};
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
-    self as consensus, AckBound, Consensus, EntryId, LeaderId, Loss, Member, Metadata, PerMember, Rng, Term,
-    Time, Unchained,
+    self as consensus, AckBound, Configuration, Consensus, DirectoryId, EntryId, LeaderId, Link, Loss,
+    Member, PerMember, Rng, Term, Time, Unchained,
 };
-use caulk_storage::{self as storage, ClusterId, Effort, Failure, Refusal, Storage};
-use founding::Blank;
+use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Refusal, Storage};
+use founding::{Blank, Reservation};
 use overheard::Overheard;
+use roster::Roster;
 use scrub::Scrubber;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -50,16 +53,15 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 pub struct Replica {
     context: Context,
     life: Life,
-    /// The cluster that `caulk init` has reserved this node for, and when.
-    reserved: Option<(ClusterId, Time)>,
-    /// Whether the connection to each peer is up, if that has been said. Consensus is told again whenever it is
+    reserved: Option<Reservation>,
+    /// The last news of the connection to each peer. Consensus is told again whenever it is
     /// booted.
-    links: PerMember<Option<bool>>,
+    links: PerMember<Option<Link>>,
     /// Since when this node has reported a loss, and when it last searched its disk for what is missing.
     lost: Option<(Time, Time)>,
     /// The most that this process may have acknowledged, carried from one opening of the disk to the next (R6). What
-    /// the disk shows after a failure is a looser bound.
-    known_bound: Option<AckBound>,
+    /// the disk shows after a failure is a looser bound. It holds only for the same directory.
+    known_bound: Option<(DirectoryId, AckBound)>,
     /// The public id of the cluster that the disk was last seen to be of.
     last_cluster: Option<u64>,
     overheard: Option<Overheard>,
@@ -71,6 +73,7 @@ pub struct Replica {
 struct Context {
     config: Config,
     machine: Machine,
+    roster: Roster,
     rng: Rng,
     output: VecDeque<Output>,
     counters: Counters,
@@ -129,16 +132,27 @@ enum Occasion<'a> {
     SecondLook(Option<Loss>),
     /// It is empty, and its peers say that it is a member of this cluster.
     Wiped(ClusterId),
-    /// `caulk init` is founding this cluster, with its members at these addresses.
-    Founding(ClusterId, &'a [String]),
+    /// `caulk init` is founding this cluster, with these members.
+    Founding(ClusterId, &'a Configuration),
 }
 
 impl Replica {
     pub fn open(config: Config, machine: Machine, pace: &mut dyn Pace) -> Result<Replica, Refusal> {
-        let rng = Rng::new(!machine.seed);
+        let (rng, roster) = (Rng::new(!machine.seed), Roster::new(&config));
         let (output, counters, loaded, term, era, commit) = Default::default();
-        let context =
-            Context { config, machine, rng, output, counters, loaded, term, era, commit, followed: None };
+        let context = Context {
+            config,
+            machine,
+            roster,
+            rng,
+            output,
+            counters,
+            loaded,
+            term,
+            era,
+            commit,
+            followed: None,
+        };
         let life = Life::Blank(Blank::default());
         let mut replica = Replica {
             context,
@@ -162,9 +176,12 @@ impl Replica {
 
     /// Returns the message's forward batch, if it is one for the service.
     pub fn handle_message(&mut self, from: Member, message: Bytes) -> Option<Bytes> {
-        let is_peer = from != self.context.config.me && from.position() < self.context.config.names.len();
-        match Packet::decode(&message).filter(|_| is_peer)? {
-            Packet::Hello { address } => self.on_hello(from, &address),
+        let (is_peer, is_departing) =
+            (self.context.roster.is_peer(from), self.context.roster.is_departing(from));
+        match Packet::decode(&message)
+            .filter(|packet| is_peer || is_departing && matches!(packet, Packet::ForwardBatch { .. }))?
+        {
+            Packet::Hello => self.on_hello(from),
             Packet::Welcome(cluster) => self.on_welcome(from, cluster),
             Packet::Consensus { cluster, message } if self.is_of(cluster) => {
                 self.heard_at[from] = self.now();
@@ -183,14 +200,17 @@ impl Replica {
         None
     }
 
-    pub fn handle_link(&mut self, peer: Member, up: bool) {
+    pub fn handle_link(&mut self, peer: Member, link: Link) {
+        if !self.context.roster.is_peer(peer) {
+            return;
+        }
         let now = self.now();
-        self.links[peer] = Some(up);
+        self.links[peer] = Some(link);
         match &mut self.life {
             // Passed on even if the link was known to be down: a dead leader's last messages may have arrived after
             // the first hint.
-            Life::Open(open) => open.consensus.handle_link(now, peer, up),
-            Life::Blank(blank) if up => blank.ask_at = now,
+            Life::Open(open) => open.consensus.handle_link(now, peer, link),
+            Life::Blank(blank) if link == Link::Up => blank.ask_soon(now),
             _ => {}
         }
     }
@@ -203,6 +223,10 @@ impl Replica {
         }
         self.with_open(Open::step);
         self.look_again();
+        if self.context.roster.let_go(self.now()) {
+            self.links.retain(self.context.roster.peers());
+            self.context.output.push_back(Output::PeersChanged);
+        }
     }
 
     /// A quick boot can overlook an entry, and a read error can pass. So the disk is searched once before a loss is
@@ -236,6 +260,10 @@ impl Replica {
     }
 
     pub fn deadline(&self) -> Time {
+        self.disk_deadline().min(self.context.roster.deadline())
+    }
+
+    fn disk_deadline(&self) -> Time {
         match &self.life {
             Life::Blank(blank) => blank.ask_at,
             Life::Failed { retry_at, .. } => *retry_at,
@@ -292,25 +320,31 @@ impl Replica {
 
     /// On an error the replica is left failed, and tries again by itself.
     fn open_disk(&mut self, occasion: Occasion) -> Result<(), storage::OpenError> {
-        let Context { config, machine, rng, .. } = &mut self.context;
-        let join = match occasion {
+        let cluster = match occasion {
             Occasion::Start | Occasion::SecondLook(_) => None,
             Occasion::Wiped(cluster) | Occasion::Founding(cluster, _) => Some(cluster),
         };
+        // An id is offered once. If the directory is wiped later, it must get another.
+        let reserved = self.reserved.as_mut().and_then(|reserved| reserved.directory.take());
+        let fallback =
+            Fallback { cluster, directory: reserved.or_else(|| Some(self.context.draw_directory())) };
+        let Context { config, machine, rng, .. } = &mut self.context;
         let mut settings = config.storage();
         if let Occasion::SecondLook(_) = occasion {
             settings.effort = Effort::SecondLook;
         }
-        match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), join) {
+        match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback) {
             Ok(Some(mut boot)) => {
-                if let Occasion::Founding(_, addresses) = occasion {
-                    let metadata = Metadata::founding(addresses);
-                    boot.remembered = Consensus::founding_memo(&metadata);
-                    (boot.found.record, boot.found.moved) = (Some(metadata), false);
+                if let Occasion::Founding(_, configuration) = occasion {
+                    boot.found = boot.found.founding(configuration.clone());
+                } else if boot.is_restored {
+                    self.context.configure_restored(&mut boot);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
-                if let Some(acked_at_most) = self.known_bound.take() {
-                    open.consensus.handle_known_head(acked_at_most);
+                if let Some((_, bound)) =
+                    self.known_bound.take().filter(|(of, _)| *of == open.storage.directory())
+                {
+                    open.consensus.handle_known_ack_bound(bound);
                 }
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);
@@ -323,7 +357,7 @@ impl Replica {
             Err(error) => {
                 if self.last_cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
                     self.last_cluster =
-                        Storage::cluster_of(&*machine.disk, config.name(config.me)).map(ClusterId::public);
+                        Storage::cluster_of(&*machine.disk, &config.storage().owner).map(ClusterId::public);
                 }
                 self.fail(&error);
                 return Err(error);
@@ -343,16 +377,24 @@ impl Context {
         self.output.push_back(Output::Send { to, message: Outgoing::new(packet), bulk });
     }
 
+    /// Takes the peers and the configuration from consensus.
+    fn follow_members(&mut self, consensus: &Consensus) {
+        self.roster.set_configuration(consensus.configuration());
+        if self.roster.set_peers(consensus.peers(), self.now() + self.config.election_timeout) {
+            self.output.push_back(Output::PeersChanged);
+        }
+    }
+
     fn notice(&mut self, level: Level, text: String) {
         self.output.push_back(Output::Notice { level, text });
     }
 
-    fn consensus_config(&self) -> consensus::Config {
+    fn consensus_config(&self, directory: DirectoryId) -> consensus::Config {
         let config = &self.config;
         consensus::Config {
-            me: config.me,
-            size: config.names.len(),
-            address: config.address.clone(),
+            own: config.introduction(directory),
+            me: config.me(),
+            seeds: config.seeds().cloned().collect(),
             fsync_window: config.fsync_window,
             strict_recovery: config.strict_recovery,
             heartbeat_interval: config.heartbeat_interval,

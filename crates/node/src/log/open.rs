@@ -6,21 +6,22 @@ use super::scrub::Scrubber;
 use super::work::{Checkpointer, Room};
 use super::{Context, Era, Open};
 use crate::packet::Packet;
-use caulk_consensus::{AckBound, Consensus, Member, Message, PerMember, Write};
+use caulk_consensus::{AckBound, Consensus, DirectoryId, Link, Member, Message, PerMember, Write};
 use caulk_storage::{self as storage, Boot, Failure};
 use std::sync::Arc;
 
 impl Open {
-    pub(super) fn new(context: &mut Context, boot: Boot, links: &PerMember<Option<bool>>) -> Open {
+    pub(super) fn new(context: &mut Context, boot: Boot, links: &PerMember<Option<Link>>) -> Open {
         context.report_boot(&boot);
-        let (config, now) = (context.consensus_config(), context.now());
+        let (config, now) = (context.consensus_config(boot.storage.directory()), context.now());
         let last = boot.found.holdings.ranges().last().map(|range| range.last);
-        let damaged_after =
-            last.filter(|&last| boot.found.head > AckBound::of(last)).map(|last| last.index.0);
-        let peers = config.peers();
-        let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found, boot.remembered);
-        for (peer, up) in peers.iter().filter_map(|peer| Some((peer, links[peer]?))) {
-            consensus.handle_link(now, peer, up);
+        let damaged_after = last
+            .filter(|&last| boot.found.tail.max(boot.found.corrupt) > AckBound::of(last))
+            .map(|last| last.index.0);
+        let mut consensus = Consensus::boot(config, now, context.rng.draw(), boot.found);
+        context.follow_members(&consensus);
+        for (peer, link) in context.roster.peers().iter().filter_map(|peer| Some((peer, links[peer]?))) {
+            consensus.handle_link(now, peer, link);
         }
         Open {
             era_on_disk: consensus.era(),
@@ -46,10 +47,13 @@ impl Open {
         from: Member,
         mut message: Message,
     ) -> Result<(), Failure> {
-        if let Some(batch) = message.batch() {
+        if let Some(batch) = message.batch_mut() {
             if !storage::verify(self.storage.cluster(), batch) {
                 return Ok(());
             }
+            batch.configurations = storage::configurations(batch);
+        }
+        if let Some(batch) = message.batch() {
             if message.is_bulk() {
                 context.counters.bytes_fetched += batch.range.bytes();
                 self.repaired_bytes += batch.range.bytes();
@@ -74,10 +78,14 @@ impl Open {
     pub(super) fn step(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.consensus.set_fitness(context.loaded, self.room.is_left());
         self.consensus.advance(context.now());
-        if self.consensus.needs_entry()
+        if let Some(configuration) = self.consensus.wanted_entry()
             && let Some(leader_id) = self.consensus.may_propose()
         {
-            let draft = self.storage.draft(self.consensus.log().end(), leader_id);
+            let mut draft = self.storage.draft(self.consensus.log().end(), leader_id, configuration);
+            // A leader's first entry is in the draft already, and states the configuration too.
+            if draft.is_empty() {
+                draft.push_configuration();
+            }
             self.propose(context, draft)?;
         }
         self.flush(context)?;
@@ -109,6 +117,7 @@ impl Open {
         context.term = context.term.max(self.consensus.term());
         context.commit = self.consensus.log().commit();
         context.era = Era::of(&self.consensus);
+        context.follow_members(&self.consensus);
         while let Some(event) = self.consensus.poll_event() {
             context.report(event);
         }
@@ -128,7 +137,8 @@ impl Open {
         );
     }
 
-    pub(super) fn known_bound(&self) -> Option<AckBound> {
-        self.consensus.unproven_head().or(self.storage.remembered_bound())
+    pub(super) fn known_bound(&self) -> Option<(DirectoryId, AckBound)> {
+        let bound = self.consensus.unproven_ack_bound().or(self.storage.remembered_bound())?;
+        Some((self.storage.directory(), bound))
     }
 }

@@ -6,12 +6,13 @@
 
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
-    self as consensus, Condition, Consensus, EntryId, ForcedRecovery, LeaderId, MAX_MEMBERS, Manifest,
-    Member, MemberReport, Members, Offset, PerMember, RecoveryPlan, TermIndex,
+    self as consensus, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId, MAX_PEERS,
+    Manifest, MemberReport, Offset, RecoveryPlan, TermIndex,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// Leaves room to count on in an `i64`, whatever an operator asks for.
 const MAX_REVISION: u64 = 1 << 62;
@@ -70,12 +71,11 @@ pub enum RecoverStep {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoverReply {
     /// Who answers.
-    pub member: Member,
-    /// Every member's name.
-    pub members: Vec<String>,
+    pub own: Introduction,
+    /// Its `--initial-cluster`, for when no configuration is left.
+    seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
     clock: Option<u64>,
-    address: String,
     /// The answer to [`RecoverStep::Preview`].
     pub preview: Option<Preview>,
     outlook: Outlook,
@@ -147,10 +147,6 @@ pub struct Plan {
     cluster: ClusterId,
     /// What is kept, and what is given up.
     pub recovery: RecoveryPlan,
-    /// The members that did not answer. Whatever only they hold is given up.
-    pub absent: Members,
-    /// Those that answer at another address than their seat's, and will be seated there.
-    pub moved: Members,
     /// The end of the history that a person has accepted.
     foreseen: TermIndex,
     /// A revision that the operator says clients may have seen.
@@ -167,11 +163,12 @@ impl Plan {
     pub fn new(replies: &[RecoverReply], clock: u64) -> Result<Plan, RecoverError> {
         let mut clocks: Vec<u64> = replies.iter().filter_map(|reply| reply.clock).chain([clock]).collect();
         clocks.sort_unstable();
-        let plan = Plan::for_era(replies, consensus::next_era(&reports(replies), clocks[clocks.len() / 2]))?;
+        let reports = replies.iter().filter_map(|reply| Some(&reply.report.as_ref()?.1));
+        let plan = Plan::for_era(replies, consensus::next_era(reports, clocks[clocks.len() / 2]))?;
         let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
         let has_blank = replies.iter().any(|reply| reply.report.is_none());
-        let lacks_someone = has_blank || !plan.absent.is_empty() || !plan.moved.is_empty();
-        let can_elect = count(Outlook::Serving) > replies[0].members.len() / 2;
+        let lacks_someone = has_blank || !plan.recovery.absent.is_empty() || !plan.recovery.moved.is_empty();
+        let can_elect = count(Outlook::Serving) >= plan.recovery.needed;
         let stuck = count(Outlook::Lost) > 0 || lacks_someone && !can_elect && count(Outlook::Repairing) == 0;
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
     }
@@ -230,12 +227,10 @@ impl Plan {
 
     fn for_era(replies: &[RecoverReply], era: LeaderId) -> Result<Plan, RecoverError> {
         let reported = || replies.iter().filter_map(|reply| reply.report.as_ref());
-        let members = replies.first().map_or(&[][..], |reply| &reply.members);
-        let everyone = Members::all(members.len().min(MAX_MEMBERS));
-        let present: Members = replies.iter().map(|reply| reply.member).collect();
         let cluster = reported().map(|(cluster, _)| *cluster).next();
-        if present.len() != replies.len()
-            || replies.iter().any(|reply| reply.members != members)
+        let distinct = BTreeSet::from_iter(replies.iter().map(|reply| reply.own.member())).len();
+        if distinct != replies.len()
+            || distinct > MAX_PEERS
             || reported().any(|(other, _)| Some(*other) != cluster)
         {
             return Err(RecoverError::Mixed);
@@ -243,29 +238,22 @@ impl Plan {
         if replies.iter().any(|reply| reply.outlook == Outlook::TakesWrites) {
             return Err(RecoverError::InService);
         }
+        let report =
+            |reply: &RecoverReply| (reply.own.clone(), reply.report.clone().map(|(_, report)| report));
+        let seeds =
+            replies.iter().map(|reply| &reply.seeds[..]).max_by_key(|seeds| seeds.len()).unwrap_or_default();
+        let recovery = consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), seeds, era);
         // The absent must be too few to carry the old history on.
-        let needed = everyone.len() / 2 + 1;
-        if present.len() < needed {
-            return Err(RecoverError::TooFew { answered: present.len(), needed });
+        if recovery.answered < recovery.needed {
+            return Err(RecoverError::TooFew { answered: recovery.answered, needed: recovery.needed });
         }
-        let addresses: Vec<_> = replies.iter().map(|s| (s.member, s.address.clone())).collect();
-        let moved = addresses.iter().filter(|(member, address)| {
-            reported().any(|(_, report)| report.seats_elsewhere(*member, address))
-        });
-        let recovery = consensus::plan_recovery(&reports(replies), &addresses, era);
-        let (absent, heard) = (everyone.except(present), Vec::from_iter(reported().map(|(_, t)| t)));
-        let moved: Members = moved.map(|(member, _)| *member).collect();
-        // A disk can forget its fence for W. Two machines that miss the recovery could then vouch for that member
-        // (R5), and go on with the old history.
-        let must_age = absent.len() + moved.len() >= 2 && heard.iter().any(|report| report.may_forget_fence);
+        let heard = Vec::from_iter(reported().map(|(_, report)| report));
         Ok(Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
             foreseen: recovery.forced_recovery.chain.end().term_index(),
             min_revision: 0,
-            search: next_search(&heard, &recovery).or(must_age.then_some(RecoverStep::Ask)),
+            search: next_search(&heard, &recovery).or(recovery.must_age.then_some(RecoverStep::Ask)),
             recovery,
-            absent,
-            moved,
         })
     }
 }
@@ -279,14 +267,6 @@ fn next_search(reports: &[&MemberReport], recovery: &RecoveryPlan) -> Option<Rec
         recovery.partial_checkpoints.iter().filter(|&&at| !reports.iter().all(|t| t.has_searched_for(at)));
     let mut manifests = untried.filter_map(|&at| reports.iter().find_map(|t| t.manifest(at)));
     manifests.next().cloned().map(RecoverStep::Search)
-}
-
-fn reports(replies: &[RecoverReply]) -> PerMember<Option<MemberReport>> {
-    let mut reports = PerMember::<Option<MemberReport>>::default();
-    for reply in replies {
-        reports[reply.member] = reply.report.clone().map(|(_, report)| report);
-    }
-    reports
 }
 
 impl Replica {
@@ -321,7 +301,7 @@ impl Replica {
                 open.flush(context).map(|()| searching)
             }),
             RecoverStep::Apply(recovery) => self.with_open(|open, context| {
-                let applied_it = open.consensus.rule(context.now(), recovery);
+                let applied_it = open.consensus.apply_forced_recovery(context.now(), recovery);
                 open.flush(context).map(|()| applied_it)
             }),
         };
@@ -331,13 +311,11 @@ impl Replica {
         if accepted != Some(true) {
             return Err(RecoverError::NotFenced);
         }
-        let config = &self.context.config;
         Ok(RecoverReply {
-            member: config.me,
-            members: config.names.clone(),
+            own: self.introduction(),
+            seeds: self.context.config.initial_cluster.clone(),
             clock: None,
             preview,
-            address: config.address.clone(),
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
@@ -360,7 +338,7 @@ fn outlook(consensus: &Consensus) -> Outlook {
         _ if consensus.leader().is_some() => Outlook::Led,
         Condition::Serving => Outlook::Serving,
         Condition::Repairing | Condition::Recovering => Outlook::Repairing,
-        Condition::Waiting(_) => Outlook::Waiting,
+        Condition::Waiting(_) | Condition::Learning => Outlook::Waiting,
         Condition::Lost(_) => Outlook::Lost,
     }
 }

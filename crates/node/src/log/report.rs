@@ -1,11 +1,11 @@
 //! Puts the replica into words: its part of `/status`, and a line in the operator's log for each decision.
 
+use super::words::{LEARNING, report_loss, waiting, with_next_step, words};
 use super::{Context, Life, Open, Replica};
-use crate::api::{Level, Output};
-use crate::config::Config;
-use crate::status::{self, Damage, Loss, Role, State, Status};
+use crate::api::Level;
+use crate::status::{Damage, MemberKind, MemberStatus, Role, State, Status};
 use caulk_consensus::{
-    self as consensus, Condition, EntryRange, Event, Grounds, LossCause, Members, RoleName, Stage,
+    Condition, Configuration, DirectoryId, EntryRange, Event, MemberInfo, RoleName, Stage, Step,
 };
 use caulk_storage::Boot;
 
@@ -14,10 +14,10 @@ const MAX_DAMAGE_LISTED: usize = 100;
 
 impl Replica {
     pub fn status(&self) -> Status {
-        let Context { config, counters, term, .. } = &self.context;
+        let Context { config, roster, counters, term, .. } = &self.context;
         let mut status = Status {
-            name: config.name(config.me).into(),
-            members: config.names.clone(),
+            name: config.name.clone(),
+            members: self.members(),
             address: config.address.clone(),
             rack: config.rack.clone(),
             term: term.0,
@@ -27,7 +27,7 @@ impl Replica {
         };
         match &self.life {
             Life::Open(open) => {
-                open.describe(config, &mut status);
+                open.describe(&self.context, &mut status);
                 status.scrub_overdue = open.scrubber.is_overdue(self.now());
             }
             Life::Failed { error, .. } => {
@@ -35,37 +35,87 @@ impl Replica {
                 status.detail = format!("the disk cannot be used ({error}); the node keeps trying it");
                 status.damage.push(Damage::Disk { error: error.clone() });
             }
-            Life::Blank(blank) => {
-                match blank.waiting_for(Members::all(config.names.len()).without(config.me)) {
-                    Some(silent) => {
-                        (status.state, status.waiting_for) = (State::Waiting, names(config, silent));
-                        status.detail =
-                            "the disk is empty; a second member must confirm which cluster this is".into();
-                    }
-                    None => {
-                        status.state = State::Blank;
-                        status.detail = "no data, and no member in reach knows of a cluster".into();
-                    }
+            Life::Blank(blank) => match blank.waiting_for(roster.peers()) {
+                Some(silent) => {
+                    (status.state, status.waiting_for) = (State::Waiting, roster.names(silent));
+                    status.detail =
+                        "the disk is empty; it waits for its peers to agree on which cluster this is".into();
                 }
-            }
+                None => {
+                    status.state = State::Blank;
+                    status.detail = "no data, and no member in reach knows of a cluster".into();
+                }
+            },
         }
         status
     }
+
+    fn members(&self) -> Vec<MemberStatus> {
+        let Some(configuration) = self.context.roster.configuration() else {
+            let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
+            return self.context.config.initial_cluster.iter().cloned().map(seed).collect();
+        };
+        let describe = |info: &MemberInfo| MemberStatus {
+            name: info.name.clone(),
+            address: info.address.clone(),
+            rack: info.rack.clone(),
+            kind: kind_of(info, configuration),
+            promote: info.promote,
+            directory: info.directory.map(hexadecimal),
+            lag_bytes: self.consensus().and_then(|consensus| consensus.learner_lag(info.member())),
+        };
+        configuration.members().iter().map(describe).collect()
+    }
+}
+
+fn hexadecimal(directory: DirectoryId) -> String {
+    format!("{:016x}", directory.0)
+}
+
+fn kind_of(info: &MemberInfo, configuration: &Configuration) -> MemberKind {
+    let (old, new) = match configuration.step() {
+        Step::Announce | Step::Finish => (configuration.voters(), configuration.other_voters()),
+        Step::Switch => (configuration.other_voters(), configuration.voters()),
+    };
+    match (old.contains(info.member()), new.contains(info.member())) {
+        (true, true) => MemberKind::Voter,
+        (false, true) => MemberKind::Joining,
+        (true, false) => MemberKind::Leaving,
+        (false, false) => MemberKind::Learner,
+    }
+}
+
+/// What to do about a node that has a member's name, and not its address.
+fn misplaced(status: &Status) -> Option<String> {
+    let Status { name, address, members, .. } = status;
+    let namesake = members.iter().find(|member| member.name == *name)?;
+    members.iter().all(|member| member.address != *address).then(|| {
+        format!(
+            "The cluster has {name} at {}, and no member at {address}. If that is a mistake, start it with the first. To \
+             move it, use `caulk replace`, or `caulk recover` if too few members are left for that.",
+            namesake.address
+        )
+    })
 }
 
 impl Open {
-    fn describe(&self, config: &Config, status: &mut Status) {
-        let (consensus, log) = (&self.consensus, self.consensus.log());
+    fn describe(&self, context: &Context, status: &mut Status) {
+        let (consensus, log, roster) = (&self.consensus, self.consensus.log(), &context.roster);
         status.role = match consensus.role() {
             RoleName::Follower => Role::Follower,
             RoleName::Candidate => Role::Candidate,
             RoleName::Leader => Role::Leader,
         };
         status.cluster_id = self.storage.cluster().public();
-        status.leader = consensus.leader().map(|(leader, _)| config.name(leader).into());
+        status.leader = consensus.leader().map(|(leader, _)| roster.name(leader));
         status.takes_writes = consensus.takes_writes() && !consensus.is_full();
+        status.directory = Some(hexadecimal(self.storage.directory()));
+        status.counts = consensus.counts();
+        status.removed = consensus.was_removed(roster.me());
+        status.away = consensus.away().map(|member| roster.name(member));
+        status.misplaced = misplaced(status).filter(|_| !status.removed);
         status.proven = consensus.is_proven();
-        status.permits = consensus.permits().map(|trio| names(config, trio)).collect();
+        status.permits = consensus.permits().into_iter().map(|trio| roster.names(trio)).collect();
         status.disk_full = !self.room.is_left() || consensus.is_full();
         (status.first_index, status.last_index) = (log.trim().index.0 + 1, log.end().index.0);
         status.commit_index = log.commit().index.0;
@@ -79,26 +129,29 @@ impl Open {
         (status.state, status.detail) = match consensus.condition() {
             Condition::Serving if status.leader.is_some() => (State::Serving, "in service".into()),
             Condition::Serving => {
-                let absent =
-                    Members::all(config.names.len()).without(config.me).except(consensus.reachable());
-                status.waiting_for = names(config, absent);
+                let absent = roster.voters().without(roster.me()).except(consensus.reachable());
+                status.waiting_for = roster.names(absent);
                 (State::Serving, "healthy, but it hears no leader".into())
             }
             Condition::Repairing => (State::Repairing, "fetching what is damaged from its peers".into()),
             Condition::Recovering => (State::Recovering, "not yet shown to hold all that it promised".into()),
+            Condition::Learning => {
+                status.learner = true;
+                (State::Recovering, LEARNING.into())
+            }
             Condition::Waiting(silent) => {
-                status.waiting_for = names(config, silent);
-                (State::Waiting, waiting(config, silent))
+                status.waiting_for = roster.names(silent);
+                (State::Waiting, waiting(roster, silent))
             }
             Condition::Lost(loss) => {
-                let loss = report_loss(config, &loss);
+                let loss = report_loss(roster, &loss);
                 let detail = with_next_step(&loss);
                 status.loss = Some(loss);
                 (State::Lost, detail)
             }
         };
-        if status.state == State::Waiting && consensus.seats().is_elsewhere(config.me, &config.address) {
-            status.report_seat_elsewhere(consensus.seats().address(config.me));
+        if status.removed {
+            status.detail = "it has been removed from the cluster, and can be stopped".into();
         }
     }
 
@@ -148,141 +201,15 @@ impl Context {
         }
         let counters = &mut self.counters;
         match &event {
-            Event::Stood(_) => counters.campaigns += 1,
+            Event::Campaigns(_) => counters.campaigns += 1,
             Event::Voted { .. } => counters.votes_cast += 1,
             Event::Elected { .. } | Event::Follows { .. } => counters.leader_changes += 1,
             Event::Damaged(_) | Event::CheckpointDamaged { .. } => counters.damage_found += 1,
             Event::Recovered(_) => counters.recoveries += 1,
-            Event::Moved { member, address } if *member != self.config.me => {
-                self.output.push_back(Output::Moved { member: *member, address: address.clone() });
-            }
             _ => {}
         }
-        let (level, text) = words(&self.config, event);
-        self.notice(level, text);
-    }
-}
-
-fn words(config: &Config, event: Event) -> (Level, String) {
-    use Level::{Error, Info, Warning};
-    let list = |members| names(config, members).join(", ");
-    match event {
-        Event::Booted { proven: true, why } => (Info, format!("starts proven: {why}")),
-        Event::Booted { proven: false, why } => {
-            (Warning, format!("starts unproven, and will recover: {why}"))
+        if let Some((level, text)) = words(&self.roster, event) {
+            self.notice(level, text);
         }
-        Event::Stood(term) => (Info, format!("campaigns for term {}", term.0)),
-        Event::Voted { term, candidate } => {
-            (Info, format!("votes for {} in term {}", config.name(candidate), term.0))
-        }
-        Event::Elected { term, voters } => {
-            (Info, format!("leads in term {}, elected by {}", term.0, list(voters)))
-        }
-        Event::Follows { term, leader } => {
-            (Info, format!("follows {} in term {}", config.name(leader), term.0))
-        }
-        Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
-        Event::TrioChanged(Some(trio)) => {
-            (Warning, format!("only {} keep up: asking for permits", list(trio)))
-        }
-        Event::TrioChanged(None) => (Info, "four nodes keep up again".into()),
-        Event::Damaged(range) => {
-            (Warning, format!("{} damaged or missing", entries(range.after.index.0 + 1, range.last.index.0)))
-        }
-        Event::CheckpointDamaged { at, chunks } => {
-            (Warning, format!("checkpoint {} has {chunks} bad chunks", at.index.0))
-        }
-        Event::Repaired => (Info, "repaired: no known damage is left".into()),
-        Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
-        Event::Waiting(silent) => (Warning, waiting(config, silent)),
-        Event::Lost(loss) => (Error, with_next_step(&report_loss(config, &loss))),
-        Event::Decided { target, grounds } => {
-            let evidence = match grounds {
-                Grounds::Witnesses(witnesses) => {
-                    format!("{} are serving and hold every commit", list(witnesses))
-                }
-                Grounds::Everyone => "every member answered, and nothing points beyond it".into(),
-            };
-            (
-                Info,
-                format!(
-                    "recovers to entry {} of term {}: {evidence}",
-                    target.index.0, target.leader_id.term.0
-                ),
-            )
-        }
-        Event::Recovered(end) => (Info, format!("recovered: proven up to entry {}", end.index.0)),
-        Event::Jumped { from, to } => (
-            Warning,
-            format!("the log after entry {} is trimmed: going on from entry {}", from.index.0, to.index.0),
-        ),
-        Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
-        Event::Moved { member, address } => {
-            (Warning, format!("{} has moved to {address}", config.name(member)))
-        }
-        Event::Ruled { kept } => (
-            Warning,
-            format!("a forced recovery was applied: the history is kept up to entry {}", kept.index.0),
-        ),
-    }
-}
-
-fn names(config: &Config, members: Members) -> Vec<String> {
-    let known = members.filter(|member| member.position() < config.names.len());
-    known.iter().map(|member| config.name(member).into()).collect()
-}
-
-fn entries(first: u64, last: u64) -> String {
-    if first == last { format!("entry {first} is") } else { format!("entries {first} to {last} are") }
-}
-
-fn waiting(config: &Config, silent: Members) -> String {
-    // A node is never silent to itself, so all have answered, and these may yet find more.
-    if silent.contains(config.me) {
-        return format!("waiting for {} to finish searching and repairing", names(config, silent).join(", "));
-    }
-    format!(
-        "waiting for {}, who may hold writes that no one in reach can vouch for",
-        names(config, silent).join(", ")
-    )
-}
-
-fn report_loss(config: &Config, loss: &consensus::Loss) -> Loss {
-    let (first, last) = (loss.first.0, loss.last.map(|last| last.0));
-    let no_copy = |evidence: String| {
-        let which = last.map_or(format!("entry {first}, and any after it, is"), |last| entries(first, last));
-        let verdict = if loss.certain { "lost" } else { "perhaps lost" };
-        (
-            status::LossCause::NoIntactCopy,
-            format!("{which} {verdict}: no intact copy is left, and {evidence}"),
-        )
-    };
-    let (cause, reason) = match loss.cause {
-        LossCause::Floors(who) => {
-            no_copy(format!("{} finished writing further", names(config, who).join(", ")))
-        }
-        LossCause::Heads(who) => {
-            no_copy(format!("{} may have acknowledged more", names(config, who).join(", ")))
-        }
-        LossCause::Checkpoints => {
-            no_copy("they are trimmed, and no checkpoint can be pieced together".into())
-        }
-        LossCause::Diverged => (
-            status::LossCause::TwoHistories,
-            format!(
-                "two histories: entry {first} was committed, yet a node was told to cut it; both are kept"
-            ),
-        ),
-        LossCause::Fenced => (status::LossCause::ForcedRecovery, "halted by `caulk recover`".into()),
-    };
-    Loss { certain: loss.certain, first, last, cause, reason }
-}
-
-fn with_next_step(loss: &Loss) -> String {
-    match loss.cause {
-        status::LossCause::ForcedRecovery => {
-            format!("{}; if that was interrupted, run it again", loss.reason)
-        }
-        _ => format!("{}; see `caulk recover`", loss.reason),
     }
 }

@@ -1,7 +1,7 @@
 //! `caulk restore`: writes the first files of a new cluster that does not start empty.
 
 use crate::config::{Config, Machine};
-use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Member, Metadata, Stage, Write};
+use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Metadata, Stage, Write};
 use caulk_kv::Store;
 use caulk_storage::{self as storage, ClusterId, Failure, Storage};
 
@@ -28,8 +28,7 @@ pub fn restore(
     if !machine.disk.list().map_err(Failure::Write)?.is_empty() {
         return Err(RestoreError::NotEmpty);
     }
-    let config =
-        Config::new(vec![member.unwrap_or(storage::ANY_MEMBER).into()], Member::new(0), String::new());
+    let config = Config::new(member.unwrap_or_default().into(), String::new(), Vec::new());
     let chunks = store.chunks(config.chunk_bytes);
     // The log begins at the index of the revision, so that a forced recovery can bound the revision by counting
     // entries, even if every checkpoint is gone (R10).
@@ -37,8 +36,8 @@ pub fn restore(
     let at = EntryId { index, end: machine.disk.block_bytes(), ..EntryId::GENESIS };
     let memory = &mut *machine.memory;
     memory.delete().map_err(Failure::Write)?;
-    let settings = storage::Settings { members: Vec::new(), ..config.storage() };
-    let mut storage = match Storage::open(machine.disk, memory, settings, machine.seed, Some(cluster)) {
+    let fallback = storage::Fallback { cluster: Some(cluster), directory: None };
+    let mut storage = match Storage::open(machine.disk, memory, config.storage(), machine.seed, fallback) {
         Ok(Some(boot)) => boot.storage,
         Err(storage::OpenError::Disk(failure)) => return Err(failure.into()),
         Ok(None) | Err(_) => return Err(RestoreError::NotEmpty),
@@ -47,7 +46,7 @@ pub fn restore(
     storage.checkpoints().write(at, &temporary, chunks, &mut |_| {})?;
     let checkpoints = vec![Checkpoint { at, stage: Stage::Written }];
     let metadata =
-        Metadata { synced_to: Chain::at(at), trim: at, commit: at, checkpoints, ..Metadata::founding(&[]) };
+        Metadata { synced_to: Chain::at(at), trim: at, commit: at, checkpoints, ..Metadata::blank() };
     storage.write(Write::Cut(at.end), memory)?;
     Ok(storage.write(Write::Save(Box::new(metadata)), memory)?)
 }

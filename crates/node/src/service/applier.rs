@@ -237,7 +237,7 @@ impl Applier {
     fn start_job(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
-        if !leads(config, replica)
+        if !leads(replica)
             && self.checkpoint_points_passed <= 1
             && replica.is_writing_checkpoint()
             && self.state.as_ref().is_some_and(is_far_behind)
@@ -246,7 +246,7 @@ impl Applier {
             return;
         }
         let priority = match replica.leader() {
-            Some((leader, _)) if leader == config.me => Priority::Quorum { lacking_bytes: 0 },
+            Some((leader, _)) if leader == replica.me() => Priority::Quorum { lacking_bytes: 0 },
             Some(_) => {
                 let at = self.state.as_ref().map(|state| state.at).or(replica.rebuild_from());
                 Priority::Loading {
@@ -331,7 +331,7 @@ impl Applier {
     ) {
         if let Some((at, store)) = tasks.checkpoint {
             self.checkpoint_points_passed = self.checkpoint_points_passed.saturating_add(1);
-            if leads(config, replica) && would_keep_too_much(&store, at, config, replica) {
+            if leads(replica) && would_keep_too_much(&store, at, config, replica) {
                 out.discard(store);
             } else {
                 write_checkpoint(&store, at, config, replica);
@@ -361,8 +361,8 @@ fn write_checkpoint(store: &Store, at: EntryId, config: &Config, replica: &mut R
     replica.write_checkpoint(at, Box::new(store.chunks(config.chunk_bytes)), store.bytes());
 }
 
-fn leads(config: &Config, replica: &Replica) -> bool {
-    replica.leader().is_some_and(|(leader, _)| leader == config.me)
+fn leads(replica: &Replica) -> bool {
+    replica.leader().is_some_and(|(leader, _)| leader == replica.me())
 }
 
 /// Whether applying the rest of the committed log could replace too much of a snapshot of `store`, taken `at` an entry.

@@ -12,7 +12,7 @@ use crate::api::{Error, Receipt, Reply, Request, Verdict};
 use crate::config::Config;
 use crate::log::Replica;
 use bytes::Bytes;
-use caulk_consensus::{Index, LeaderId, Member, Members, PerMember, Time};
+use caulk_consensus::{Configuration, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv as kv;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +45,7 @@ impl CallId {
 pub(super) enum ForwardRequest {
     /// Asks for Raft's read index.
     ReadIndex,
+    /// A read, or anything else that does no harm if it is asked twice.
     Read(kv::Credential, Arc<Request>),
     Write(WriteRequest),
 }
@@ -64,6 +65,7 @@ pub(super) enum WireReply {
     Appended(Receipt),
     Records { records: Vec<(Receipt, Bytes)>, next: Index, more: bool },
     Checked(Verdict),
+    Members(Arc<Configuration>),
 }
 
 impl From<WireReply> for Reply {
@@ -73,6 +75,7 @@ impl From<WireReply> for Reply {
             WireReply::Appended(receipt) => Reply::Appended(receipt),
             WireReply::Records { records, next, more } => Reply::Records { records, next, more },
             WireReply::Checked(verdict) => Reply::Checked(verdict),
+            WireReply::Members(configuration) => Reply::Members(configuration),
         }
     }
 }
@@ -185,7 +188,8 @@ impl Forwarder {
     }
 
     pub fn flush(&mut self, config: &Config, replica: &mut Replica) {
-        for to in Members::all(config.names.len()).iter() {
+        let waiting = self.outgoing.iter().filter(|(_, messages)| !messages.is_empty());
+        for to in Vec::from_iter(waiting.map(|(to, _)| to)) {
             let mut messages = self.outgoing[to].drain(..).peekable();
             while messages.peek().is_some() {
                 self.batches_sent[to] += 1;

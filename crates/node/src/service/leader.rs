@@ -94,8 +94,11 @@ impl Leader {
     }
 
     fn follow_leadership(&mut self, cx: &mut Context) {
-        let leader_id =
-            cx.replica.leader().filter(|&(leader, _)| leader == cx.config.me).map(|(_, leader_id)| leader_id);
+        let leader_id = cx
+            .replica
+            .leader()
+            .filter(|&(leader, _)| leader == cx.replica.me())
+            .map(|(_, leader_id)| leader_id);
         if leader_id != self.proposer.as_ref().map(|proposer| proposer.leader_id) {
             self.step_down(cx);
             self.proposer = leader_id.map(|leader_id| Proposer::new(leader_id, cx));

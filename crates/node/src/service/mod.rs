@@ -93,7 +93,7 @@ impl Service {
             leader: Leader::default(),
             watches: Watches::new(&config),
             views: ViewCache::default(),
-            forwarder: Forwarder::new(config.me, seed),
+            forwarder: Forwarder::new(config.me(), seed),
             out: Outbox::default(),
             config,
         }

@@ -80,7 +80,7 @@ impl State {
         assert_eq!(entry.parent, self.at, "the log does not lead on from what was applied");
         match &entry.content {
             Content::Opening => self.store.apply_leader_change(),
-            Content::Seal => {}
+            Content::Seal | Content::Configuration => {}
             Content::Trim(to) => {
                 self.store.apply_trim(to.end);
                 tasks.trim = Some(*to);

@@ -97,7 +97,7 @@ impl Watches {
             cx.out.discard(unused);
         }
         self.wake = self.versions.as_ref().map_or(Time::MAX, |&(_, until)| until);
-        let follows = cx.replica.leader().is_some_and(|(leader, _)| leader != cx.config.me);
+        let follows = cx.replica.leader().is_some_and(|(leader, _)| leader != cx.replica.me());
         self.loading_since =
             self.loading_since.or(Some(cx.now)).filter(|_| follows && !cx.applier.is_loaded());
         if self.deferred.is_empty() && self.watchers.streams().next().is_none() {

@@ -113,7 +113,8 @@ impl Storage {
         let memo = memo.map(|memo| memo.compared_with(segments.directory, &copies, newest));
         let mut storage = Storage::new(segments.clone(), memory, settings, seed, &files, &copies, moved);
         // If the memo shows that these are not the files of the last run, the next one must go on showing that.
-        let is_another_run = memo.as_ref().is_some_and(|it| it.is_same_directory && !it.is_revoked && !it.is_same_run);
+        let is_another_run =
+            memo.as_ref().is_some_and(|it| it.is_same_directory && !it.is_revoked && !it.is_same_run);
         storage.memo_file.previous_run_id = newest.map(|copy| copy.stored.run_id).filter(|_| !is_another_run);
 
         // A copy that is left alone may be the one that rested through the last elections.

@@ -14,7 +14,9 @@ use crate::metadata;
 use crate::segments::Spare;
 use crate::writer::Writer;
 use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader};
-use caulk_consensus::{AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Write};
+use caulk_consensus::{
+    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Write,
+};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -193,7 +195,8 @@ impl Storage {
             }
             Write::Save(metadata) => {
                 self.log.sync()?;
-                let acked_at_most = metadata.acked_at_most.filter(|_| metadata.refilling != AckBound::default());
+                let acked_at_most =
+                    metadata.acked_at_most.filter(|_| metadata.refilling != AckBound::default());
                 self.log.unacknowledged_from =
                     acked_at_most.map_or(Offset::MAX, |acked_at_most| acked_at_most.end);
                 self.metadata.save(&*disk, *metadata)?;

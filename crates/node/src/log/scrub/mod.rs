@@ -118,7 +118,7 @@ impl Open {
             return None;
         }
         // The whole cluster waits for a leader that has yet to load its state.
-        let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == config.me);
+        let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == context.roster.me());
         if !context.loaded && (leads || now < pacing.calm_since() + WAIT_FOR_STATE) {
             pacing.put_off_until(now + config.heartbeat_interval);
             return None;

@@ -6,6 +6,7 @@
 
 mod effort;
 mod in_doubt;
+mod members;
 mod reads;
 
 pub(super) use effort::ReadResult;
@@ -89,6 +90,8 @@ struct Call {
     too_large: bool,
     /// An old state has denied a serializable read. It may not know a new token yet, so a current one must decide.
     denied_when_stale: bool,
+    /// It is a change of members that this attempt, or an earlier one, may have begun.
+    may_have_begun: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -195,6 +198,7 @@ impl Calls {
             failed_here: false,
             too_large: false,
             denied_when_stale: false,
+            may_have_begun: matches!(caller, Caller::Peer(id) if id.attempt > 1),
         };
         self.numbered += 1;
         self.bytes += bytes;
@@ -351,7 +355,7 @@ impl Calls {
 
     fn route(&mut self, number: u64, cx: &mut Context) {
         let call = &self.calls[&number];
-        let leading = self.leader.is_some_and(|(leader, _)| leader == cx.config.me);
+        let leading = self.leader.is_some_and(|(leader, _)| leader == cx.replica.me());
         if cx.replica.is_lost() {
             return self.finish(number, Err(Error::Lost), cx);
         }
@@ -361,10 +365,16 @@ impl Calls {
                 cx.forwarder.respond(id, ForwardResponse::NotExecuted);
             }
             (_, Request::MoveLeader(_)) if !leading => self.finish(number, Err(Error::NotLeader), cx),
-            (_, &Request::MoveLeader(to)) if to == cx.config.me => self.reply(number, Reply::LeaderMoved, cx),
+            (_, &Request::MoveLeader(to)) if to == cx.replica.me() => {
+                self.reply(number, Reply::LeaderMoved, cx)
+            }
             (_, &Request::MoveLeader(to)) => {
                 cx.replica.hand_over(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
+            }
+            (Caller::Client(_), Request::ChangeMembers(_)) => self.forward(number, ForwardRequest::Read, cx),
+            (Caller::Peer(_), Request::ChangeMembers(change)) => {
+                self.change_members(number, change.clone(), cx)
             }
             _ if call.is_write() => self.forward(
                 number,
@@ -444,7 +454,14 @@ impl Calls {
             }
             result = Err(Error::Contradicted);
         }
-        self.remove(number).caller.respond(result, cx);
+        let call = self.remove(number);
+        // These two would tell the client that nothing has happened.
+        let was_sent =
+            matches!(*call.request, Request::ChangeMembers(_)) && (call.attempt > 0 || call.may_have_begun);
+        if was_sent && matches!(result, Err(Error::NoLeader | Error::Lost)) {
+            result = Err(Error::OutcomeUnknown);
+        }
+        call.caller.respond(result, cx);
     }
 }
 

@@ -208,7 +208,16 @@ impl Calls {
             Request::Check(receipt) => {
                 self.read_history(number, move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))), cx);
             }
-            Request::Append { .. } | Request::MoveLeader(_) => unreachable!("not routed as reads"),
+            // A node that has opened its disk again knows of less that is committed than its state has.
+            Request::ListMembers => match cx.replica.committed_configuration() {
+                Some(members) if cx.replica.commit().index >= state.at.index => {
+                    self.finish(number, Ok(WireReply::Members(members)), cx)
+                }
+                _ => self.fail_here(number, cx),
+            },
+            Request::Append { .. } | Request::MoveLeader(_) | Request::ChangeMembers(_) => {
+                unreachable!("not routed as reads")
+            }
         }
     }
 

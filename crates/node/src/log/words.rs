@@ -1,0 +1,162 @@
+//! The sentences in which the operator's log and `/status` tell of consensus's decisions.
+
+use super::roster::Roster;
+use crate::api::Level;
+use crate::status::{self, Loss};
+use caulk_consensus::{self as consensus, Configuration, Event, Grounds, LossCause, Members, Step};
+
+pub const LEARNING: &str =
+    "follows as a learner: it is no voter, or the cluster has yet to admit its directory";
+
+/// `None` if the event is not worth a line.
+pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
+    use Level::{Error, Info, Warning};
+    let list = |members| roster.list(members);
+    Some(match event {
+        Event::Booted { proven: true, why } => (Info, format!("starts proven: {why}")),
+        Event::Booted { proven: false, why } => {
+            (Warning, format!("starts unproven, and will recover: {why}"))
+        }
+        Event::Campaigns(term) => (Info, format!("campaigns for term {}", term.0)),
+        Event::Voted { term, candidate } => {
+            (Info, format!("votes for {} in term {}", roster.name(candidate), term.0))
+        }
+        Event::Elected { term, voters } => {
+            (Info, format!("leads in term {}, elected by {}", term.0, list(voters)))
+        }
+        Event::Follows { term, leader } => {
+            (Info, format!("follows {} in term {}", roster.name(leader), term.0))
+        }
+        Event::SteppedDown { why } => (Info, format!("steps down: {why}")),
+        Event::TrioChanged(Some(trio)) => {
+            (Warning, format!("only {} keep up: asking for permits", list(trio)))
+        }
+        Event::TrioChanged(None) => (Info, "four nodes keep up again".into()),
+        Event::Damaged(range) => {
+            (Warning, format!("{} damaged or missing", entries(range.after.index.0 + 1, range.last.index.0)))
+        }
+        Event::CheckpointDamaged { at, chunks } => {
+            (Warning, format!("checkpoint {} has {chunks} bad chunks", at.index.0))
+        }
+        Event::Repaired => (Info, "repaired: no known damage is left".into()),
+        Event::Surveying => (Warning, "no peer in reach has what this node lacks: surveying".into()),
+        Event::Waiting(silent) => (Warning, waiting(roster, silent)),
+        Event::Lost(loss) => (Error, with_next_step(&report_loss(roster, &loss))),
+        Event::Decided { target, grounds } => {
+            let evidence = match grounds {
+                Grounds::Witnesses(witnesses) => {
+                    format!("{} are serving and hold every commit", list(witnesses))
+                }
+                Grounds::Everyone => "every member answered, and nothing points beyond it".into(),
+            };
+            (
+                Info,
+                format!(
+                    "recovers to entry {} of term {}: {evidence}",
+                    target.index.0, target.leader_id.term.0
+                ),
+            )
+        }
+        Event::Recovered(end) => (Info, format!("recovered: proven up to entry {}", end.index.0)),
+        Event::Jumped { from, to } => (
+            Warning,
+            format!("the log after entry {} is trimmed: going on from entry {}", from.index.0, to.index.0),
+        ),
+        Event::Transferring(at) => (Info, format!("fetching checkpoint {}", at.index.0)),
+        Event::PeersChanged => return None,
+        Event::Configured(configuration) => (Info, describe(roster, &configuration)),
+        Event::Suspects(leader) => (Info, format!("suspects that {} has failed", roster.name(leader))),
+        Event::Away(member) => (
+            Warning,
+            format!("records that {} is away, and no longer counts together with it", roster.name(member)),
+        ),
+        Event::Back(member) => (Info, format!("records that {} is back", roster.name(member))),
+        Event::Learning => (Info, LEARNING.into()),
+        Event::MayHaveLostWrites(trio) => {
+            let text = "may have committed alone, and have all lost power since. If their disks dropped their last \
+                        syncs, those writes are gone unnoticed. Labels from --rack prevent this";
+            (Warning, format!("{} {text}", list(trio)))
+        }
+        Event::EnteredEra { kept } => (
+            Warning,
+            format!("a forced recovery was applied: the history is kept up to entry {}", kept.index.0),
+        ),
+    })
+}
+
+fn describe(roster: &Roster, configuration: &Configuration) -> String {
+    let (voters, others) = (configuration.voters(), configuration.other_voters());
+    let mut text = format!("the voters are {}", roster.list(voters));
+    match configuration.step() {
+        Step::Announce => text += &format!(", and are to become {}", roster.list(others)),
+        Step::Switch => text += &format!(", and were {}", roster.list(others)),
+        Step::Finish => {}
+    }
+    let vacant = voters.filter(|voter| configuration.get(voter).is_some_and(|info| info.directory.is_none()));
+    for (words, members) in
+        [("the learners are", configuration.learners()), ("no directory counts for", vacant)]
+    {
+        if !members.is_empty() {
+            text += &format!("; {words} {}", roster.list(members));
+        }
+    }
+    text
+}
+
+fn entries(first: u64, last: u64) -> String {
+    if first == last { format!("entry {first} is") } else { format!("entries {first} to {last} are") }
+}
+
+pub fn waiting(roster: &Roster, silent: Members) -> String {
+    // A node is never silent to itself, so all have answered, and these may yet find more.
+    if silent.contains(roster.me()) {
+        return format!("waiting for {} to finish searching and repairing", roster.list(silent));
+    }
+    format!("waiting for {}, who may hold writes that no one in reach can vouch for", roster.list(silent))
+}
+
+pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
+    let (first, last) = (loss.first.0, loss.last.map(|last| last.0));
+    let no_copy = |evidence: String| {
+        let which = last.map_or(format!("entry {first}, and any after it, is"), |last| entries(first, last));
+        let verdict = if loss.certain { "lost" } else { "perhaps lost" };
+        (
+            status::LossCause::NoIntactCopy,
+            format!("{which} {verdict}: no intact copy is left, and {evidence}"),
+        )
+    };
+    let (cause, reason) = match loss.cause {
+        LossCause::Written(who) => no_copy(format!("{} finished writing further", roster.list(who))),
+        LossCause::MayBeAcked(who) => no_copy(format!("{} may have acknowledged more", roster.list(who))),
+        LossCause::Checkpoints => {
+            no_copy("they are trimmed, and no checkpoint can be pieced together".into())
+        }
+        LossCause::OtherDirectories(who) => (
+            status::LossCause::OtherDirectories,
+            format!(
+                "{} run on other directories than the ones on record, and the rest are no majority",
+                roster.list(who)
+            ),
+        ),
+        LossCause::Diverged => (
+            status::LossCause::TwoHistories,
+            format!(
+                "two histories: entry {first} was committed, yet a node was told to cut it; both are kept"
+            ),
+        ),
+        LossCause::Fenced => (status::LossCause::ForcedRecovery, "halted by `caulk recover`".into()),
+    };
+    Loss { certain: loss.certain, first, last, cause, reason }
+}
+
+pub fn with_next_step(loss: &Loss) -> String {
+    match loss.cause {
+        status::LossCause::ForcedRecovery => {
+            format!("{}; if that was interrupted, run it again", loss.reason)
+        }
+        status::LossCause::OtherDirectories => {
+            format!("{}; mount their own disks, or if those are gone see `caulk recover`", loss.reason)
+        }
+        _ => format!("{}; see `caulk recover`", loss.reason),
+    }
+}
