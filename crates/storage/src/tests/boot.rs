@@ -1,11 +1,11 @@
 //! What a start makes of files that are missing, short, ruined or someone else's.
 
 use super::disk::{TestDisk, TestMemory};
-use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, each, open, reopen, settings};
+use super::{BLOCK, CLUSTER, FALLBACK, LEADER, Node, SEGMENT, each, open, owner, reopen, settings};
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
-use crate::{Disk, Effort, OpenError, Refusal, Settings, Storage, verify};
-use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, MemoMatch, Trios, Write};
+use crate::{Disk, Effort, OpenError, Owner, Refusal, Settings, Storage, verify};
+use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, Records, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::sync::Arc;
@@ -42,19 +42,19 @@ fn with_no_metadata_the_segments_speak_for_themselves_and_few_are_open_at_once()
     remove_metadata(&node.disk, None);
     let found = reopen(&node.disk).found;
     let acked_at_most = AckBound::of(node.metadata.synced_to.end());
-    assert_eq!((found.record, &found.holdings, found.head), (None, &node.metadata.holdings, acked_at_most));
+    assert_eq!((found.metadata, &found.holdings, found.tail), (None, &node.metadata.holdings, acked_at_most));
     assert!(node.disk.state().most_open_files < 50);
 }
 
 #[test]
 fn any_one_copy_of_the_metadata_has_a_new_permit() {
     let mut node = Node::new();
-    node.metadata.hard_state.permits = Trios::ALL;
+    node.metadata.hard_state.records = Records::unreadable();
     node.save();
     for survivor in 0..COPIES {
         let disk = node.disk.copy();
         remove_metadata(&disk, Some(survivor));
-        assert_eq!(reopen(&disk).found.record.unwrap().hard_state.permits, Trios::ALL);
+        assert_eq!(reopen(&disk).found.metadata.unwrap().hard_state.records, Records::unreadable());
     }
 }
 
@@ -66,7 +66,7 @@ fn a_torn_save_leaves_the_old_metadata_or_the_new() {
         node.metadata.commit = old.synced_to.end();
         node.disk.state().tears_after = Some(writes);
         assert!(node.write(Write::Save(Box::new(node.metadata.clone()))).is_err());
-        assert!([old, node.metadata].contains(&reopen(&node.disk).found.record.unwrap()));
+        assert!([old, node.metadata].contains(&reopen(&node.disk).found.metadata.unwrap()));
     }
 }
 
@@ -75,35 +75,36 @@ fn the_memo_knows_its_own_disk_from_a_copy_of_an_earlier_run() {
     let mut node = Node::new();
     let backup = node.disk.copy();
     let mut start = |disk: &TestDisk, seed| {
-        let opened = Storage::open(Arc::new(disk.clone()), &mut node.memory, settings(), seed, None);
+        let opened = Storage::open(Arc::new(disk.clone()), &mut node.memory, settings(), seed, FALLBACK);
         let mut boot = opened.unwrap().unwrap();
-        for write in [Write::Remember(Box::default()), Write::Save(Box::new(node.metadata.clone()))] {
+        for write in [Write::Memo(Box::default()), Write::Save(Box::new(node.metadata.clone()))] {
             boot.storage.write(write, &mut node.memory).unwrap();
         }
-        boot.remembered
+        boot.found.memo.map(|memo| memo.is_same_run)
     };
-    assert!(matches!(start(&node.disk, 2), MemoMatch::Nothing));
-    assert!(matches!(start(&node.disk, 3), MemoMatch::ThisDisk(_)));
-    assert!(matches!(start(&backup, 4), MemoMatch::AnotherDisk(_)));
+    assert_eq!(start(&node.disk, 2), None);
+    assert_eq!(start(&node.disk, 3), Some(true));
+    assert_eq!(start(&backup, 4), Some(false));
 }
 
 #[test]
-fn a_crash_in_mid_recovery_does_not_raise_the_ack_bound_but_a_power_loss_may() {
+fn after_a_crash_in_mid_recovery_the_memo_has_a_lower_bound_than_the_log_shows() {
     let mut node = filled(1);
     let end = node.metadata.synced_to.end();
-    let kept = MemoFile { head: Some(AckBound::of(end)), ..MemoFile::default() };
-    node.write(Write::Remember(Box::new(kept))).unwrap();
+    let kept = MemoFile { acked_at_most: Some(AckBound::of(end)), ..MemoFile::default() };
+    node.write(Write::Memo(Box::new(kept))).unwrap();
     node.harm(end.end..end.end + BLOCK, |bytes| bytes.fill(0));
-    let crashed = Storage::open(Arc::new(node.disk.clone()), &mut node.memory, settings(), 2, None);
-    assert_eq!(crashed.unwrap().unwrap().found.head, AckBound::of(end));
-    assert!(reopen(&node.disk).found.head > AckBound::of(end));
+    let crashed = Storage::open(Arc::new(node.disk.clone()), &mut node.memory, settings(), 2, FALLBACK);
+    let found = crashed.unwrap().unwrap().found;
+    assert_eq!(found.memo.unwrap().file.acked_at_most, Some(AckBound::of(end)));
+    assert!(found.tail > AckBound::of(end) && reopen(&node.disk).found.memo.is_none());
 }
 
 #[test]
 fn an_ack_bound_that_was_left_bounds_a_node_that_has_recovered_but_not_yet_written_its_memo() {
     let mut node = filled(1);
     let acked_at_most = Some(AckBound::of(node.metadata.synced_to.end()));
-    node.write(Write::Remember(Box::new(MemoFile { head: acked_at_most, ..MemoFile::default() }))).unwrap();
+    node.write(Write::Memo(Box::new(MemoFile { acked_at_most, ..MemoFile::default() }))).unwrap();
     assert_eq!(node.storage.remembered_bound(), acked_at_most);
 }
 
@@ -113,7 +114,7 @@ fn no_copy_of_a_moved_disks_metadata_keeps_the_run_id_that_its_old_machine_knows
     memory.is_elsewhere = true;
     let run_ids = || (0..COPIES).map(|copy| metadata::read(&node.disk, copy).unwrap().stored.run_id);
     let old_run_id = run_ids().next_back().unwrap();
-    let opened = Storage::open(Arc::new(node.disk.clone()), &mut memory, settings(), 2, None);
+    let opened = Storage::open(Arc::new(node.disk.clone()), &mut memory, settings(), 2, FALLBACK);
     let save = Write::Save(Box::new(node.metadata.clone()));
     opened.unwrap().unwrap().storage.write(save, &mut memory).unwrap();
     assert!(run_ids().all(|run_id| run_id != old_run_id));
@@ -128,24 +129,17 @@ fn a_failed_sync_of_entries_that_are_set_aside_is_a_failed_sync() {
 }
 
 #[test]
-fn a_directory_is_refused_to_another_member_and_under_another_list_of_members() {
+fn a_directory_is_refused_to_another_member_but_not_to_one_that_is_renamed_or_moved() {
     let node = filled(1);
     let before = node.disk.copy();
-    let other = open(node.disk.clone(), Settings { member: "n2".into(), ..settings() });
+    let other = open(node.disk.clone(), Settings { owner: owner("n2"), ..settings() });
     assert!(matches!(other, Err(OpenError::Refused(Refusal::OtherMember { owner })) if owner == "n1"));
-    let alone = open(node.disk.clone(), Settings { members: vec!["n1".into()], ..settings() });
-    assert!(
-        matches!(alone, Err(OpenError::Refused(Refusal::OtherMembers { members })) if members.len() == 3)
-    );
     assert_eq!(node.disk.state().files, before.state().files);
-}
-
-#[test]
-fn a_restored_directory_takes_the_members_of_its_first_start() {
-    let disk = TestDisk::default();
-    Node::found((), open(disk.clone(), Settings { members: Vec::new(), ..settings() }).unwrap().storage);
-    Node::found((), reopen(&disk).storage);
-    assert!(open(disk, Settings { members: vec!["n1".into()], ..settings() }).is_err());
+    for owner in
+        [Owner { name: "renamed".into(), ..owner("n1") }, Owner { address: "moved".into(), ..owner("n1") }]
+    {
+        assert!(open(node.disk.copy(), Settings { owner, ..settings() }).unwrap().found.metadata.is_some());
+    }
 }
 
 /// What is done to a stretch of the log.
@@ -225,7 +219,7 @@ proptest! {
         }
         let found = reopen(&node.disk).found;
         assert_eq!(found.holdings, node.metadata.holdings);
-        assert!(found.head <= AckBound { term: LEADER.term, end: end.end });
+        assert!(found.tail <= AckBound { term: LEADER.term, end: end.end });
         let read = node.storage.reader(&found.holdings).batch(EntryId::GENESIS, end.end, u64::MAX).unwrap();
         assert!(read.range.last == end && verify(CLUSTER, &read));
     }

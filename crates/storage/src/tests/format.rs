@@ -4,9 +4,9 @@
 //! add a fixture beside this one: `CAULK_WRITE_FIXTURE=1` writes it.
 
 use super::disk::TestDisk;
-use super::{LEADER, Node, each, reopen};
+use super::{LEADER, Node, configuration, each, reopen};
 use crate::{Content, entries};
-use caulk_consensus::{Checkpoint, EntryId, Metadata, Seats, Stage, Trios};
+use caulk_consensus::{Checkpoint, EntryId, Metadata, Records, Stage};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -18,14 +18,14 @@ fn sample() -> Node {
     let mut node = Node::new();
     let at = each(&node.append(&[3, 1500]))[1].last;
     node.checkpoint(at, &["first", "second"]);
-    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER);
+    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
     draft.push(&[b'x'; 400]);
     draft.push_trim(at);
+    draft.push_configuration();
     node.put(draft.finish());
     let checkpoints = vec![Checkpoint { at, stage: Stage::Aged }];
     node.metadata = Metadata { trim: at, commit: at, checkpoints, ..node.metadata };
-    node.metadata.hard_state.permits = Trios::ALL;
-    node.metadata.hard_state.seats = Seats::founding(&["a", "b", "c"].map(String::from));
+    node.metadata.hard_state.records = Records::unreadable();
     node.save();
     node
 }
@@ -47,7 +47,7 @@ fn format_1_is_still_written() {
 #[test]
 fn format_1_is_still_read() {
     let (boot, metadata) = (reopen(&TestDisk::with(fixture())), sample().metadata);
-    assert_eq!((boot.found.record.as_ref(), boot.local_damage), (Some(&metadata), 0));
+    assert_eq!((boot.found.metadata.as_ref(), boot.local_damage), (Some(&metadata), 0));
     let reader = boot.storage.reader(&boot.found.holdings);
     let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
     let words = entries(&log).map(|entry| match entry.content {

@@ -1,6 +1,6 @@
 //! Another member's directory, and files in another format, are left alone. Damage that resembles them is repaired.
 
-use super::{BLOCK, CLUSTER, Node, open, reopen, settings};
+use super::{BLOCK, CLUSTER, Node, open, owner, reopen, settings};
 use crate::envelope::{self, Purpose};
 use crate::metadata::{self, COPIES};
 use crate::writer::REPAIR_JOURNAL;
@@ -24,7 +24,7 @@ impl Home {
 
     fn start(&self, member: &str) -> Result<Boot, OpenError> {
         let settings =
-            Settings { member: member.into(), segment_bytes: 1 << 14, io_unit_bytes: 1 << 12, ..settings() };
+            Settings { owner: owner(member), segment_bytes: 1 << 14, io_unit_bytes: 1 << 12, ..settings() };
         open(Directory::open(self.0.path()).unwrap(), settings)
     }
 
@@ -57,7 +57,7 @@ fn another_members_bytes_in_some_of_the_metadata_files_are_damage() {
         let home = Home::of("n1");
         home.overwrite_with(&Home::of("n2"), copies);
         let boot = home.start("n1").unwrap();
-        assert_eq!((boot.found.record.is_some(), boot.local_damage), (true, copies));
+        assert_eq!((boot.found.metadata.is_some(), boot.local_damage), (true, copies));
     }
 }
 

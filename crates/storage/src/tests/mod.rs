@@ -7,12 +7,16 @@ mod disk;
 mod flips;
 mod format;
 mod identify;
+mod members;
 mod repair;
 mod tail;
 
 use crate::segments::{Segments, parse_name};
-use crate::{Boot, ClusterId, Disk, Effort, Failure, OpenError, Settings, Storage, entries};
-use caulk_consensus::{Batch, EntryId, EntryRange, Holdings, LeaderId, Metadata, Offset, Term, Write};
+use crate::{Boot, ClusterId, Disk, Effort, Failure, Fallback, OpenError, Owner, Settings, Storage, entries};
+use caulk_consensus::{
+    Batch, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Introduction, LeaderId, Metadata,
+    Offset, Term, Write,
+};
 use disk::{BLOCK, TestDisk, TestMemory};
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,10 +25,24 @@ const CLUSTER: ClusterId = ClusterId(0x0123_4567_89ab_cdef_fedc_ba98_7654_3210);
 const LEADER: LeaderId = LeaderId { term: Term(1), nonce: 7 };
 const SEGMENT: u64 = 16 * BLOCK;
 
+const DIRECTORY: DirectoryId = DirectoryId(0xd1);
+const FALLBACK: Fallback = Fallback { cluster: Some(CLUSTER), directory: Some(DIRECTORY) };
+
+fn owner(name: &str) -> Owner {
+    Owner { name: name.into(), address: name.to_uppercase() }
+}
+
+fn configuration() -> Configuration {
+    let introduce = |name| {
+        let Owner { name, address } = owner(name);
+        Introduction { name, address, rack: None, directory: DIRECTORY }
+    };
+    Configuration::founding(&["n1", "n2", "n3"].map(introduce)).unwrap()
+}
+
 fn settings() -> Settings {
     Settings {
-        member: "n1".into(),
-        members: ["n1", "n2", "n3"].map(String::from).into(),
+        owner: owner("n1"),
         segment_bytes: SEGMENT,
         io_unit_bytes: 2 * BLOCK,
         may_lie: true,
@@ -34,7 +52,7 @@ fn settings() -> Settings {
 
 /// A start after a power loss.
 fn open(disk: impl Disk + 'static, settings: Settings) -> Result<Boot, OpenError> {
-    let boot = Storage::open(Arc::new(disk), &mut TestMemory::default(), settings, 1, Some(CLUSTER))?;
+    let boot = Storage::open(Arc::new(disk), &mut TestMemory::default(), settings, 1, FALLBACK)?;
     Ok(boot.expect("it is given a cluster"))
 }
 
@@ -53,8 +71,12 @@ struct Node<D = TestDisk> {
 
 impl<D> Node<D> {
     fn found(disk: D, storage: Storage) -> Node<D> {
-        let mut node =
-            Node { disk, storage, memory: TestMemory::default(), metadata: Metadata::founding(&[]) };
+        let mut node = Node {
+            disk,
+            storage,
+            memory: TestMemory::default(),
+            metadata: Metadata::founding(configuration()),
+        };
         node.metadata.hard_state.term = LEADER.term;
         node.write(Write::Cut(0)).unwrap();
         node.save();
@@ -68,7 +90,7 @@ impl<D> Node<D> {
 
     /// Writes a batch with payloads of these sizes. The first batch begins with the opening entry too.
     fn append(&mut self, sizes: &[usize]) -> Batch {
-        let mut draft = self.storage.draft(self.metadata.synced_to.end(), LEADER);
+        let mut draft = self.storage.draft(self.metadata.synced_to.end(), LEADER, configuration().into());
         for &size in sizes {
             draft.push(&Vec::from_iter((b'a'..=b'z').cycle().take(size)));
         }
@@ -107,7 +129,7 @@ impl Node {
     }
 
     fn segments(&self) -> Segments {
-        Segments::new(Arc::new(self.disk.clone()), CLUSTER, &self.disk.list().unwrap())
+        Segments::new(Arc::new(self.disk.clone()), CLUSTER, DIRECTORY, &self.disk.list().unwrap())
     }
 
     /// The name of the segment that has `offset`.
@@ -119,7 +141,7 @@ impl Node {
     /// Changes bytes of the log that lie in one segment.
     fn harm(&self, span: Range<Offset>, harm: impl FnOnce(&mut [u8])) {
         let name = self.segment(span.start);
-        let start = parse_name(&name).unwrap().0.start;
+        let start = parse_name(&name).unwrap().span.start;
         self.disk.change(&name, |file| {
             harm(&mut file[(span.start - start) as usize..(span.end - start) as usize])
         });

@@ -145,7 +145,7 @@ fn what_is_cut_is_gone_and_the_fill_proves_the_new_end() {
     node.append(&[1500, 1500]);
     node.write(Write::Cut(kept.end)).unwrap();
     let found = reopen(&node.disk).found;
-    assert_eq!((found.holdings.bytes(), found.head), (kept.end, AckBound::of(kept)));
+    assert_eq!((found.holdings.bytes(), found.tail), (kept.end, AckBound::of(kept)));
 }
 
 #[test]

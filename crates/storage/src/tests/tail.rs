@@ -25,8 +25,8 @@ fn assert_tail(node: &Node, synced_to: Offset, cases: &[Case], acked_at_most: Ac
         cases
     );
     let boot = reopen(&node.disk);
-    let synced = AckBound::of(boot.found.record.unwrap().synced_to.end());
-    assert_eq!(boot.found.head.max(synced), acked_at_most);
+    let synced = AckBound::of(boot.found.metadata.unwrap().synced_to.end());
+    assert_eq!(boot.found.tail.max(synced), acked_at_most);
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn case_e_may_be_of_any_term_if_one_copy_of_the_metadata_is_all_that_is_left() {
     let (node, [first, last]) = log();
     node.harm(first.after.end..last.last.end, |bytes| bytes.fill(0));
     (1..metadata::COPIES).for_each(|copy| node.disk.change(&metadata::name(copy), Vec::clear));
-    assert_eq!(reopen(&node.disk).found.head, AckBound { end: last.last.end, ..AckBound::OPEN_ENDED });
+    assert_eq!(reopen(&node.disk).found.tail, AckBound { end: last.last.end, ..AckBound::OPEN_ENDED });
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn case_e_is_of_no_lower_term_than_the_entry_before_it() {
     node.save();
     let batch = node.append(&[300]);
     node.harm(last.last.end..batch.range.last.end, |bytes| bytes.fill(0));
-    assert_eq!(reopen(&node.disk).found.head, AckBound::of(batch.range.last));
+    assert_eq!(reopen(&node.disk).found.tail, AckBound::of(batch.range.last));
 }
 
 #[test]
@@ -119,7 +119,14 @@ fn case_f_repairing_padding_does_not_make_up_a_missing_segment() {
     // A leader with larger segments can pad an entry into this node's next one.
     let mut node = Node::new();
     node.append(&[1000]);
-    let mut draft = Draft::new(CLUSTER, BLOCK, 3 * SEGMENT / 2, node.metadata.synced_to.end(), LEADER);
+    let mut draft = Draft::new(
+        CLUSTER,
+        BLOCK,
+        3 * SEGMENT / 2,
+        node.metadata.synced_to.end(),
+        LEADER,
+        configuration().into(),
+    );
     draft.push(&[b'x'; 2000]);
     let batch = draft.finish();
     node.put(batch.within(&each(&batch)[0]).unwrap());
@@ -128,7 +135,7 @@ fn case_f_repairing_padding_does_not_make_up_a_missing_segment() {
 
     let mut boot = reopen(&node.disk);
     boot.storage.examine(&boot.found.holdings, 0..SEGMENT).unwrap();
-    assert_eq!(reopen(&node.disk).found.head, AckBound::OPEN_ENDED);
+    assert_eq!(reopen(&node.disk).found.tail, AckBound::OPEN_ENDED);
 }
 
 #[test]

@@ -1,0 +1,102 @@
+//! A directory keeps its id for as long as it can prove it, and a boot finds every configuration (R11, R12).
+
+use super::disk::{TestDisk, TestMemory};
+use super::{CLUSTER, DIRECTORY, FALLBACK, LEADER, Node, SEGMENT, configuration, reopen, settings};
+use crate::metadata::{self, COPIES};
+use crate::segments::{Name, parse_name};
+use crate::{Boot, Disk, Fallback, Owner, Settings, Storage, configurations};
+use caulk_consensus::{DirectoryId, MemoFile, Write};
+use std::sync::Arc;
+
+const FRESH: DirectoryId = DirectoryId(0xf4e5);
+const PEERS: DirectoryId = DirectoryId(0xbeef);
+
+fn three_segments() -> Node {
+    let mut node = Node::new();
+    while node.append(&[900]).range.last.end < 2 * SEGMENT + 100 {}
+    node.save();
+    node
+}
+
+fn start(disk: &TestDisk, memory: &mut TestMemory) -> Boot {
+    let fallback = Fallback { directory: Some(FRESH), ..FALLBACK };
+    Storage::open(Arc::new(disk.clone()), memory, settings(), 2, fallback).unwrap().unwrap()
+}
+
+fn remove_metadata(disk: &TestDisk) {
+    (0..COPIES).for_each(|copy| disk.remove(&metadata::name(copy)).unwrap());
+}
+
+/// As if the first segment had been lost, and copied back from a peer.
+fn give_a_segment_a_peers_name(node: &Node) {
+    let own = node.segment(0);
+    node.disk.rename(&own, &Name { directory: PEERS, ..parse_name(&own).unwrap() }.to_string()).unwrap();
+}
+
+#[test]
+fn the_id_outlasts_the_loss_of_all_metadata_but_not_of_everything() {
+    let mut node = three_segments();
+    node.write(Write::Memo(Box::new(MemoFile::default()))).unwrap();
+    let mut identify = |disk: &TestDisk| {
+        let boot = start(disk, &mut node.memory);
+        (boot.storage.directory(), boot.found.memo.unwrap().is_same_directory)
+    };
+    assert_eq!(identify(&node.disk), (DIRECTORY, true));
+    remove_metadata(&node.disk);
+    assert_eq!(identify(&node.disk), (DIRECTORY, true));
+    assert_eq!(identify(&TestDisk::default()), (FRESH, false));
+}
+
+#[test]
+fn a_segment_from_a_peer_is_taken_in_and_does_not_change_the_id() {
+    let node = three_segments();
+    give_a_segment_a_peers_name(&node);
+    let boot = start(&node.disk, &mut TestMemory::default());
+    assert_eq!((boot.storage.directory(), &boot.found.holdings), (DIRECTORY, &node.metadata.holdings));
+    remove_metadata(&node.disk);
+    assert_eq!(start(&node.disk, &mut TestMemory::default()).storage.directory(), DIRECTORY);
+}
+
+#[test]
+fn with_no_metadata_and_names_that_disagree_it_is_a_new_directory_that_keeps_its_entries() {
+    let node = three_segments();
+    give_a_segment_a_peers_name(&node);
+    remove_metadata(&node.disk);
+    let boot = start(&node.disk, &mut TestMemory::default());
+    assert_eq!((boot.storage.directory(), &boot.found.holdings), (FRESH, &node.metadata.holdings));
+}
+
+#[test]
+fn a_restored_directory_takes_the_id_that_its_peers_expect_at_its_first_start() {
+    let (disk, mut memory) = (TestDisk::default(), TestMemory::default());
+    let (settings, fallback) =
+        (Settings { owner: Owner::default(), ..settings() }, Fallback { directory: None, ..FALLBACK });
+    let restored =
+        Storage::open(Arc::new(disk.clone()), &mut memory, settings, 1, fallback).unwrap().unwrap();
+    Node::found((), restored.storage);
+    let expected = CLUSTER.restored_directory("N1");
+    // A start that stops before it has saved anything changes nothing.
+    for _ in 0..2 {
+        let boot = reopen(&disk);
+        assert_eq!((boot.is_restored, boot.storage.directory()), (true, expected));
+    }
+    Node::found((), reopen(&disk).storage);
+    let boot = reopen(&disk);
+    assert_eq!((boot.is_restored, boot.storage.directory()), (false, expected));
+}
+
+#[test]
+fn a_boot_finds_the_configuration_in_each_entry_that_the_metadata_does_not_list() {
+    let mut node = Node::new();
+    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    draft.push(b"data");
+    draft.push_trim(node.metadata.trim);
+    draft.push_configuration();
+    let batch = node.put(draft.finish());
+    let stated = Vec::from_iter(batch.configurations.iter().map(|logged| logged.at.index.0));
+    assert_eq!(stated, [1, 3, 4]);
+    assert_eq!(configurations(&batch), batch.configurations);
+    assert_eq!(reopen(&node.disk).found.configurations, batch.configurations);
+    node.save();
+    assert_eq!(reopen(&node.disk).found.configurations, []);
+}
