@@ -12,8 +12,8 @@ use crate::{ClusterId, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The format of the whole directory. Once a version has been released, any change to any layout raises it.
-pub const VERSION: u8 = 1;
+/// The format of the whole directory. Any change to any layout must raise it.
+pub const VERSION: u8 = 2;
 
 const MAGIC: &[u8; 7] = b"caulk\0\0";
 const HASH_BYTES: usize = 16;

@@ -219,7 +219,7 @@ proptest! {
         }
         let found = reopen(&node.disk).found;
         assert_eq!(found.holdings, node.metadata.holdings);
-        assert!(found.tail <= AckBound { term: LEADER.term, end: end.end });
+        assert!(found.tail.max(found.corrupt) <= AckBound { term: LEADER.term, end: end.end });
         let read = node.storage.reader(&found.holdings).batch(EntryId::GENESIS, end.end, u64::MAX).unwrap();
         assert!(read.range.last == end && verify(CLUSTER, &read));
     }
@@ -248,6 +248,6 @@ fn where_fill_is_trusted_a_start_empties_the_spare_that_the_last_one_left() {
     let mut node = filled(1);
     node.storage.spare_wanted(true).expect("less than a segment is left").prepare(&mut |_| {}).unwrap();
     let honest = crate::Settings { may_lie: false, ..settings() };
-    Storage::open(Arc::new(node.disk.clone()), &mut node.memory, honest, 2, None).unwrap();
+    Storage::open(Arc::new(node.disk.clone()), &mut node.memory, honest, 2, FALLBACK).unwrap();
     assert!(node.disk.list().unwrap().iter().all(|(name, length)| !name.starts_with("tmp-") || *length == 0));
 }

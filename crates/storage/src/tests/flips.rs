@@ -21,7 +21,7 @@ fn every_flipped_bit_of_a_batch_from_a_peer_is_noticed() {
     let batch = Node::new().append(&[0, 13, 200]);
     assert!(verify(CLUSTER, &batch));
     for (byte, flipped) in flips(&batch.bytes) {
-        assert!(!verify(CLUSTER, &Batch { bytes: flipped.into(), ..batch }), "byte {byte}");
+        assert!(!verify(CLUSTER, &Batch { bytes: flipped.into(), ..batch.clone() }), "byte {byte}");
     }
 }
 
@@ -29,7 +29,7 @@ fn every_flipped_bit_of_a_batch_from_a_peer_is_noticed() {
 fn a_batch_is_refused_if_it_is_short_or_of_another_range_or_cluster() {
     let batch = Node::new().append(&[13, 200]);
     for length in 0..batch.bytes.len() {
-        assert!(!verify(CLUSTER, &Batch { bytes: batch.bytes.slice(..length), ..batch }));
+        assert!(!verify(CLUSTER, &Batch { bytes: batch.bytes.slice(..length), ..batch.clone() }));
     }
     assert!(each(&batch).into_iter().all(|range| !verify(CLUSTER, &Batch { range, ..batch.clone() })));
     assert!(!verify(ClusterId(CLUSTER.0 ^ 1), &batch));

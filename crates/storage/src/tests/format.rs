@@ -1,17 +1,20 @@
 //! Files that an earlier build wrote must still mean the same.
 //!
-//! If these tests fail, the format has changed. Give the envelope a new magic, go on reading the old one, and
-//! add a fixture beside this one: `CAULK_WRITE_FIXTURE=1` writes it.
+//! If these tests fail, the format has changed. Raise `envelope::VERSION`, and add a fixture beside the others:
+//! `CAULK_WRITE_FIXTURE=1` writes it. A format that has been released must also go on being read.
 
 use super::disk::TestDisk;
-use super::{LEADER, Node, configuration, each, reopen};
-use crate::{Content, entries};
+use super::{LEADER, Node, configuration, each, open, reopen, settings};
+use crate::envelope::VERSION;
+use crate::{Content, OpenError, Refusal, entries};
 use caulk_consensus::{Checkpoint, EntryId, Metadata, Records, Stage};
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::PathBuf;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/format-1");
+fn folder(version: u8) -> PathBuf {
+    PathBuf::from(format!("{}/fixtures/format-{version}", env!("CARGO_MANIFEST_DIR")))
+}
 
 /// Every kind of entry, a checkpoint, and metadata that names them.
 fn sample() -> Node {
@@ -30,23 +33,23 @@ fn sample() -> Node {
     node
 }
 
-fn fixture() -> BTreeMap<String, Vec<u8>> {
-    let files = fs::read_dir(FIXTURE).unwrap().map(Result::unwrap);
+fn fixture(version: u8) -> BTreeMap<String, Vec<u8>> {
+    let files = fs::read_dir(folder(version)).unwrap().map(Result::unwrap);
     files.map(|file| (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap())).collect()
 }
 
 #[test]
-fn format_1_is_still_written() {
+fn this_format_is_still_written() {
     let files = sample().disk.state().files.clone();
     if std::env::var_os("CAULK_WRITE_FIXTURE").is_some() {
-        files.iter().for_each(|(name, bytes)| fs::write(Path::new(FIXTURE).join(name), bytes).unwrap());
+        files.iter().for_each(|(name, bytes)| fs::write(folder(VERSION).join(name), bytes).unwrap());
     }
-    assert!(files == fixture());
+    assert!(files == fixture(VERSION));
 }
 
 #[test]
-fn format_1_is_still_read() {
-    let (boot, metadata) = (reopen(&TestDisk::with(fixture())), sample().metadata);
+fn this_format_is_still_read() {
+    let (boot, metadata) = (reopen(&TestDisk::with(fixture(VERSION))), sample().metadata);
     assert_eq!((boot.found.metadata.as_ref(), boot.local_damage), (Some(&metadata), 0));
     let reader = boot.storage.reader(&boot.found.holdings);
     let log = reader.batch(EntryId::GENESIS, u64::MAX, u64::MAX).unwrap();
@@ -54,6 +57,18 @@ fn format_1_is_still_read() {
         Content::Data(payload) => payload.len().to_string(),
         other => format!("{other:?}"),
     });
-    assert_eq!(words.collect::<Vec<_>>(), ["Opening", "3", "1500", "Seal", "400", "Trim(e2t1@144)"]);
+    assert_eq!(
+        words.collect::<Vec<_>>(),
+        ["Opening", "3", "1500", "Seal", "400", "Trim(e2t1@224)", "Configuration"]
+    );
     assert_eq!(reader.checkpoint(metadata.trim).map(Result::unwrap).collect::<Vec<_>>(), ["first", "second"]);
+}
+
+/// It was never released. It had no directory ids, and no configurations in its log.
+#[test]
+fn format_1_is_refused_and_left_as_it_is() {
+    let disk = TestDisk::with(fixture(1));
+    let refused = open(disk.clone(), settings());
+    assert!(matches!(refused, Err(OpenError::Refused(Refusal::OtherFormat { version: 1, .. }))));
+    assert!(disk.state().files == fixture(1));
 }

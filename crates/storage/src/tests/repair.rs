@@ -1,6 +1,6 @@
 //! Repairs and cuts rewrite blocks that hold other entries, and must never cost them.
 
-use super::{BLOCK, CLUSTER, LEADER, Node, each, reopen};
+use super::{BLOCK, CLUSTER, LEADER, Node, configuration, each, reopen};
 use crate::envelope::{self, Purpose};
 use crate::{Disk, HEADER_BYTES, checkpoint};
 use bytes::Bytes;
@@ -117,7 +117,8 @@ fn an_append_fails_sooner_than_cost_the_entries_in_a_block_that_it_cannot_read()
 #[test]
 fn an_append_and_what_shows_through_its_padding_are_both_found() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut newer = node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..LEADER });
+    let mut newer =
+        node.storage.draft(EntryId::GENESIS, LeaderId { term: Term(2), ..LEADER }, configuration().into());
     newer.push(&[]);
     let newer = newer.finish();
     node.write(Write::Put(newer.clone())).unwrap();
@@ -151,7 +152,8 @@ fn what_is_cut_is_gone_and_the_fill_proves_the_new_end() {
 #[test]
 fn the_padding_of_a_discarded_entry_is_not_restored_over_what_a_repair_put_there() {
     let (mut source, mut node) = (Node::new(), Node::new());
-    let mut discarded = node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..LEADER });
+    let mut discarded =
+        node.storage.draft(EntryId::GENESIS, LeaderId { nonce: 8, ..LEADER }, configuration().into());
     discarded.push(&[]);
     let discarded = discarded.finish();
     node.write(Write::Put(discarded.clone())).unwrap();

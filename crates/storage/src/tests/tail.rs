@@ -1,6 +1,6 @@
 //! The table that tells an unfinished write from a corrupt one, case by case.
 
-use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, each, reopen};
+use super::{BLOCK, CLUSTER, LEADER, Node, SEGMENT, configuration, each, reopen};
 use crate::cursor::Cursor;
 use crate::tail::Case::{self, *};
 use crate::{Disk, Draft, HEADER_BYTES, metadata, tail};
@@ -27,6 +27,7 @@ fn assert_tail(node: &Node, synced_to: Offset, cases: &[Case], acked_at_most: Ac
     let boot = reopen(&node.disk);
     let synced = AckBound::of(boot.found.metadata.unwrap().synced_to.end());
     assert_eq!(boot.found.tail.max(synced), acked_at_most);
+    assert!(boot.found.corrupt <= acked_at_most || cases == [Unwritten]);
 }
 
 #[test]
@@ -58,11 +59,12 @@ fn case_d_fill_for_a_header_ends_the_log_though_later_blocks_landed() {
 }
 
 #[test]
-fn case_b_counts_beyond_a_write_that_the_disk_may_have_dropped() {
+fn case_b_is_reported_beyond_a_write_that_the_disk_may_have_dropped() {
     let (node, [first, last]) = log();
     node.unwrite(first.after.end..first.after.end + BLOCK);
     node.flip(last.after.end + HEADER);
-    assert_tail(&node, first.after.end, &[Unwritten], AckBound::of(last.last));
+    assert_tail(&node, first.after.end, &[Unwritten], AckBound::of(first.after));
+    assert_eq!(reopen(&node.disk).found.corrupt, AckBound::of(last.last));
 }
 
 #[test]
