@@ -5,11 +5,11 @@ use caulk_lab::cluster::program;
 use serde_json::Value;
 use std::process::Stdio;
 
-fn chaos(seed: u32) -> Result<()> {
+fn chaos(seed: u32, flags: &str) -> Result<()> {
     let clusters = std::thread::available_parallelism()?.get().div_ceil(4);
-    let args = format!("chaos --json --seconds 30 --clusters {clusters} --seed {seed}");
+    let args = format!("chaos --json --seconds 30 --clusters {clusters} --seed {seed} {flags}");
     println!("caulk-lab {args}");
-    let output = program("caulk-lab")?.args(args.split(' ')).stderr(Stdio::inherit()).output()?;
+    let output = program("caulk-lab")?.args(args.split_whitespace()).stderr(Stdio::inherit()).output()?;
     let printed = String::from_utf8(output.stdout)?;
     let report: Value = serde_json::from_str(printed.lines().last().context("it printed nothing")?)?;
     let count = |key: &str| report[key].as_u64().with_context(|| format!("no {key} in {report}"));
@@ -20,6 +20,12 @@ fn chaos(seed: u32) -> Result<()> {
 
 #[test]
 fn chaos_breaks_no_promise() -> Result<()> {
-    chaos(1)?;
-    chaos(fastrand::u32(..))
+    chaos(1, "--no-labels")?;
+    chaos(fastrand::u32(..), "--no-labels")
+}
+
+#[test]
+fn chaos_with_racks_silence_and_absences_breaks_no_promise() -> Result<()> {
+    chaos(1, "")?;
+    chaos(fastrand::u32(..), "")
 }

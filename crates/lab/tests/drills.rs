@@ -109,3 +109,31 @@ fn one_returning_node_that_lacks_three_segments_is_enough() -> Result<()> {
     );
     Ok(())
 }
+
+/// Runs a small rack outage with labels and a silent cut, in which no write may be lost and no cluster left waiting.
+fn fleet_outage(flags: &str) -> Result<Value> {
+    let report = lab(&format!("rack-outage --log-size 8MB --rate 100 --patience 60s {flags}"))?;
+    assert_eq!([&report["lost_writes"], &report["needless_refusals"], &report["violations"]], [0, 0, 0]);
+    Ok(report)
+}
+
+#[test]
+fn after_a_silent_outage_of_a_labelled_rack_only_the_cluster_that_lost_an_entry_refuses() -> Result<()> {
+    assert_eq!(fleet_outage("--clusters 4 --doomed 1")?["correct_refusals"], 1);
+    Ok(())
+}
+
+/// Two of these clusters have only one survivor, and one of the two has only two members that return.
+#[test]
+fn members_that_were_down_already_leave_no_cluster_waiting() -> Result<()> {
+    let report = fleet_outage("--clusters 8 --already-down 20")?;
+    assert_eq!([&report["members_already_down"], &report["correct_refusals"]], [5, 0]);
+    Ok(())
+}
+
+/// Three of these switches die over 5 s early: time enough for a rack without labels to go on alone, and forget.
+#[test]
+fn a_rack_whose_switch_dies_first_and_whose_disks_all_forget_loses_no_write() -> Result<()> {
+    assert_eq!(fleet_outage("--clusters 6 --switch-first 8s --all-drop-fsyncs")?["correct_refusals"], 0);
+    Ok(())
+}

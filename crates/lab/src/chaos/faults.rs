@@ -65,7 +65,7 @@ impl Trial<'_> {
 
     fn fail_links(&mut self, node: usize) {
         let (one, others) = (vec![node], self.cluster.all_but(&[node]));
-        let link = pick(&mut self.rng, &[Link::Cut, Link::Cut, Link::Stalled, Link::Stalled, SLOW]);
+        let link = self.pick_link(&[Link::Cut, Link::Cut, Link::Stalled, Link::Stalled, SLOW]);
         let (outward, inward) =
             pick(&mut self.rng, &[(true, true), (true, true), (true, false), (false, true)]);
         self.tally(if outward && inward { "bad links" } else { "bad links one way" });
@@ -98,7 +98,7 @@ impl Trial<'_> {
         let machine = &mut self.cluster[node];
         machine.disk()?.steer(&USUAL_DISK).map(|()| machine.note("its faults end"))?;
         machine.resume();
-        if machine.pid().is_none() { machine.start() } else { machine.check_alive() }
+        if machine.pid().is_none() { self.cluster.start(&[node]) } else { machine.check_alive() }
     }
 
     /// All at the same moment. The disks of the `forgetful` lose syncs that they dropped within the window.

@@ -1,7 +1,7 @@
 //! One cluster from start to end: its founding, round after round, the check of its record, and a catastrophe.
 
 use super::trial::{Failure, Round, Trial, pick};
-use super::{Report, rounds};
+use super::{Report, racks, rounds};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use crate::disk::Rng;
@@ -13,13 +13,21 @@ use std::time::{Duration, Instant};
 
 const CLIENT_REST: Duration = Duration::from_millis(50);
 
-pub fn run(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Result<(), Failure> {
+pub fn run(
+    seed: u64,
+    is_fleet: bool,
+    dir: &Path,
+    end: Instant,
+    report: &Mutex<Report>,
+) -> Result<(), Failure> {
     let mut rng = Rng::with_seed(seed);
     let window = Duration::from_millis(pick(&mut rng, &[0, 300, 300, 300, 2000, 2000]));
-    let cluster = Cluster::found(&options(&mut rng, window, dir))?;
+    let options = options(&mut rng, window, dir);
+    let racks = if is_fleet { racks::draw_labels(&mut rng, options.nodes) } else { &[] };
+    let cluster = Cluster::found(&Options { racks, ..options })?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
     let (backups, round) = Default::default();
-    let mut trial = Trial { cluster, rng, window, backups, round, clients, report };
+    let mut trial = Trial { cluster, rng, window, is_fleet, racks, backups, round, clients, report };
     let result = trial.play_until(end);
 
     let (progress, mut report) = (trial.clients.progress(), report.lock());
@@ -114,9 +122,11 @@ impl Trial<'_> {
     fn explain(&mut self, failure: Failure) -> Failure {
         let ended = self.cluster.all().into_iter().try_for_each(|node| self.cluster[node].check_alive());
         let (flags, nodes) = (self.cluster[0].args.join(" "), self.cluster.describe());
+        let racks = self.racks;
         let kept = self.cluster.keep().display();
-        let explain =
-            |error: anyhow::Error| anyhow!("{error:#}\nflags: {flags}\n{nodes}\nlogs and files: {kept}");
+        let explain = |error: anyhow::Error| {
+            anyhow!("{error:#}\nflags: {flags}\nracks: {racks:?}\n{nodes}\nlogs and files: {kept}")
+        };
         match (ended, failure) {
             (Err(error), _) | (Ok(()), Failure::Violation(error)) => Failure::Violation(explain(error)),
             (Ok(()), Failure::NeedlessRefusal(error)) => Failure::NeedlessRefusal(explain(error)),

@@ -5,6 +5,7 @@
 
 mod faults;
 mod lifetime;
+mod racks;
 mod refusal;
 mod rounds;
 mod trial;
@@ -36,6 +37,9 @@ pub struct Args {
     /// How many run at once [default: one for each core]
     #[arg(long)]
     pub clusters: Option<usize>,
+    /// Leave out rack labels, silent failures and members that are away for long
+    #[arg(long)]
+    pub no_labels: bool,
     /// Where their files go [default: the temporary directory]
     #[arg(long, value_name = "DIR")]
     pub dir: Option<PathBuf>,
@@ -73,7 +77,9 @@ pub fn run(args: Args) -> Result<Report> {
     let next_seed = AtomicU64::new(seed);
     let work = || loop {
         let seed = next_seed.fetch_add(1, Ordering::Relaxed);
-        if let Err(failure) = lifetime::run(seed, &dir, end.min(Instant::now() + LIFETIME), &report) {
+        if let Err(failure) =
+            lifetime::run(seed, !args.no_labels, &dir, end.min(Instant::now() + LIFETIME), &report)
+        {
             report.lock().count(seed, failure);
         }
         if Instant::now() >= end || report.lock().failures.len() >= MAX_FAILURES {

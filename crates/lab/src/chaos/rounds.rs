@@ -3,6 +3,7 @@
 //! exception of [`super::refusal`].
 
 use super::faults::Kept;
+use super::racks;
 use super::trial::{Failure, Trial, pick};
 use crate::cluster::Link;
 use crate::disk::damage::{Files, Harm, Spot};
@@ -13,7 +14,7 @@ use std::time::Duration;
 type Play = fn(&mut Trial, &[usize]) -> Result<(), Failure>;
 
 pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
-    let rounds: [(&str, Play); 9] = [
+    let rounds: [(&str, Play); 11] = [
         ("round: minority", minority),
         ("round: all crash", all_crash),
         ("round: blackout", blackout),
@@ -23,9 +24,17 @@ pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
         ("round: rack outage", rack_outage),
         ("round: damage in every log", damage_every_log),
         ("round: laggards", laggards),
+        ("round: long absence", racks::long_absence),
+        ("round: labelled rack outage", racks::labelled_outage),
     ];
     let mut order = trial.cluster.all();
-    let (name, round) = pick(&mut trial.rng, if order.len() == 5 { &rounds } else { &rounds[..5] });
+    let playable = match order.len() {
+        5 if !trial.racks.is_empty() => 11,
+        5 if trial.is_fleet => 10,
+        5 => 9,
+        _ => 5,
+    };
+    let (name, round) = pick(&mut trial.rng, &rounds[..playable]);
     trial.rng.shuffle(&mut order);
     // Each round does its worst to the first nodes of the order, and it matters most if that is the leader.
     if trial.rng.bool() {
@@ -81,14 +90,20 @@ fn blackout(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Three lose power, forget and are damaged. The first that returns with its metadata must be enough.
+/// Three lose power, forget and are damaged. The first that returns with its metadata must be enough,
+/// unless the labels say that they are not one rack and let them go on alone.
 fn rack_outage(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     let (rack, survivors_cut_off) = (&order[..3], trial.rng.u8(..4) == 0);
-    trial.cut_power(rack, rack)?;
+    let is_standing = trial.is_standing_trio(rack);
+    trial.cut_power(rack, if is_standing { &rack[..2] } else { rack })?;
     let mut kept = Vec::new();
     for &node in rack {
         // Three empty disks are a loss that cannot be ruled out.
-        kept.push(if trial.rng.u8(..3) > 0 { trial.harm(node, node != rack[2])? } else { Kept::Metadata });
+        kept.push(if trial.rng.u8(..3) > 0 && !(is_standing && node == rack[2]) {
+            trial.harm(node, node != rack[2])?
+        } else {
+            Kept::Metadata
+        });
     }
     if survivors_cut_off {
         trial.cluster.cut_off(&order[3..]);
@@ -99,7 +114,7 @@ fn rack_outage(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
         trial.bring_back(node)?;
         trial.wait_and_check(100)?;
     }
-    if kept[..returning].contains(&Kept::Metadata) {
+    if kept[..returning].contains(&Kept::Metadata) && !is_standing {
         trial.require_writes("a node of the rack returned")?;
     }
     Ok(())
@@ -190,7 +205,8 @@ fn storm(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
             5 => {
                 trial.tally("partition");
                 trial.announce(format_args!("part {:?}", Vec::from_iter(some.iter().map(|node| node + 1))));
-                trial.cluster.set_border(&some, pick(&mut trial.rng, &[Link::Cut, Link::Stalled]));
+                let link = trial.pick_link(&[Link::Cut, Link::Stalled]);
+                trial.cluster.set_border(&some, link);
             }
             6 => trial.harm_files(victim)?,
             7 => {

@@ -2,7 +2,7 @@
 
 use super::Report;
 use crate::clients::Clients;
-use crate::cluster::{Cluster, PROMISED_RECOVERY, poll};
+use crate::cluster::{Cluster, Link, PROMISED_RECOVERY, poll};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
 use anyhow::anyhow;
@@ -28,6 +28,10 @@ pub struct Trial<'a> {
     pub rng: Rng,
     /// `--fsync-window`.
     pub window: Duration,
+    /// Whether it meets what a real fleet does: labels, silent failures and long absences.
+    pub is_fleet: bool,
+    /// Each node's `--rack`, if they have any.
+    pub racks: &'static [&'static str],
     pub backups: BTreeMap<usize, Backup>,
     pub round: Round,
     pub clients: Clients,
@@ -92,11 +96,28 @@ impl Trial<'_> {
     }
 
     pub fn crash(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
+        if self.is_fleet && !nodes.is_empty() && self.rng.bool() {
+            return self.crash_silently(nodes);
+        }
+        self.count_crashes(nodes).map(|()| self.cluster.crash(nodes))
+    }
+
+    pub fn crash_silently(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
+        self.tally("silent crash");
+        self.count_crashes(nodes).map(|()| self.cluster.crash_silently(nodes))
+    }
+
+    /// In a fleet, half of the links that would merely stall drop their packets.
+    pub fn pick_link(&mut self, choices: &[Link]) -> Link {
+        let link = pick(&mut self.rng, choices);
+        if link == Link::Stalled && self.is_fleet && self.rng.bool() { Link::Silent } else { link }
+    }
+
+    fn count_crashes(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
         for &node in nodes {
             self.cluster[node].check_alive()?;
             self.report.lock().crashes += u64::from(self.cluster[node].pid().is_some());
         }
-        self.cluster.crash(nodes);
         Ok(())
     }
 
