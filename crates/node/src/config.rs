@@ -5,6 +5,7 @@ use caulk_storage::{Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// One node's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// This member's name, for people to read.
@@ -18,8 +19,11 @@ pub struct Config {
     pub rack: Option<String>,
     /// W: how far back a disk may silently forget.
     pub fsync_window: Duration,
+    /// `--strict-recovery`: no node's records rule out a quorum, so a recovery needs more of the members.
     pub strict_recovery: bool,
+    /// Raft's.
     pub heartbeat_interval: Duration,
+    /// Raft's.
     pub election_timeout: Duration,
     /// How long a request may wait for an answer.
     pub request_timeout: Duration,
@@ -29,6 +33,7 @@ pub struct Config {
     pub background_batch_commands: usize,
     /// Rounded up to whole blocks.
     pub segment_bytes: u64,
+    /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
@@ -36,12 +41,15 @@ pub struct Config {
     pub io_unit_bytes: u64,
     /// The usual size of a checkpoint's chunks. The same on every member.
     pub chunk_bytes: u64,
+    /// How much of the log is read before the node may vote.
     pub verify_on_start: VerifyOnStart,
     /// The scrubber reads everything at least once in this time, unless the machine's budget holds it back.
     pub scrub_interval: Duration,
+    /// The most operations in one transaction, as in etcd.
     pub max_txn_ops: usize,
     /// While this node leads, a state that takes up this much memory may not grow.
     pub quota_bytes: u64,
+    /// How often an idle watch that asked for it is told how far it is.
     pub watch_progress_interval: Duration,
 }
 
@@ -118,18 +126,23 @@ pub enum VerifyOnStart {
     Tail,
     /// Then as much more as the machine's budget allows in half a second.
     Budget,
+    /// All of it.
     Full,
 }
 
 /// A monotonic clock. The node reads it itself because time passes while it waits for the disk.
 pub trait Clock: Send + Sync {
+    /// The time since some moment in the past.
     fn now(&self) -> Time;
 }
 
 /// All that a node can observe, apart from what it is handed.
 pub struct Machine {
+    /// The data directory.
     pub disk: Arc<dyn Disk>,
+    /// Where the memo is kept.
     pub memory: Box<dyn Memory>,
+    /// The time.
     pub clock: Arc<dyn Clock>,
     /// Fresh for every process.
     pub seed: u64,

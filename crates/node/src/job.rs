@@ -5,12 +5,13 @@ use std::any::Any;
 /// Who goes first when the nodes of a machine compete for its disk and link. Lower is sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
-    /// Every write waits for it. It only computes, and a reign has one at a time.
+    /// Building a batch, for which every write waits. It only computes, and a leader has one at a time.
     Batch,
     /// A client waits for it, or soon will. Never held back.
     Client,
     /// It gives a cluster its quorum back. The node that lacked least when its repair began goes first.
     Quorum {
+        /// What the node lacked when its repair began.
         lacking_bytes: u64,
     },
     /// Other repair, and catching up.
@@ -18,10 +19,12 @@ pub enum Priority {
     /// Loading the state of a follower. The one that is least behind goes first: each chases a log that grows, and
     /// all of them at once would spend the disk on keeping their distance.
     Loading {
+        /// How much of the committed log it has yet to apply.
         behind_bytes: u64,
     },
     /// Writing a checkpoint.
     Checkpoint,
+    /// Verifying what nobody has asked for.
     Scrub,
 }
 
@@ -41,7 +44,9 @@ pub trait Pace {
 
 /// Run it on any thread, in any order with other jobs, and hand the result to `Node::handle_done`.
 pub struct Job {
+    /// For logs and traces.
     pub name: &'static str,
+    /// Its place in the machine's budget.
     pub priority: Priority,
     work: Work,
 }
@@ -60,6 +65,7 @@ impl Job {
         Job { name, priority, work: Box::new(|pace| Done(Box::new(work(pace)))) }
     }
 
+    /// Does the work, and waits on `pace` before each large read or write.
     pub fn run(self, pace: &mut dyn Pace) -> Done {
         (self.work)(pace)
     }

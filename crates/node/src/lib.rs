@@ -6,6 +6,8 @@
 //! It has two halves. `log` keeps this node's copy of the log, and knows nothing of keys. `service`
 //! turns clients' requests into entries and entries into state, and knows nothing of votes or repair.
 
+#![warn(missing_docs)]
+
 mod api;
 mod config;
 mod job;

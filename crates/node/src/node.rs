@@ -12,6 +12,7 @@ use caulk_kv::{Credential, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
 
+/// One member of a cluster: its copy of the log, and the service on top of that.
 pub struct Node {
     replica: Replica,
     service: Service,
@@ -38,6 +39,7 @@ impl Node {
         self.service.handle_link(peer, link == Link::Up, &mut self.replica);
     }
 
+    /// Takes a client's request. It gets exactly one [`Output::Reply`].
     pub fn handle_request(&mut self, id: RequestId, credential: Credential, request: Request) {
         self.service.handle_request(id, credential, request, &mut self.replica);
     }
@@ -47,23 +49,28 @@ impl Node {
         self.service.handle_watch(stream, request, &mut self.replica);
     }
 
+    /// An [`Output::Watch`] of this weight has left the process, so the stream has room for more.
     pub fn handle_watch_sent(&mut self, stream: StreamId, weight: u64) {
         self.service.handle_watch_sent(stream, weight);
     }
 
+    /// The client has gone. Its watches are forgotten.
     pub fn handle_watch_closed(&mut self, stream: StreamId) {
         self.service.handle_watch_closed(stream);
     }
 
+    /// Takes one phase of `caulk init`, and says who this node is.
     pub fn handle_founding(&mut self, founding: Founding) -> Result<Introduction, FoundingError> {
         self.replica.handle_founding(founding)
     }
 
+    /// Takes one step of `caulk recover`, and says what this node then holds.
     pub fn handle_recover(&mut self, step: RecoverStep) -> Result<RecoverReply, RecoverError> {
         let applied = self.service.applied(&mut self.replica);
         self.replica.handle_recover(step, applied)
     }
 
+    /// Takes the result of an [`Output::Job`].
     pub fn handle_done(&mut self, done: Done) {
         if let Some(done) = self.replica.handle_done(done) {
             self.service.handle_done(done, &mut self.replica);
@@ -87,6 +94,7 @@ impl Node {
         self.replica.has_writes()
     }
 
+    /// The next thing for the driver to do. Call it after each `step` until it gives nothing.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.replica.poll_output().or_else(|| self.service.poll_output())
     }
@@ -96,15 +104,17 @@ impl Node {
         self.replica.deadline().min(self.service.deadline())
     }
 
-    /// The end of the log, its commit and its trim point, for a checker.
+    /// The end of the log, for a checker.
     pub fn end(&self) -> EntryId {
         self.replica.end()
     }
 
+    /// The newest entry known to be committed, for a checker.
     pub fn commit(&self) -> EntryId {
         self.replica.last_commit()
     }
 
+    /// The last entry that may have been deleted, for a checker.
     pub fn trim(&self) -> EntryId {
         self.replica.trim()
     }
@@ -130,6 +140,7 @@ impl Node {
         self.replica.was_removed(member)
     }
 
+    /// The body of `GET /status`.
     pub fn status(&self) -> Status {
         let mut status = self.replica.status();
         self.service.describe(&mut status);

@@ -6,14 +6,19 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Status {
+    /// This node's `--name`.
     pub name: String,
+    /// Its health.
     pub state: State,
+    /// Raft's.
     pub role: Role,
+    /// Raft's. It never falls while the process lives.
     pub term: u32,
     /// Known and unrepaired.
     pub damage: Vec<Damage>,
     /// The members without whom this node, or the cluster, cannot go on.
     pub waiting_for: Vec<String>,
+    /// What is lost, if `state` says so.
     pub loss: Option<Loss>,
     /// One sentence: what is going on, and why.
     pub detail: String,
@@ -37,19 +42,27 @@ pub struct Status {
     pub address: String,
     /// This node's `--rack`.
     pub rack: Option<String>,
+    /// The name of the leader that it knows of.
     pub leader: Option<String>,
     /// How long ago this node last heard from that leader, or as the leader from a majority.
     pub leader_silent_ms: u64,
     /// This node leads, and has a quorum that could commit a write now.
     pub takes_writes: bool,
+    /// It is known to hold every vote and acknowledgement that it ever gave.
     pub proven: bool,
     /// The trios that this node holds a permit for.
     pub permits: Vec<Vec<String>>,
+    /// Its own disk has no room for the log to grow, or too few of the cluster's have.
     pub disk_full: bool,
+    /// The oldest entry that is retained.
     pub first_index: u64,
+    /// The end of its log.
     pub last_index: u64,
+    /// The newest entry that it knows to be committed.
     pub commit_index: u64,
+    /// The checkpoint that it would load its state from, or zero.
     pub checkpoint_index: u64,
+    /// The size of the entries that it holds.
     pub log_bytes: u64,
     /// What repair or recovery has still to fetch.
     pub lacking_bytes: u64,
@@ -61,19 +74,27 @@ pub struct Status {
     pub loaded: bool,
     /// How far the node has come, while it reads that state from its disk.
     pub loading: Option<LoadProgress>,
+    /// The last entry that the state in memory includes.
     pub applied_index: u64,
+    /// That state's revision.
     pub revision: i64,
+    /// How many keys it has.
     pub keys: u64,
+    /// How many leases it has.
     pub leases: u64,
+    /// How many watches this node serves.
     pub watches: u64,
-    /// About what the keys and leases take up in memory, and the quota on that.
+    /// About what the keys and leases take up in memory.
     pub state_bytes: u64,
+    /// The quota on that.
     pub quota_bytes: u64,
     /// Clients need permission, by the state that this node has. False while it has none.
     pub auth_enabled: bool,
+    /// Requests that it has taken and not yet answered.
     pub pending_requests: u64,
     /// Why the node has lately turned clients away for lack of room, if it has.
     pub overloads: Vec<Overload>,
+    /// Totals since the process started.
     pub counters: Counters,
 }
 
@@ -127,6 +148,7 @@ pub enum MemberKind {
     Leaving,
 }
 
+/// A node's health.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
@@ -137,43 +159,60 @@ pub enum State {
     Recovering,
     /// Proven, and filling holes.
     Repairing,
+    /// It cannot go on without the members in `waiting_for`.
     Waiting,
+    /// Proven, and with no known damage. Only such a node votes or leads.
     Serving,
+    /// The cluster has stopped, because an acknowledged write may be gone.
     Lost,
 }
 
+/// Raft's roles. A node that is not serving counts as a follower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
+    /// It follows a leader, or waits for one.
     #[default]
     Follower,
+    /// It is campaigning.
     Candidate,
+    /// It leads.
     Leader,
 }
 
+/// Something that a node has found wrong with its files, and has not yet repaired.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Damage {
+    /// Entries of its log that it has no intact copy of.
     Entries {
+        /// The index of the first.
         first: u64,
+        /// The index of the last.
         last: u64,
+        /// Their size.
         bytes: u64,
     },
     /// Bytes at the log's end that may once have been acknowledged entries.
     Tail {
+        /// The last intact entry before them.
         after: u64,
     },
-    /// `index` is zero if the node has no checkpoint at all, and needs one.
+    /// A checkpoint that is damaged, or missing.
     Checkpoint {
+        /// The entry that it was cut at. Zero if the node has no checkpoint at all, and needs one.
         index: u64,
+        /// How many of its chunks are bad.
         chunks: u64,
     },
     /// The disk refuses to read, write or sync.
     Disk {
+        /// What the disk said.
         error: String,
     },
 }
 
+/// What a cluster has stopped for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// False if a loss only cannot be ruled out.
@@ -206,6 +245,7 @@ pub enum LossCause {
 /// One way in which a node is short of room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overload {
+    /// What there is too much of.
     pub cause: OverloadCause,
     /// The address that last wanted more than its share, if one is to blame.
     pub source: Option<String>,
@@ -238,19 +278,31 @@ pub struct LoadProgress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Counters {
+    /// Times that it has come to know a new leader.
     pub leader_changes: u64,
+    /// Votes that it has granted.
     pub votes_cast: u64,
+    /// Elections that it has begun.
     pub campaigns: u64,
+    /// Times that it has become proven again.
     pub recoveries: u64,
+    /// Times that it has found damage.
     pub damage_found: u64,
+    /// Read from its disk before it said a word.
     pub bytes_read_at_start: u64,
+    /// Received from peers for repair.
     pub bytes_fetched: u64,
     /// Sent to peers for their repair or catching up.
     pub bytes_served: u64,
+    /// Verified by the scrubber.
     pub bytes_scrubbed: u64,
+    /// Passes that the scrubber has finished.
     pub scrub_passes: u64,
+    /// Entries that it has removed from its log and kept a copy of.
     pub bytes_set_aside: u64,
+    /// Checkpoints that it has written.
     pub checkpoints_written: u64,
+    /// Requests that it has answered with an error.
     pub requests_failed: u64,
     /// Writes whose leader failed before it answered, that were not in the log, and were sent to the next.
     pub writes_resent: u64,

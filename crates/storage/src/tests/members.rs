@@ -5,7 +5,7 @@ use super::{CLUSTER, DIRECTORY, FALLBACK, LEADER, Node, SEGMENT, configuration, 
 use crate::metadata::{self, COPIES};
 use crate::segments::{Name, parse_name};
 use crate::{Boot, Disk, Fallback, Owner, Settings, Storage, configurations};
-use caulk_consensus::{DirectoryId, MemoFile, Write};
+use caulk_consensus::{DirectoryId, Write};
 use std::sync::Arc;
 
 const FRESH: DirectoryId = DirectoryId(0xf4e5);
@@ -36,7 +36,7 @@ fn give_a_segment_a_peers_name(node: &Node) {
 #[test]
 fn the_id_outlasts_the_loss_of_all_metadata_but_not_of_everything() {
     let mut node = three_segments();
-    node.write(Write::Memo(Box::new(MemoFile::default()))).unwrap();
+    node.write(Write::Memo(Box::default())).unwrap();
     let mut identify = |disk: &TestDisk| {
         let boot = start(disk, &mut node.memory);
         (boot.storage.directory(), boot.found.memo.unwrap().is_same_directory)
