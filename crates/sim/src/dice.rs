@@ -1,7 +1,7 @@
 //! The few kinds of chance that schedules are made of.
 
 use crate::disk::Rng;
-use caulk_consensus::{Member, Members};
+use crate::nodes::{NodeId, NodeSet};
 use std::time::Duration;
 
 pub trait Dice {
@@ -9,9 +9,9 @@ pub trait Dice {
     fn pick<T: Clone>(&mut self, options: &[T]) -> T;
     fn up_to(&mut self, longest: Duration) -> Duration;
     /// All of `pool`, if it has no more than `size`.
-    fn subset(&mut self, pool: Members, size: usize) -> Members;
+    fn subset(&mut self, pool: NodeSet, size: usize) -> NodeSet;
 
-    fn one_of(&mut self, pool: Members) -> Option<Member> {
+    fn one_of(&mut self, pool: NodeSet) -> Option<NodeId> {
         self.subset(pool, 1).iter().next()
     }
 }
@@ -29,16 +29,12 @@ impl Dice for Rng {
         Duration::from_micros(self.u64(..=longest.as_micros() as u64))
     }
 
-    fn subset(&mut self, mut pool: Members, size: usize) -> Members {
+    fn subset(&mut self, mut pool: NodeSet, size: usize) -> NodeSet {
         while pool.len() > size {
             pool = pool.without(pool.iter().nth(self.usize(..pool.len())).expect("within its length"));
         }
         pool
     }
-}
-
-pub fn union(some: Members, others: Members) -> Members {
-    some.iter().chain(others.iter()).collect()
 }
 
 pub const fn millis(count: u64) -> Duration {

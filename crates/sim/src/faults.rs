@@ -9,18 +9,19 @@ use super::trace::note;
 use super::world::World;
 use crate::disk::damage::{self, Harm};
 use crate::disk::{PowerLoss, Remains, lose_power};
-use caulk_consensus::Member;
+use crate::nodes::NodeId;
+use caulk_consensus::Link;
 use caulk_storage::Disk;
 use std::time::Duration;
 
 impl World {
     /// The power can also fail on a machine whose node is already down.
-    pub fn kill(&mut self, member: Member, kill: Kill) -> Check {
+    pub fn kill(&mut self, member: NodeId, kill: Kill) -> Check {
         let was_running = self.end_process(member);
         match kill {
             Kill::Crash if was_running => {
                 note!(self, Story, "{member:?} CRASHES");
-                self.hint_links(member, false);
+                self.hint_links(member, Link::Closed);
             }
             Kill::Crash => {}
             Kill::PowerLoss { forget, remains } => {
@@ -33,6 +34,9 @@ impl World {
                     self.cut_power(member, Duration::ZERO, Remains::All);
                 }
                 self[member].host.state().reboot();
+                if was_running && self.rng.percent(30) {
+                    self.hint_links(member, Link::Lost);
+                }
             }
         }
         self.tally.add("crashes", was_running.into());
@@ -40,25 +44,25 @@ impl World {
     }
 
     /// Strikes after `calls` more changes to the disk or the memo, in the middle of whatever the node is doing.
-    pub fn light_fuse(&mut self, member: Member, calls: u32, kill: Kill) {
+    pub fn light_fuse(&mut self, member: NodeId, calls: u32, kill: Kill) {
         self[member].host.state().fuse = Some(calls);
         self[member].pending_kill = Some(kill);
     }
 
     /// Garbles the next write that shares a block with other entries.
-    pub fn set_trap(&mut self, member: Member) {
+    pub fn set_trap(&mut self, member: NodeId) {
         self[member].host.state().trap = true;
         self[member].pending_kill =
             Some(Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Garbled });
     }
 
-    pub fn put_out_fuse(&mut self, member: Member) -> Option<Kill> {
+    pub fn put_out_fuse(&mut self, member: NodeId) -> Option<Kill> {
         self[member].host.state().fuse = None;
         self[member].host.state().trap = false;
         self[member].pending_kill.take()
     }
 
-    pub(super) fn handle_blown(&mut self, member: Member) -> Check {
+    pub(super) fn handle_blown(&mut self, member: NodeId) -> Check {
         note!(self, Story, "{member:?} is struck in the middle of its work");
         self.tally.add("crashes between two calls to the disk", 1);
         // One that was still starting is not yet a process.
@@ -68,7 +72,7 @@ impl World {
     }
 
     /// Returns whether there was one.
-    pub(super) fn end_process(&mut self, member: Member) -> bool {
+    pub(super) fn end_process(&mut self, member: NodeId) -> bool {
         let process = self[member].process.take();
         if let Some(process) = &process {
             self.count_work(&process.status);
@@ -86,7 +90,7 @@ impl World {
         was_running
     }
 
-    fn cut_power(&mut self, member: Member, forget: Duration, remains: Remains) -> bool {
+    fn cut_power(&mut self, member: NodeId, forget: Duration, remains: Remains) -> bool {
         self.try_fault(member, |world| {
             let host = world[member].host.clone();
             let loss = PowerLoss { at: host.state().ticks(), forget, remains };
@@ -105,7 +109,7 @@ impl World {
         })
     }
 
-    pub fn damage_disk(&mut self, member: Member, disk_damage: DiskDamage) {
+    pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {
         let applied = self.try_fault(member, |world| {
             note!(world, Story, "{member:?} IS DAMAGED: {disk_damage:?}");
             let (host, backup) = (world[member].host.clone(), world[member].backup.clone());
@@ -138,7 +142,7 @@ impl World {
     }
 
     /// Unplugs the disk of a stopped node, and plugs it into the other machine. Neither machine reboots.
-    pub fn move_disk(&mut self, member: Member) {
+    pub fn move_disk(&mut self, member: NodeId) {
         note!(self, Story, "{member:?}'s DISK MOVES to the other machine");
         self.tally.add("disks moved", 1);
         self.oracle.handle_memo_lost(member);
@@ -146,7 +150,7 @@ impl World {
     }
 
     /// Applies a fault to a disk and tells the oracle. Returns false if it was taken back.
-    fn try_fault(&mut self, member: Member, fault: impl FnOnce(&mut World) -> Cause) -> bool {
+    fn try_fault(&mut self, member: NodeId, fault: impl FnOnce(&mut World) -> Cause) -> bool {
         let host = self[member].host.clone();
         let may_spare = self.setup.hazards.spare_last_copy && !self.rng.percent(1);
         let saved = may_spare.then(|| (host.disk.image(), host.state().unreadable.clone()));

@@ -10,7 +10,7 @@ use super::process::Input;
 use super::setup::Climate;
 use super::trace::Detail;
 use super::world::World;
-use caulk_consensus::Member;
+use crate::nodes::NodeId;
 use caulk_node::kv::{Effects, Loader, Store};
 use caulk_storage::{ClusterId, Disk};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ pub fn peer(input: &[u8]) {
 /// Any file of a data directory, as a boot and `caulk inspect` read it.
 pub fn disk(input: &[u8]) {
     in_world(input, |world, choice, edits| {
-        let member = Member::new(0);
+        let member = NodeId::new(0);
         world.kill(member, Kill::Crash)?;
         let disk = world[member].host.disk.clone();
         let mut files = Vec::new();

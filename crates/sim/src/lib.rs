@@ -69,13 +69,13 @@ mod host;
 mod liveness;
 mod moved_disks;
 mod network;
+mod nodes;
 mod operator;
 mod oracle;
 mod outcome;
 mod panics;
 mod process;
 mod rack;
-mod replacement;
 mod schedule;
 #[cfg(test)]
 mod script;

@@ -7,7 +7,7 @@ use super::process::Milestone;
 use super::trace::{note, standing};
 use super::world::World;
 use crate::disk::Remains;
-use caulk_consensus::{Member, Members};
+use crate::nodes::{NodeId, NodeSet};
 use caulk_node::{Role, State};
 use std::time::Duration;
 
@@ -35,7 +35,6 @@ impl World {
             2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
             3 => self.healthy_majority_resumes()?,
             4 if self.setup.size() > 1 && self.has_room_for_pins() => self.slow_transfer_ends()?,
-            4 if self.setup.size() > 1 => self.machine_is_replaced()?,
             5 if self.setup.size() > 1 => self.slow_election_ends()?,
             _ => return self.audit(),
         }
@@ -106,7 +105,7 @@ impl World {
         self.two_survivors_and_one_more_resume(rack)
     }
 
-    pub fn two_survivors_and_one_more_resume(&mut self, rack: Members) -> Check {
+    pub fn two_survivors_and_one_more_resume(&mut self, rack: NodeSet) -> Check {
         let everyone = self.setup.everyone();
         let mut promises = self.rng.u32(1..10);
         self.run_until(self.patience(), |_, milestone| {
@@ -153,7 +152,7 @@ impl World {
         }
     }
 
-    fn damage_sparing_metadata(&mut self, member: Member) {
+    fn damage_sparing_metadata(&mut self, member: NodeId) {
         let mut copies_hit = 0;
         for _ in 0..self.rng.pick(&[0, 1, 1, 4]) {
             let Some(disk_damage) = self.draw_damage(member) else { continue };
@@ -213,7 +212,7 @@ impl World {
         self.kill(member, Kill::Crash)?;
         self.damage_disk(member, DiskDamage::Wipe);
         (self.network.distant, self.setup.load.pause) =
-            ((Members::default().with(member), timeout / 5), timeout / 12);
+            ((NodeSet::default().with(member), timeout / 5), timeout / 12);
         self.everyone_resumes()?;
         (self.network.distant, self.setup.load.pause) = (Default::default(), pause);
         Ok(())
@@ -235,7 +234,7 @@ impl World {
         self.await_or_judge(everyone, "drop its permits", is_normal)
     }
 
-    fn must_resume(&mut self, group: Members, who: &str) -> Check {
+    fn must_resume(&mut self, group: NodeSet, who: &str) -> Check {
         if self.resumes(group, |_| true)? {
             return Ok(());
         }
@@ -246,7 +245,7 @@ impl World {
     }
 
     /// With everyone there, a cluster that does not reach `goal` must report a loss, and be right.
-    fn await_or_judge(&mut self, group: Members, goal: &str, reached: impl Fn(&World) -> bool) -> Check {
+    fn await_or_judge(&mut self, group: NodeSet, goal: &str, reached: impl Fn(&World) -> bool) -> Check {
         if self.resumes(group, reached)? {
             return Ok(());
         }
@@ -265,7 +264,7 @@ impl World {
     }
 
     /// Reads that failed for a while may have widened it. It has the usual time to be put right.
-    fn is_report_too_wide(&self, group: Members) -> bool {
+    fn is_report_too_wide(&self, group: NodeSet) -> bool {
         let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
         let verdict = self.oracle.why_refuse().map(|reason| self.oracle.judge_refusal(reason, loss, ""));
         self.oracle.has_misread() && matches!(verdict, Some(Stop::NeedlessRefusal(_)))
@@ -277,7 +276,7 @@ impl World {
     }
 
     /// Whether `goal` is reached in time, and a write that is sent from now on is acknowledged.
-    fn resumes(&mut self, group: Members, goal: impl Fn(&World) -> bool) -> Check<bool> {
+    fn resumes(&mut self, group: NodeSet, goal: impl Fn(&World) -> bool) -> Check<bool> {
         let (start, beat) = (self.now, self.setup.config.heartbeat_interval);
         let mut refusing_since = None;
         while self.now < start + RESUME_WITHIN {
@@ -309,16 +308,16 @@ impl World {
         Ok(false)
     }
 
-    pub fn probe(&mut self, group: Members) {
+    pub fn probe(&mut self, group: NodeSet) {
         if let Some(member) = self.rng.one_of(group) {
             let input = self.clients.probe(member, self.now);
             self.submit(member, input);
         }
     }
 
-    pub fn describe(&self, group: Members) -> String {
+    pub fn describe(&self, group: NodeSet) -> String {
         let describe =
-            |member: Member| format!("{member:?} {}", self.status(member).map_or("is down".into(), standing));
+            |member: NodeId| format!("{member:?} {}", self.status(member).map_or("is down".into(), standing));
         group.iter().map(describe).collect::<Vec<_>>().join("; ")
     }
 

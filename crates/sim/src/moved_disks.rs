@@ -3,14 +3,14 @@
 //! A node that believed such a memo would deny writes that it had acknowledged elsewhere. Random faults almost never
 //! line this up, so some seeds do it on purpose.
 
-use super::dice::{Dice, union};
+use super::dice::Dice;
 use super::fault_kinds::{DiskDamage, Kill};
 use super::outcome::{Check, Stop};
 use super::process::Milestone;
 use super::trace::note;
 use super::world::World;
 use crate::disk::Remains;
-use caulk_consensus::{Member, Members};
+use crate::nodes::{NodeId, NodeSet};
 use std::time::Duration;
 
 impl World {
@@ -21,12 +21,12 @@ impl World {
         self.start_all(self.setup.everyone())?;
         self.run_for(self.patience())?;
         let mut group = self.rng.subset(self.setup.everyone(), self.setup.majority());
-        let mut away = Members::default();
+        let mut away = NodeSet::default();
         for _ in 0..self.rng.pick(&[1, 1, 2, 3, 3, 6]) {
             let Some(member) = self.rng.one_of(group) else { break };
             let onlookers = self.rng.pick(&[0, 0, 1, 1, 4]);
             let onlookers = self.rng.subset(self.setup.everyone().except(group), onlookers);
-            self.wander(member, union(group, onlookers))?;
+            self.wander(member, group.union(onlookers))?;
             away = if away.contains(member) { away.without(member) } else { away.with(member) };
             if self.rng.percent(15) {
                 group = self.rng.subset(self.setup.everyone().without(member), group.len() - 1).with(member);
@@ -60,7 +60,7 @@ impl World {
     }
 
     /// Restarts `member` on its other machine, and lets it recover among `group`.
-    fn wander(&mut self, member: Member, group: Members) -> Check {
+    fn wander(&mut self, member: NodeId, group: NodeSet) -> Check {
         self.calm();
         self.network.isolate(group, self.setup.everyone());
         self.kill(member, Kill::Crash)?;
@@ -81,12 +81,12 @@ impl World {
         Ok(())
     }
 
-    fn wipe_newest_commit(&mut self, away: Members) -> Check {
+    fn wipe_newest_commit(&mut self, away: NodeSet) -> Check {
         note!(self, Story, "== every copy of {:?} is to be wiped", self.oracle.newest_commit());
         self.tally.add("wipes of a quorum whose members had moved", 1);
         self.setup.hazards.spare_last_copy = false;
         let everyone = self.setup.everyone();
-        everyone.iter().for_each(|member| self.network.isolate(Members::default().with(member), everyone));
+        everyone.iter().for_each(|member| self.network.isolate(NodeSet::default().with(member), everyone));
         for member in self.oracle.holders_of_newest_commit().iter() {
             let is_away = away.contains(member);
             let power_loss = Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Nothing };

@@ -2,8 +2,9 @@
 
 use super::dice::Dice;
 use crate::disk::Rng;
+use crate::nodes::{NodeId, NodeSet, PerNode};
 use bytes::Bytes;
-use caulk_consensus::{Member, Members, PerMember};
+use caulk_consensus::Member;
 use std::time::Duration;
 
 /// The most messages that are kept for later. A new one then takes the place of a random old one.
@@ -12,8 +13,10 @@ const MAX_ECHOES: usize = 16;
 
 #[derive(Clone)]
 pub struct Packet {
-    pub from: Member,
-    pub to: Member,
+    pub from: NodeId,
+    pub to: NodeId,
+    /// The address that it came from, as the product knows it.
+    pub sender: Member,
     pub message: Bytes,
 }
 
@@ -30,11 +33,11 @@ pub struct Network {
     latency: Duration,
     pub weather: Weather,
     /// Messages to and from these members take this much longer.
-    pub distant: (Members, Duration),
+    pub distant: (NodeSet, Duration),
     /// For each member, those that its messages do not reach.
-    cut: PerMember<Members>,
+    cut: PerNode<NodeSet>,
     /// When the last punctual message on each link arrives. They keep their order, as on a connection.
-    arrivals: PerMember<PerMember<Duration>>,
+    arrivals: PerNode<PerNode<Duration>>,
     /// Messages that met a cut link. They may still arrive.
     held: Vec<Packet>,
     /// Messages that drew a promise. They may arrive again.
@@ -47,16 +50,16 @@ impl Network {
         Network { latency, weather, distant, cut, arrivals, held, echoes }
     }
 
-    pub fn is_open(&self, from: Member, to: Member) -> bool {
+    pub fn is_open(&self, from: NodeId, to: NodeId) -> bool {
         !self.cut[from].contains(to)
     }
 
-    pub fn cut(&mut self, from: Member, to: Member) {
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
         self.cut[from] = self.cut[from].with(to);
     }
 
     /// Cuts every link between `group` and the rest, both ways.
-    pub fn isolate(&mut self, group: Members, everyone: Members) {
+    pub fn isolate(&mut self, group: NodeSet, everyone: NodeSet) {
         for (inside, outside) in group.iter().flat_map(|a| everyone.except(group).iter().map(move |b| (a, b)))
         {
             self.cut(inside, outside);
@@ -95,7 +98,7 @@ impl Network {
     }
 
     /// Takes a share of the held messages to `receivers`, and copies a share of the echoes.
-    pub fn release(&mut self, receivers: Members, percent: u32, rng: &mut Rng) -> Vec<Packet> {
+    pub fn release(&mut self, receivers: NodeSet, percent: u32, rng: &mut Rng) -> Vec<Packet> {
         let mut chosen = |packet: &Packet| receivers.contains(packet.to) && rng.percent(percent);
         let mut packets: Vec<_> = self.held.extract_if(.., |packet| chosen(packet)).collect();
         packets.extend(self.echoes.iter().filter(|packet| chosen(packet)).cloned());

@@ -7,7 +7,8 @@ use super::dice::Dice;
 use super::outcome::{Check, Stop, require};
 use super::trace::note;
 use super::world::{Eras, World};
-use caulk_consensus::{EntryId, LeaderId, Member, Members, PLAUSIBLE_CLOCK};
+use crate::nodes::{NodeId, NodeSet};
+use caulk_consensus::{EntryId, LeaderId, PLAUSIBLE_CLOCK};
 use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, RequestId, State};
 use std::time::Duration;
 
@@ -39,7 +40,7 @@ impl World {
     }
 
     /// The others come back afterwards. Returns the last entry that each forced recovery kept.
-    pub fn force_recovery(&mut self, present: Members, interruptions: u32) -> Check<Vec<EntryId>> {
+    pub fn force_recovery(&mut self, present: NodeSet, interruptions: u32) -> Check<Vec<EntryId>> {
         let everyone = self.setup.everyone();
         self.begin_judging_by_era();
         note!(self, Story, "== an operator runs recover, and reaches {present:?}");
@@ -67,7 +68,7 @@ impl World {
 
     /// A run that is interrupted as soon as these members are fenced. Returns whether they all are.
     #[cfg(test)]
-    pub fn fence(&mut self, present: Members) -> Check<bool> {
+    pub fn fence(&mut self, present: NodeSet) -> Check<bool> {
         self.begin_judging_by_era();
         let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
         let Ok(plan) = Plan::new(&statements, 0) else { return Ok(false) };
@@ -76,7 +77,7 @@ impl World {
 
     /// A run that gives the scrubbers no time first, and whose decision reaches only `told`.
     #[cfg(test)]
-    pub fn recover_at_once(&mut self, present: Members, told: Members) -> Check {
+    pub fn recover_at_once(&mut self, present: NodeSet, told: NodeSet) -> Check {
         self.begin_judging_by_era();
         self.recover(present, told, usize::MAX).map(drop)
     }
@@ -87,7 +88,7 @@ impl World {
         self.eras.get_or_insert(Eras { shown, judged, ..Eras::default() });
     }
 
-    fn interrupted_recover(&mut self, present: Members) -> Check {
+    fn interrupted_recover(&mut self, present: NodeSet) -> Check {
         self.start_all(present)?;
         self.run_and_ask(self.patience(), present)?;
         // No more than a minority, for a whole quorum that forgets is beyond any protocol.
@@ -108,7 +109,7 @@ impl World {
     }
 
     /// Runs `recover` whenever it is willing. Returns false if these members have nothing to keep.
-    fn recover_until(&mut self, present: Members, goal: impl Fn(&World) -> bool) -> Check<bool> {
+    fn recover_until(&mut self, present: NodeSet, goal: impl Fn(&World) -> bool) -> Check<bool> {
         self.start_all(present)?;
         let start = self.now;
         while self.now < start + RESUME_WITHIN {
@@ -124,7 +125,7 @@ impl World {
     }
 
     /// One run, which stops short after `steps` requests that change something. Its decision goes to `told`.
-    fn recover(&mut self, present: Members, told: Members, mut steps: usize) -> Check<Option<RecoverError>> {
+    fn recover(&mut self, present: NodeSet, told: NodeSet, mut steps: usize) -> Check<Option<RecoverError>> {
         let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
         let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
             Ok(plan) => plan,
@@ -159,7 +160,7 @@ impl World {
     /// `None` unless every one of them answers.
     fn tell(
         &mut self,
-        members: Members,
+        members: NodeSet,
         step: &RecoverStep,
         steps: &mut usize,
     ) -> Check<Option<Vec<RecoverReply>>> {
@@ -182,7 +183,7 @@ impl World {
     }
 
     /// Meanwhile a client writes to these members, and reads from any.
-    fn run_and_ask(&mut self, time: Duration, members: Members) -> Check {
+    fn run_and_ask(&mut self, time: Duration, members: NodeSet) -> Check {
         let end = self.now + time;
         while self.now < end {
             self.probe(members.filter(|member| self.running().contains(member)));
@@ -195,7 +196,7 @@ impl World {
         Ok(())
     }
 
-    fn read_everything(&mut self, member: Member, serializable: bool) -> RequestId {
+    fn read_everything(&mut self, member: NodeId, serializable: bool) -> RequestId {
         let (id, input) =
             (self.clients.next_id(), self.clients.read_everything(member, serializable, self.now));
         self.submit(member, input);

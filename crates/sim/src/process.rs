@@ -2,7 +2,8 @@
 
 use super::network::Packet;
 use super::oracle::Observation;
-use caulk_consensus::{EntryId, LeaderId, Member};
+use crate::nodes::NodeId;
+use caulk_consensus::{EntryId, LeaderId, Link, Member, Members};
 use caulk_node::kv::WatchRequest;
 use caulk_node::{Done, Node, Output, Request, RequestId, Role, State, Status, StreamId};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use std::time::Duration;
 pub struct Process {
     pub node: Node,
     pub status: Status,
+    /// As in the server, messages pass only to and from these.
+    pub peers: Members,
     pub paused: bool,
     pub inbox: Vec<Input>,
     pub due: Duration,
@@ -20,7 +23,7 @@ pub struct Process {
 
 pub enum Input {
     Message(Packet),
-    Link(Member, bool),
+    Link(Member, Link),
     Request(RequestId, Request),
     Watch(StreamId, WatchRequest),
     WatchSent(StreamId, u64),
@@ -33,10 +36,10 @@ pub enum Input {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Milestone {
     /// It synced, and then answered this peer.
-    Promised(Member),
-    Voted(Member),
+    Promised(NodeId),
+    Voted(NodeId),
     /// It sent a peer what that peer lacked.
-    Served(Member),
+    Served(NodeId),
     Won,
     Committed,
     Recovered,
@@ -58,12 +61,14 @@ impl Process {
         let mut messages = 0;
         for input in self.inbox.drain(..) {
             match input {
+                Input::Message(Packet { sender, .. }) | Input::Link(sender, _)
+                    if !self.peers.contains(sender) => {}
                 Input::Message(packet) => {
-                    node.handle_message(packet.from, packet.message.clone());
+                    node.handle_message(packet.sender, packet.message.clone());
                     messages += 1;
                     heard = Some(packet);
                 }
-                Input::Link(peer, up) => node.handle_link(peer, up),
+                Input::Link(peer, link) => node.handle_link(peer, link),
                 Input::Request(id, request) => node.handle_request(id, Default::default(), request),
                 Input::Watch(stream, request) => node.handle_watch(stream, request),
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
@@ -76,7 +81,10 @@ impl Process {
         }
         node.step();
         let (era, commit) = newer(seen, node);
-        let outputs = std::iter::from_fn(|| node.poll_output()).collect();
+        let outputs: Vec<_> = std::iter::from_fn(|| node.poll_output()).collect();
+        if outputs.iter().any(|output| matches!(output, Output::PeersChanged)) {
+            self.peers = peers_of(node);
+        }
         self.due = node.deadline();
         let before = std::mem::replace(&mut self.status, node.status());
         let observed = Observation {
@@ -94,7 +102,7 @@ impl Process {
     }
 }
 
-pub fn milestones(before: &Status, after: &Status, asker: Option<Member>, synced: bool) -> Vec<Milestone> {
+pub fn milestones(before: &Status, after: &Status, asker: Option<NodeId>, synced: bool) -> Vec<Milestone> {
     let (old, new) = (&before.counters, &after.counters);
     let milestones = [
         asker.filter(|_| new.votes_cast > old.votes_cast).map(Milestone::Voted),
@@ -107,4 +115,8 @@ pub fn milestones(before: &Status, after: &Status, asker: Option<Member>, synced
         (after.first_index > before.first_index).then_some(Milestone::Trimmed),
     ];
     milestones.into_iter().flatten().collect()
+}
+
+pub fn peers_of(node: &Node) -> Members {
+    node.peers().iter().map(|(member, _)| *member).collect()
 }

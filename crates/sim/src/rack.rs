@@ -10,7 +10,7 @@ use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
 use crate::disk::damage::Backup;
-use caulk_consensus::Members;
+use crate::nodes::NodeSet;
 
 impl World {
     /// Each outage strikes a cluster that has got over the one before, so each may have other victims.
@@ -31,7 +31,7 @@ impl World {
         self.audit()
     }
 
-    fn rack_fails_repeatedly(&mut self, rack: Members) -> Check {
+    fn rack_fails_repeatedly(&mut self, rack: NodeSet) -> Check {
         // Damage may include the return of an old copy of the disk.
         for member in rack.iter() {
             self[member].backup = Backup::take(&*self[member].host.disk).ok();
@@ -52,7 +52,7 @@ impl World {
     }
 
     /// In the same instant, or each a few calls to its disk from now.
-    fn cut_power_of(&mut self, rack: Members) -> Check {
+    fn cut_power_of(&mut self, rack: NodeSet) -> Check {
         note!(self, Story, "== rack outage of {rack:?}");
         self.tally.add("rack outages", 1);
         let with_fuses = self.rng.bool();

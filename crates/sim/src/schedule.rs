@@ -3,7 +3,7 @@
 //! Faults at random moments mostly hit idle nodes. So an episode usually ends at a *milestone* (a vote, a promise,
 //! a commit), and the next often belongs to those who know least about it.
 
-use super::dice::{Dice, millis, union};
+use super::dice::{Dice, millis};
 use super::fault_kinds::{DiskDamage, Kill};
 use super::network::Weather;
 use super::outcome::Check;
@@ -12,7 +12,7 @@ use super::trace::note;
 use super::world::World;
 use crate::disk::damage::{Backup, Files, Harm, Spot};
 use crate::disk::{Faults, Remains};
-use caulk_consensus::{Member, Members};
+use crate::nodes::{NodeId, NodeSet};
 use std::mem::discriminant;
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ impl World {
         self.setup
             .everyone()
             .iter()
-            .for_each(|member| self.network.isolate(Members::default().with(member), self.setup.everyone()));
+            .for_each(|member| self.network.isolate(NodeSet::default().with(member), self.setup.everyone()));
         let until_recorded = self.rng.pick(&[Duration::ZERO, Duration::ZERO, millis(150)]);
         self.run_for(until_recorded)?;
         let ways = [self.rng.u32(..3), self.rng.u32(..3)];
@@ -84,7 +84,7 @@ impl World {
         self.calm();
         self.start_all(self.setup.everyone())?;
         let victim = self.rng.subset(self.setup.everyone(), 1);
-        for member in std::iter::repeat_n(victim, 12).flat_map(Members::iter) {
+        for member in std::iter::repeat_n(victim, 12).flat_map(NodeSet::iter) {
             self.kill(member, Kill::Crash)?;
             let spot = self.oracle.spot_in_log(member, &mut self.rng);
             spot.into_iter().for_each(|spot| self.damage_disk(member, DiskDamage::At(Harm::Flip(0), spot)));
@@ -103,7 +103,7 @@ impl World {
         self.setup.config.election_timeout * 4 + self.setup.config.fsync_window * 2
     }
 
-    fn next_group(&mut self, last: Members) -> Members {
+    fn next_group(&mut self, last: NodeSet) -> NodeSet {
         let (everyone, majority) = (self.setup.everyone(), self.setup.majority());
         // Unproven nodes may need everyone's answer, and a run in which nobody serves tests little.
         let stuck = self.oracle.proven().len() < majority && self.rng.percent(80);
@@ -116,13 +116,13 @@ impl World {
             1 | 2 => everyone.except(last),
             3 => everyone.except(self.oracle.holders_of_newest_commit()),
             4 => self.rng.subset(self.oracle.proven(), size),
-            _ => Members::default(),
+            _ => NodeSet::default(),
         };
-        union(core, self.rng.subset(everyone.except(core), size.saturating_sub(core.len())))
+        core.union(self.rng.subset(everyone.except(core), size.saturating_sub(core.len())))
     }
 
     /// Starts the group and cuts it off from the rest, who go on among themselves if they run.
-    fn connect(&mut self, group: Members) -> Check {
+    fn connect(&mut self, group: NodeSet) -> Check {
         note!(self, Story, "== group {group:?}");
         self.calm();
         let (everyone, hazards) = (self.setup.everyone(), self.setup.hazards);
@@ -151,7 +151,7 @@ impl World {
     }
 
     /// Lets old messages arrive: at once, or while the episode is under way.
-    pub fn release(&mut self, receivers: Members, percent: u32) {
+    pub fn release(&mut self, receivers: NodeSet, percent: u32) {
         let spread = self.patience() / self.rng.pick(&[2, 20, 10_000]);
         for packet in self.network.release(receivers, percent, &mut self.rng) {
             let delay = self.rng.up_to(spread);
@@ -169,7 +169,7 @@ impl World {
     }
 
     /// Troubles that last for one episode.
-    fn unsettle(&mut self, group: Members) {
+    fn unsettle(&mut self, group: NodeSet) {
         let hazards = self.setup.hazards;
         for member in self.victims(hazards.pause, group).iter() {
             note!(self, Story, "{member:?} IS PAUSED");
@@ -195,22 +195,22 @@ impl World {
         }
     }
 
-    pub fn steer(&mut self, member: Member, change: impl FnOnce(Faults) -> Faults) {
+    pub fn steer(&mut self, member: NodeId, change: impl FnOnce(Faults) -> Faults) {
         let faults = change(self[member].host.state().faults);
         note!(self, Story, "{member:?}'s DISK has {faults:?}");
         self[member].host.state().faults = faults;
     }
 
     /// Usually nobody or one, and sometimes any number.
-    fn victims(&mut self, chance: u32, pool: Members) -> Members {
+    fn victims(&mut self, chance: u32, pool: NodeSet) -> NodeSet {
         let size = if self.rng.percent(chance) { self.rng.pick(&[1, 1, 1, 1, 2, 2, 3, 3, 4, 5]) } else { 0 };
         self.rng.subset(pool, size)
     }
 
     /// Runs until some milestone has been reached a few times, or for a while.
-    pub fn work(&mut self) -> Check<Option<(Member, Milestone)>> {
+    pub fn work(&mut self) -> Check<Option<(NodeId, Milestone)>> {
         use Milestone::*;
-        let anyone = Member::new(0);
+        let anyone = NodeId::new(0);
         let (promised, voted, served) = (Promised(anyone), Voted(anyone), Served(anyone));
         let kinds =
             [promised, promised, promised, Committed, Committed, Committed, Committed, voted, voted, served];
@@ -238,7 +238,7 @@ impl World {
 
     /// Hits `victim` just after it answered `asker`, and lets it recover behind the asker's back while the
     /// answer is still on its way. The answer then arrives, and vouches for something that was forgotten.
-    fn ambush(&mut self, victim: Member, asker: Member) -> Check {
+    fn ambush(&mut self, victim: NodeId, asker: NodeId) -> Check {
         let everyone = self.setup.everyone();
         let size = self.rng.pick(&[2, 3, 3]);
         let group = self.rng.subset(everyone.without(asker).without(victim), size).with(victim);
@@ -279,7 +279,7 @@ impl World {
     }
 
     /// Ends an episode: some of the group crash or lose power, and disks are damaged.
-    fn attack(&mut self, group: Members, doer: Option<Member>) -> Check {
+    fn attack(&mut self, group: NodeSet, doer: Option<NodeId>) -> Check {
         let (everyone, hazards) = (self.setup.everyone(), self.setup.hazards);
         let victims = match (self.rng.u32(..10), doer) {
             (0, _) => self.oracle.holders_of_newest_commit(),
@@ -313,7 +313,7 @@ impl World {
     }
 
     /// Gives the fuses a little time, and then strikes those that are left.
-    pub fn burn_fuses(&mut self, victims: Members) -> Check {
+    pub fn burn_fuses(&mut self, victims: NodeSet) -> Check {
         let slice = self.setup.config.heartbeat_interval / 2 + millis(1);
         for _ in 0..6 {
             if victims
@@ -328,7 +328,7 @@ impl World {
             .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |kill| self.kill(member, kill)))
     }
 
-    pub fn damage_disks(&mut self, members: Members, rot: u32, wipe: u32) {
+    pub fn damage_disks(&mut self, members: NodeSet, rot: u32, wipe: u32) {
         // Damage that strikes the same place on several disks is the kind that is hard to repair.
         let shared = self.rng.percent(30).then(|| self.rng.u64(..));
         for member in members.iter() {
@@ -376,7 +376,7 @@ impl World {
     }
 
     /// Any byte of any file, but more often one that matters.
-    pub fn draw_damage(&mut self, member: Member) -> Option<DiskDamage> {
+    pub fn draw_damage(&mut self, member: NodeId) -> Option<DiskDamage> {
         let disk = self[member].host.disk.clone();
         let spot = match self.rng.u32(..10) {
             0..=2 => self.oracle.spot_near_end(member, &mut self.rng),
@@ -389,7 +389,7 @@ impl World {
         Some(DiskDamage::At(Harm::random(&*disk, &mut self.rng).ok()?, spot))
     }
 
-    fn spot_in(&mut self, member: Member) -> Option<Spot> {
+    fn spot_in(&mut self, member: NodeId) -> Option<Spot> {
         let files = self.rng.pick(&[Files::Any, Files::Any, Files::Metadata, Files::Checkpoints]);
         files.spot(&*self[member].host.disk.clone(), &mut self.rng).ok()?
     }

@@ -5,7 +5,7 @@
 
 use super::dice::{Dice, millis};
 use crate::disk::Rng;
-use caulk_consensus::{Member, Members};
+use crate::nodes::{NodeId, NodeSet};
 use caulk_node::{Config, VerifyOnStart};
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ pub const BLOCK_BYTES: u64 = 512;
 pub struct Setup {
     /// The first member's. Sizes are tiny, so that sealing, checkpoints and trimming never stop.
     pub config: Config,
+    /// The nodes that take part. Except while the members are being changed, they are the voters.
+    pub members: NodeSet,
     pub timing: Timing,
     pub hazards: Hazards,
     pub load: Load,
@@ -114,7 +116,7 @@ impl Setup {
             Climate::Harsh => harshen(hazards, rng),
             Climate::Rack => rack_hazards(rng),
         };
-        Setup { hazards, config, timing, load }
+        Setup { members: NodeSet::all(config.initial_cluster.len()), hazards, config, timing, load }
     }
 
     /// The product's own timeouts, and no fault that is not asked for.
@@ -137,6 +139,7 @@ impl Setup {
             compaction: false,
         };
         Setup {
+            members: NodeSet::all(size),
             config: small_config(size),
             timing,
             hazards: Hazards { lies: true, ..Hazards::default() },
@@ -145,45 +148,41 @@ impl Setup {
     }
 
     pub fn size(&self) -> usize {
-        self.config.names.len()
+        self.members.len()
     }
 
-    pub fn everyone(&self) -> Members {
-        Members::all(self.size())
+    pub fn everyone(&self) -> NodeSet {
+        self.members
     }
 
     pub fn majority(&self) -> usize {
-        self.size() / 2 + 1
+        self.members.majority()
     }
 
     /// The cluster has been told that a disk which looks whole is whole.
     pub fn trusts_disks(&self) -> bool {
-        trusts_disks(&self.config)
-    }
-
-    pub fn config_of(&self, member: Member) -> Config {
-        Config { me: member, address: address(member), ..self.config.clone() }
+        self.config.fsync_window.is_zero() || self.size() == 1
     }
 }
 
-pub fn address(member: Member) -> String {
+pub fn address(member: NodeId) -> String {
     format!("http://{member:?}:2380")
 }
 
 fn trusts_disks(config: &Config) -> bool {
-    config.fsync_window.is_zero() || config.names.len() == 1
+    config.fsync_window.is_zero() || config.initial_cluster.len() == 1
 }
 
 fn small_config(size: usize) -> Config {
-    let first = Member::new(0);
-    let names = Members::all(size).iter().map(|member| format!("{member:?}")).collect();
+    let first = NodeId::new(0);
+    let founders = NodeSet::all(size).iter().map(|member| (member.name(), address(member))).collect();
     Config {
         segment_bytes: 8 << 10,
         retain_bytes: 1 << 30,
         pin_bytes: 32 << 10,
         io_unit_bytes: 4 << 10,
         chunk_bytes: 512,
-        ..Config::new(names, first, address(first))
+        ..Config::new(first.name(), address(first), founders)
     }
 }
 

@@ -17,8 +17,8 @@ use super::outcome::{Check, Stop, Tally, require};
 use super::process::Input;
 use super::setup::{Load, Setup};
 use crate::disk::Rng;
+use crate::nodes::{NodeId, NodeSet, PerNode};
 use bytes::Bytes;
-use caulk_consensus::{Member, Members, PerMember};
 use caulk_node::kv::{Action, Command, Effects, LeaseId, Op, PrevVersion, Put, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId};
 use caulk_storage::Content;
@@ -37,13 +37,13 @@ pub struct Clients {
     rng: Rng,
     /// Every request ever sent, by its id.
     calls: Vec<Call>,
-    pending: BTreeSet<(Member, RequestId)>,
+    pending: BTreeSet<(NodeId, RequestId)>,
     /// The newest revision that any client has been told of.
     seen: Revision,
     /// The newest compaction that a client has been told of.
     seen_compacted: Revision,
     /// The newest revision in any answer of each running process.
-    shown: PerMember<Revision>,
+    shown: PerNode<Revision>,
     receipts: Vec<Receipt>,
     newest_acknowledged_write: Option<Duration>,
     watchers: Vec<Watcher>,
@@ -69,7 +69,7 @@ pub struct Clients {
 }
 
 struct Call {
-    member: Member,
+    member: NodeId,
     request: Request,
     sent: Duration,
     /// `seen` and `seen_compacted` when it was sent.
@@ -99,7 +99,7 @@ impl Clients {
             pending: BTreeSet::new(),
             seen: Revision(1),
             seen_compacted: Revision(0),
-            shown: PerMember::default(),
+            shown: PerNode::default(),
             receipts: Vec::new(),
             newest_acknowledged_write: None,
             watchers: Vec::new(),
@@ -120,7 +120,7 @@ impl Clients {
     }
 
     /// A burst of the background load. Clients reach every node that is awake, whatever the peers' network does.
-    pub fn act(&mut self, now: Duration, awake: Members, leaders: Members) -> Vec<(Member, Input)> {
+    pub fn act(&mut self, now: Duration, awake: NodeSet, leaders: NodeSet) -> Vec<(NodeId, Input)> {
         let mut inputs = Vec::new();
         if self.load.watches {
             self.tend_watchers(awake, &mut inputs);
@@ -138,12 +138,12 @@ impl Clients {
     }
 
     /// A write that shows whether the cluster takes any.
-    pub fn probe(&mut self, member: Member, now: Duration) -> Input {
+    pub fn probe(&mut self, member: NodeId, now: Duration) -> Input {
         let put = Put { key: "probe".into(), value: signed(self.next_id(), b""), ..Put::default() };
         self.send(member, linearizable(Op::Put(put)), now)
     }
 
-    pub fn read_everything(&mut self, member: Member, serializable: bool, now: Duration) -> Input {
+    pub fn read_everything(&mut self, member: NodeId, serializable: bool, now: Duration) -> Input {
         let range = Op::Range(Range { keys: workload::every_key(), ..Range::default() });
         self.send(member, Request::Kv { command: Command::Op(range), serializable }, now)
     }
@@ -160,7 +160,7 @@ impl Clients {
         self.calls[id.0 as usize].answer.as_ref()
     }
 
-    pub fn send(&mut self, member: Member, request: Request, sent: Duration) -> Input {
+    pub fn send(&mut self, member: NodeId, request: Request, sent: Duration) -> Input {
         let id = self.next_id();
         if let Request::Kv { command: Command::Revoke(lease), .. } = request {
             self.leases.handle_revoke_sent(lease);
@@ -188,7 +188,7 @@ impl Clients {
     }
 
     /// Requests that it had not answered may still take effect.
-    pub fn handle_death(&mut self, member: Member) {
+    pub fn handle_death(&mut self, member: NodeId) {
         self.pending.retain(|&(on, _)| on != member);
         self.shown[member] = Revision(0);
         self.disconnect_watchers(|(on, _)| on == member);
@@ -207,7 +207,7 @@ impl Clients {
         unanswered.or_else(|| self.watch_debt()).or(lease.map(|lease| format!("{lease:?} has not expired")))
     }
 
-    fn pending_on(&self, member: Member) -> impl Iterator {
+    fn pending_on(&self, member: NodeId) -> impl Iterator {
         self.pending.range((member, RequestId(0))..=(member, RequestId(u64::MAX)))
     }
 

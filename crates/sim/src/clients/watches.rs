@@ -2,9 +2,9 @@
 
 use super::Clients;
 use crate::dice::Dice;
+use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::{Check, require};
 use crate::process::Input;
-use caulk_consensus::{Member, Members};
 use caulk_node::StreamId;
 use caulk_node::kv::{Event, Keys, Revision, Watch, WatchNews, WatchRequest, WatchResponse};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ const MAX_WATCHERS: usize = 3;
 
 pub struct Watcher {
     /// Each stream carries one watch.
-    stream: Option<(Member, StreamId)>,
+    stream: Option<(NodeId, StreamId)>,
     keys: Keys,
     /// The first revision that it has not seen. Zero until a watch "from now on" is created.
     next: Revision,
@@ -25,7 +25,7 @@ pub struct Watcher {
 
 impl Clients {
     /// Starts, ends, reconnects or prods a watcher.
-    pub(super) fn tend_watchers(&mut self, awake: Members, inputs: &mut Vec<(Member, Input)>) {
+    pub(super) fn tend_watchers(&mut self, awake: NodeSet, inputs: &mut Vec<(NodeId, Input)>) {
         if !self.winding_down && self.rng.percent(10) {
             if self.watchers.len() == MAX_WATCHERS {
                 let stream = self.watchers.remove(0).stream;
@@ -135,7 +135,7 @@ impl Clients {
         self.disconnect_watchers(|(_, id)| id == stream);
     }
 
-    pub(super) fn disconnect_watchers(&mut self, which: impl Fn((Member, StreamId)) -> bool) {
+    pub(super) fn disconnect_watchers(&mut self, which: impl Fn((NodeId, StreamId)) -> bool) {
         self.watchers.iter_mut().for_each(|watcher| _ = watcher.stream.take_if(|stream| which(*stream)));
     }
 

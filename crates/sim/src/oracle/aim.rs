@@ -3,29 +3,30 @@
 use super::{Oracle, format};
 use crate::disk::Rng;
 use crate::disk::damage::Spot;
-use caulk_consensus::{EntryId, Member};
+use crate::nodes::NodeId;
+use caulk_consensus::EntryId;
 
 impl Oracle {
     /// A byte of one of the newest entries, or just past them.
-    pub fn spot_near_end(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
+    pub fn spot_near_end(&self, member: NodeId, rng: &mut Rng) -> Option<Spot> {
         let end = if rng.bool() { self.nodes[member].end.end } else { self.ledger.top().end };
         let back = [100, 512, 512, 1500][rng.usize(..4)];
         self.spot(member, (end + 40).saturating_sub(rng.u64(..back + 40)))
     }
 
     /// A byte of an entry's header or payload. Most of a log with small batches is padding.
-    pub fn spot_in_log(&self, member: Member, rng: &mut Rng) -> Option<Spot> {
+    pub fn spot_in_log(&self, member: NodeId, rng: &mut Rng) -> Option<Spot> {
         let entry = rng.choice(self.ledger.committed_after(self.nodes[member].trim))?;
         self.spot_in_entry(member, entry.id, rng)
     }
 
-    pub fn spot_in_entry(&self, member: Member, entry: EntryId, rng: &mut Rng) -> Option<Spot> {
+    pub fn spot_in_entry(&self, member: NodeId, entry: EntryId, rng: &mut Rng) -> Option<Spot> {
         let entry = self.ledger.get(entry)?;
         self.spot(member, entry.start() + rng.u64(..(entry.bytes.len() as u64).min(160)))
     }
 
     /// Where a byte of the log lies.
-    pub fn spot(&self, member: Member, offset: u64) -> Option<Spot> {
+    pub fn spot(&self, member: NodeId, offset: u64) -> Option<Spot> {
         let mut spot = None;
         self.hosts[member.position()].disk.visit(|name, _, bytes| {
             if let Some(span) = format::segment(name).filter(|span| span.contains(&offset))
@@ -39,7 +40,7 @@ impl Oracle {
 
     /// Puts the fill back, as if the disk had dropped that one write.
     #[cfg(test)]
-    pub fn unwrite(&self, member: Member, entry: &super::Written) {
+    pub fn unwrite(&self, member: NodeId, entry: &super::Written) {
         for at in (entry.start()..entry.id.end).step_by(8) {
             self.overwrite(member, at, &format::fill(self.cluster(), at));
         }
@@ -47,12 +48,12 @@ impl Oracle {
 
     /// Puts an entry back, as if the disk had dropped that part of what was written over it.
     #[cfg(test)]
-    pub fn resurface(&self, member: Member, entry: &super::Written) {
+    pub fn resurface(&self, member: NodeId, entry: &super::Written) {
         self.overwrite(member, entry.start(), &entry.bytes);
     }
 
     #[cfg(test)]
-    fn overwrite(&self, member: Member, offset: u64, bytes: &[u8]) {
+    fn overwrite(&self, member: NodeId, offset: u64, bytes: &[u8]) {
         use caulk_storage::Disk;
         let spot = self.spot(member, offset).expect("it is on the disk");
         let file = self.host(member).disk.open(&spot.file);

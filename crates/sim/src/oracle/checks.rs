@@ -1,14 +1,15 @@
 //! What must hold after each step of a node, and of its disk at the end of a run.
 
 use super::{Observation, Oracle, raw_disk};
+use crate::nodes::NodeId;
 use crate::outcome::{Check, Stop, require};
 use crate::trace::standing;
-use caulk_consensus::{EntryId, Index, Member, Term};
+use caulk_consensus::{EntryId, Index, Term};
 use caulk_node::{Damage, Role, State, Status};
 
 impl Oracle {
     /// A node that recovers after a term was won may have helped to win it, and so has no vote left in it.
-    pub(super) fn check_vote(&mut self, member: Member, before: &Status, status: &Status) -> Check {
+    pub(super) fn check_vote(&mut self, member: NodeId, before: &Status, status: &Status) -> Check {
         let leads = (status.role == Role::Leader).then_some(status.term);
         if std::mem::replace(&mut self.nodes[member].leads, leads) != leads {
             self.forget_leadership(member);
@@ -27,14 +28,14 @@ impl Oracle {
     }
 
     /// Once a leadership is over, every disk may forget its term, and that may be won again.
-    pub(super) fn forget_leadership(&mut self, leader: Member) {
+    pub(super) fn forget_leadership(&mut self, leader: NodeId) {
         for known in &mut self.nodes.0 {
             known.led_at_start.take_if(|(member, _)| *member == leader);
         }
     }
 
     /// A torn write harms no entry that was synced, once the node has opened its disk again.
-    pub(super) fn check_neighbours(&mut self, member: Member, status: &Status) -> Check {
+    pub(super) fn check_neighbours(&mut self, member: NodeId, status: &Status) -> Check {
         if matches!(status.damage.first(), Some(Damage::Disk { .. })) {
             return Ok(());
         }
@@ -54,14 +55,14 @@ impl Oracle {
     }
 
     /// A node may serve without having met a block that cannot be read, so serving alone does not show it repaired.
-    pub(super) fn forget_repaired_blocks(&mut self, member: Member) {
+    pub(super) fn forget_repaired_blocks(&mut self, member: NodeId) {
         let mut unreadable = std::mem::take(&mut self.nodes[member].unreadable);
         unreadable.retain(|entry| entry.id.index > self.nodes[member].trim && !self.holds(member, entry));
         self.nodes[member].unreadable = unreadable;
     }
 
     /// Known damage stays known until it is repaired, also across a crash.
-    pub(super) fn check_repairs(&mut self, member: Member, seen: &Observation, status: &Status) -> Check {
+    pub(super) fn check_repairs(&mut self, member: NodeId, seen: &Observation, status: &Status) -> Check {
         let known = &mut self.nodes[member];
         for damage in status.damage.iter().filter(|damage| !seen.before.damage.contains(damage)) {
             if let Damage::Entries { first, last, .. } = *damage {
@@ -86,7 +87,7 @@ impl Oracle {
     }
 
     /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
-    pub(super) fn check_winner(&self, member: Member, term: Term, end: EntryId) -> Check {
+    pub(super) fn check_winner(&self, member: NodeId, term: Term, end: EntryId) -> Check {
         // A lone member proposes in the step in which it wins, and writes that in the next.
         if self.setup.size() == 1 && self.ledger.get(end).is_none() {
             return Ok(());
@@ -104,7 +105,7 @@ impl Oracle {
     /// it. Once a majority is proven without it, that leader answers reads.
     pub(super) fn notice_excusable_rewrite(&self) -> Check {
         let Some((from, excuse)) = self.excusable else { return Ok(()) };
-        let first_lacked = |member: Member| {
+        let first_lacked = |member: NodeId| {
             let end = self.nodes[member].end;
             let first = self.ledger.fork(end).ok()?.unwrap_or(Index(end.index.0 + 1));
             (first <= self.ledger.top().index).then_some(first)
@@ -129,7 +130,7 @@ impl Oracle {
     }
 
     /// A stopped node's disk must be whole, and hold each committed entry, byte for byte, at its offset.
-    pub fn audit(&self, member: Member, status: &Status) -> Check {
+    pub fn audit(&self, member: NodeId, status: &Status) -> Check {
         let owed = self.ledger.committed_after(self.nodes[member].trim);
         let lacked = owed.iter().find(|entry| !self.holds(member, entry)).map(|entry| entry.id);
         require!(lacked.is_none(), "in the end {member:?} lacks {lacked:?}, and is {}", standing(status));
@@ -145,13 +146,13 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn damage(&self, member: Member) -> Vec<String> {
+    pub fn damage(&self, member: NodeId) -> Vec<String> {
         raw_disk::inspect(self.host(member)).damage
     }
 }
 
 /// Promise 4. A node may find damage later in the step in which it voted, or repair it earlier in that step.
-pub(super) fn check_standing(member: Member, before: &Status, after: &Status) -> Check {
+pub(super) fn check_standing(member: NodeId, before: &Status, after: &Status) -> Check {
     let is_damaged = |status: &Status| !status.damage.is_empty();
     let (old, new) = (&before.counters, &after.counters);
     let took_part = new.votes_cast > old.votes_cast || new.campaigns > old.campaigns;

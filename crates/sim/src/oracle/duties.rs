@@ -3,13 +3,14 @@
 //! They err towards silence: they follow a node only while it stays proven, and on one machine.
 
 use super::Observation;
+use crate::nodes::{NodeId, NodeSet, PerNode};
 use crate::outcome::{Check, require};
 use crate::setup::Setup;
-use caulk_consensus::{EntryId, Member, Members, PerMember, TermIndex};
+use caulk_consensus::{EntryId, TermIndex};
 use caulk_node::{Damage, Status};
 
 #[derive(Default)]
-pub struct Duties(PerMember<Duty>);
+pub struct Duties(PerNode<Duty>);
 
 #[derive(Default)]
 struct Duty {
@@ -18,7 +19,7 @@ struct Duty {
     /// It has been proven, in one process, since before it had any entry above this.
     steady_above: TermIndex,
     /// The newest entry that it helped a trio to commit, and that trio.
-    debt: Option<(EntryId, Members)>,
+    debt: Option<(EntryId, NodeSet)>,
     /// A sync on its own thread has failed, and it has not opened its disk since.
     sync_failed: bool,
     /// The last term in which it voted, for itself or another. This alone outlives a crash.
@@ -28,17 +29,17 @@ struct Duty {
 }
 
 impl Duties {
-    pub fn handle_new_process(&mut self, member: Member) {
+    pub fn handle_new_process(&mut self, member: NodeId) {
         let Duty { reached, voted_in, .. } = self.0[member];
         self.0[member] = Duty { reached, steady_above: reached, voted_in, ..Duty::default() };
     }
 
-    pub fn forget_vote(&mut self, member: Member) {
+    pub fn forget_vote(&mut self, member: NodeId) {
         self.0[member].voted_in = None;
     }
 
     /// Raft: a vote is synced before it is sent, and a node that crashes still knows that it has voted.
-    pub fn check_vote(&mut self, member: Member, seen: &Observation, status: &Status) -> Check {
+    pub fn check_vote(&mut self, member: NodeId, seen: &Observation, status: &Status) -> Check {
         let (old, new, term) = (&seen.before.counters, &status.counters, status.term);
         if !status.proven || !seen.before.proven || new.recoveries > old.recoveries {
             let duty = &mut self.0[member];
@@ -62,7 +63,7 @@ impl Duties {
     pub fn check_permits(
         &mut self,
         setup: &Setup,
-        member: Member,
+        member: NodeId,
         seen: &Observation,
         status: &Status,
         new_commit: Option<EntryId>,
@@ -98,7 +99,7 @@ impl Duties {
         Ok(())
     }
 
-    fn as_far_as(&self, setup: &Setup, entry: EntryId) -> Members {
+    fn as_far_as(&self, setup: &Setup, entry: EntryId) -> NodeSet {
         setup.everyone().filter(|member| self.0[member].reached >= entry.term_index())
     }
 
@@ -106,7 +107,7 @@ impl Duties {
     pub fn check_memo(
         &mut self,
         setup: &Setup,
-        member: Member,
+        member: NodeId,
         seen: &Observation,
         status: &Status,
     ) -> Check {

@@ -1,15 +1,16 @@
 //! What the disks show now, byte for byte, whatever brought that about.
 
 use super::{Oracle, Written, format, raw_disk};
+use crate::nodes::{NodeId, NodeSet};
 use crate::setup::BLOCK_BYTES;
-use caulk_consensus::{AckBound, Index, Member, Members, Offset, TermIndex};
+use caulk_consensus::{AckBound, Index, Offset, TermIndex};
 use caulk_storage::{HEADER_BYTES, Header};
 use std::ops::Range;
 use std::rc::Rc;
 
 impl Oracle {
     /// The entries that end within `span` and lie on a disk just as they were written, in order.
-    fn intact(&self, member: Member, span: Range<Offset>) -> Vec<Rc<Written>> {
+    fn intact(&self, member: NodeId, span: Range<Offset>) -> Vec<Rc<Written>> {
         let extent = raw_disk::extent(self.host(member));
         let entries = self.ledger.ending_in(span.start.max(extent.start)..span.end);
         let entries: Vec<_> = entries.filter(|entry| extent.contains(&entry.start())).collect();
@@ -21,21 +22,21 @@ impl Oracle {
         entries.into_iter().filter(is_intact).cloned().collect()
     }
 
-    pub(super) fn intact_entries(&self, member: Member) -> Vec<Rc<Written>> {
+    pub(super) fn intact_entries(&self, member: NodeId) -> Vec<Rc<Written>> {
         self.intact(member, 0..Offset::MAX)
     }
 
-    pub(super) fn holds(&self, member: Member, entry: &Written) -> bool {
+    pub(super) fn holds(&self, member: NodeId, entry: &Written) -> bool {
         raw_disk::read_log(self.host(member), entry.start()..entry.start() + entry.bytes.len() as u64)
             == entry.bytes
     }
 
-    pub fn copies(&self, entry: &Written) -> Members {
+    pub fn copies(&self, entry: &Written) -> NodeSet {
         self.setup.everyone().filter(|member| self.holds(member, entry))
     }
 
     /// Whether `group` has a copy of each committed entry that one of `debtors` still owes.
-    pub fn has_every_entry(&self, group: Members, debtors: Members) -> bool {
+    pub fn has_every_entry(&self, group: NodeSet, debtors: NodeSet) -> bool {
         let trim = debtors.iter().map(|member| self.nodes[member].trim).min().unwrap_or_default();
         self.ledger
             .committed_after(trim)
@@ -43,29 +44,29 @@ impl Oracle {
             .all(|entry| group.iter().any(|member| self.holds(member, entry)))
     }
 
-    pub(super) fn has_saved_open_end(&self, member: Member) -> bool {
+    pub(super) fn has_saved_open_end(&self, member: NodeId) -> bool {
         raw_disk::metadata(self.host(member))
             .saved_bound
             .is_some_and(|head| head.term == AckBound::OPEN_ENDED.term)
     }
 
     /// Its header is there, and its payload is neither intact nor visibly unfinished.
-    pub(super) fn has_ruined_copy(&self, member: Member, entry: &Written) -> bool {
+    pub(super) fn has_ruined_copy(&self, member: NodeId, entry: &Written) -> bool {
         self.has_header(member, entry) && !self.holds(member, entry) && !self.shows_fill(member, entry)
     }
 
-    pub(super) fn has_header(&self, member: Member, entry: &Written) -> bool {
+    pub(super) fn has_header(&self, member: NodeId, entry: &Written) -> bool {
         let header = entry.start()..entry.start() + HEADER_BYTES as u64;
         entry.bytes.starts_with(&raw_disk::read_log(self.host(member), header))
     }
 
-    pub(super) fn shows_fill(&self, member: Member, entry: &Written) -> bool {
+    pub(super) fn shows_fill(&self, member: NodeId, entry: &Written) -> bool {
         let bytes = raw_disk::read_log(self.host(member), entry.start()..entry.id.end);
         format::fill_words(self.cluster(), entry.start(), &bytes).next().is_some()
     }
 
     /// Whether, past `synced_to`, the last thing before the fill is an intact entry or a visibly unfinished one.
-    pub(super) fn shows_its_end(&self, member: Member) -> bool {
+    pub(super) fn shows_its_end(&self, member: NodeId) -> bool {
         let (host, intact) = (self.host(member), self.intact_entries(member));
         let start = match raw_disk::synced_to(host) {
             Some(synced_to) => synced_to.end,
@@ -96,7 +97,7 @@ impl Oracle {
     }
 
     /// The highest entry that a node can still tell that it finished writing.
-    pub(super) fn witnesses_up_to(&self, member: Member) -> TermIndex {
+    pub(super) fn witnesses_up_to(&self, member: NodeId) -> TermIndex {
         let known = &self.nodes[member];
         let remembered = Some(known.end.term_index().min(known.proven_end)).filter(|_| !known.unproven);
         remembered

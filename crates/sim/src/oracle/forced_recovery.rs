@@ -1,8 +1,9 @@
 //! Whether a forced recovery keeps all that it could, and says what it gives up.
 
 use super::{Oracle, Written, format, raw_disk};
+use crate::nodes::NodeSet;
 use crate::outcome::{Check, require};
-use caulk_consensus::{EntryId, Index, Members};
+use caulk_consensus::{EntryId, Index};
 use caulk_node::Plan;
 use std::rc::Rc;
 
@@ -52,7 +53,7 @@ impl Oracle {
     }
 
     /// Whether these disks have a `synced_to`, or so much as a header, of a committed entry that is higher than `kept`.
-    fn shows_a_commit_above(&self, present: Members, kept: EntryId) -> bool {
+    fn shows_a_commit_above(&self, present: NodeSet, kept: EntryId) -> bool {
         let above =
             self.ledger.committed_after(Index(0)).iter().filter(|e| e.id.term_index() > kept.term_index());
         present.iter().any(|member| {
@@ -63,7 +64,7 @@ impl Oracle {
     }
 
     /// Only what is committed is checkpointed, so an intact checkpoint past a fork shows which branch that was.
-    fn has_a_checkpoint_from(&self, present: Members, fork: Index) -> bool {
+    fn has_a_checkpoint_from(&self, present: NodeSet, fork: Index) -> bool {
         let mut found = false;
         for member in present.iter() {
             raw_disk::visit(self.host(member), |name, bytes| {

@@ -5,8 +5,9 @@ use super::{NodeHistory, Oracle, Written, format, raw_disk};
 use crate::disk::damage::Harm;
 use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::fault_kinds::DiskDamage;
+use crate::nodes::NodeId;
 use crate::outcome::{Excuse, Stop};
-use caulk_consensus::{AckBound, EntryId, Index, Member, Offset, TermIndex};
+use caulk_consensus::{AckBound, EntryId, Index, Offset, TermIndex};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -43,7 +44,7 @@ pub struct Effect {
 
 impl Oracle {
     /// For [`Oracle::weigh`] to compare with after a fault.
-    pub fn before_fault(&self, member: Member) -> Before {
+    pub fn before_fault(&self, member: NodeId) -> Before {
         let entries = self.intact_entries(member);
         let begun = entries.last().into_iter().flat_map(|last| self.ledger.branch(last.id));
         let torn = begun
@@ -54,7 +55,7 @@ impl Oracle {
     }
 
     /// Finds the committed entries that no honest power loss could take, by trying the one that takes most.
-    pub fn note_what_is_synced(&mut self, member: Member) {
+    pub fn note_what_is_synced(&mut self, member: NodeId) {
         let (disk, mut synced) = (self.host(member).disk.clone(), self.intact_entries(member));
         let (image, loss) = (
             disk.image(),
@@ -68,7 +69,7 @@ impl Oracle {
         self.nodes[member].synced = synced;
     }
 
-    pub fn weigh(&self, member: Member, before: &Before, cause: Cause) -> Effect {
+    pub fn weigh(&self, member: NodeId, before: &Before, cause: Cause) -> Effect {
         let after = self.intact_entries(member);
         let key = |entry: &Rc<Written>| (entry.id.end, entry.id.hash);
         let lost: Vec<_> = before
@@ -95,7 +96,7 @@ impl Oracle {
 
     pub fn handle_fault(
         &mut self,
-        member: Member,
+        member: NodeId,
         Effect { cause, reopened_end, lost, disguised, .. }: Effect,
     ) {
         disguised.iter().for_each(|entry| entry.fate.set(Fate { destroyed: true, ..entry.fate.get() }));
@@ -176,7 +177,7 @@ impl Oracle {
 
     /// A failed sync tears a write as a power loss does, and it too can leave less than a word of the fill. The entry then
     /// looks like one that was finished and has rotted. `written` is what the log held from `start` on, before the tear.
-    pub(super) fn handle_failed_sync(&mut self, member: Member, start: Offset, written: &[u8]) {
+    pub(super) fn handle_failed_sync(&mut self, member: NodeId, start: Offset, written: &[u8]) {
         let was_whole = |entry: &Written| {
             entry.start() >= start && written[(entry.start() - start) as usize..].starts_with(&entry.bytes)
         };
@@ -191,13 +192,13 @@ impl Oracle {
         self.nodes[member].torn_unseen = highest;
     }
 
-    pub(super) fn look_for_new_entries(&mut self, member: Member) {
+    pub(super) fn look_for_new_entries(&mut self, member: NodeId) {
         let extent = raw_disk::extent(self.host(member));
         self.ledger.read_entries(extent.start, &raw_disk::read_log(self.host(member), extent));
     }
 
     /// A boot that completes a torn repair covers the fill that showed through it, which may have been the last.
-    pub(super) fn look_after_boot(&mut self, member: Member) {
+    pub(super) fn look_after_boot(&mut self, member: NodeId) {
         let Some(before) = self.nodes[member].intact_at_start.take() else { return };
         if self.intact_entries(member).len() > before && !self.shows_its_end(member) {
             self.nodes[member].end_hidden = true;
@@ -205,7 +206,7 @@ impl Oracle {
     }
 
     /// With no `synced_to`, fill before an intact entry may as well be a finished write that was dropped.
-    fn look_at_log_without_metadata(&mut self, member: Member) {
+    fn look_at_log_without_metadata(&mut self, member: NodeId) {
         if raw_disk::synced_to(self.host(member)).is_some() {
             return;
         }
@@ -216,13 +217,13 @@ impl Oracle {
         }
     }
 
-    pub fn handle_memo_lost(&mut self, member: Member) {
+    pub fn handle_memo_lost(&mut self, member: NodeId) {
         (self.nodes[member].memo_lost, self.nodes[member].unproven) = (true, true);
         self.reconsider(member);
     }
 
     /// Looks at what the evidence now is, after some of it was lost.
-    fn reconsider(&mut self, member: Member) {
+    fn reconsider(&mut self, member: NodeId) {
         let known = &self.nodes[member];
         let may_be_hidden = known.damaged || known.write_spoiled;
         self.nodes[member].end_hidden = known.end_hidden || may_be_hidden && !self.shows_its_end(member);
@@ -231,7 +232,7 @@ impl Oracle {
 
     /// A block that a node has given up reading is damaged, as far as anyone can tell. One that it read at a second
     /// try is not, and nor is the rest of its disk.
-    pub(super) fn handle_unread_blocks(&mut self, member: Member, blocks: &[(u64, u64)]) {
+    pub(super) fn handle_unread_blocks(&mut self, member: NodeId, blocks: &[(u64, u64)]) {
         let lasting = self.host(member).state().unreadable.len();
         self.host(member).state().unreadable.extend(blocks);
         self.find_excusable_loss();
@@ -268,7 +269,7 @@ impl Oracle {
     }
 
     /// A ruined header beyond a write that the disk dropped is, byte for byte, damage to unwritten space.
-    fn is_hidden_by_a_drop(&self, member: Member, entry: &Written) -> bool {
+    fn is_hidden_by_a_drop(&self, member: NodeId, entry: &Written) -> bool {
         let host = self.host(member);
         if !self.nodes[member].unproven || self.has_header(member, entry) {
             return false;

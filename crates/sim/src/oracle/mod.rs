@@ -26,7 +26,8 @@ mod raw_disk;
 use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
 use super::setup::Setup;
-use caulk_consensus::{EntryId, Index, LeaderId, Member, Members, PerMember, Term, TermIndex};
+use crate::nodes::{NodeId, NodeSet, PerNode};
+use caulk_consensus::{EntryId, Index, LeaderId, Term, TermIndex};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
@@ -44,7 +45,7 @@ pub struct Oracle {
     hosts: Vec<Arc<Host>>,
     ledger: Ledger,
     duties: Duties,
-    nodes: PerMember<NodeHistory>,
+    nodes: PerNode<NodeHistory>,
     /// If the cluster goes on without this commit, or a later one, that is excused: the disks show no trace of it.
     excusable: Option<(Index, Excuse)>,
     checkpoints_damaged: bool,
@@ -104,7 +105,7 @@ struct NodeHistory {
     /// The term in which it leads.
     leads: Option<u32>,
     /// Who led, and in which term, when it last started with nobody's word for it.
-    led_at_start: Option<(Member, u32)>,
+    led_at_start: Option<(NodeId, u32)>,
     /// Since it last served, a read has failed that need not fail again.
     misread: bool,
     /// The entries that it has called damaged since it last served, and since the last fault to its disk.
@@ -133,7 +134,7 @@ impl Oracle {
             hosts,
             ledger: Ledger::new(cluster),
             duties: Duties::default(),
-            nodes: PerMember::default(),
+            nodes: PerNode::default(),
             excusable: None,
             checkpoints_damaged: false,
             highest_trim_heard: Index(0),
@@ -142,7 +143,7 @@ impl Oracle {
         }
     }
 
-    fn host(&self, member: Member) -> &Host {
+    fn host(&self, member: NodeId) -> &Host {
         &self.hosts[member.position()]
     }
 
@@ -158,24 +159,24 @@ impl Oracle {
         self.ledger.top()
     }
 
-    pub fn holders_of_newest_commit(&self) -> Members {
+    pub fn holders_of_newest_commit(&self) -> NodeSet {
         self.ledger.get(self.ledger.top()).map_or(self.setup.everyone(), |entry| self.copies(entry))
     }
 
     /// The members that need no recovery, though they may be down.
-    pub fn proven(&self) -> Members {
+    pub fn proven(&self) -> NodeSet {
         self.setup.everyone().filter(|member| !self.nodes[member].unproven)
     }
 
-    pub fn is_unharmed(&self, member: Member) -> bool {
+    pub fn is_unharmed(&self, member: NodeId) -> bool {
         !self.nodes[member].damaged
     }
 
-    pub fn was_damaged_while_running(&self, member: Member) -> bool {
+    pub fn was_damaged_while_running(&self, member: NodeId) -> bool {
         self.nodes[member].damaged_while_running
     }
 
-    pub fn handle_start(&mut self, member: Member) {
+    pub fn handle_start(&mut self, member: NodeId) {
         self.duties.handle_new_process(member);
         // It may be killed before it is seen to be unproven, and its terms may then be used again.
         if self.nodes[member].unproven && (self.nodes[member].damaged || !self.setup.trusts_disks()) {
@@ -205,20 +206,11 @@ impl Oracle {
         self.look_for_metadata(member);
     }
 
-    /// The member's other machine has taken its turn. For all that the oracle knows, that is a blank one.
-    pub fn handle_other_machine(&mut self, member: Member, host: Arc<Host>) {
-        self.duties.handle_new_process(member);
-        self.duties.forget_vote(member);
-        self.hosts[member.position()] = host;
-        self.nodes[member] =
-            NodeHistory { unproven: true, memo_lost: true, end_hidden: true, ..NodeHistory::default() };
-    }
-
-    fn lacks_metadata(&self, member: Member) -> bool {
+    fn lacks_metadata(&self, member: NodeId) -> bool {
         self.nodes[member].damaged && raw_disk::synced_to(self.host(member)).is_none()
     }
 
-    fn look_for_metadata(&mut self, member: Member) {
+    fn look_for_metadata(&mut self, member: NodeId) {
         if self.lacks_metadata(member) {
             self.nodes[member].lost_metadata = true;
             self.trim_without_metadata = self.ledger.written_trim;
@@ -226,7 +218,7 @@ impl Oracle {
     }
 
     /// A failed disk will be opened again. What the others write meanwhile is not on it.
-    fn look_before_reopening(&mut self, member: Member) {
+    fn look_before_reopening(&mut self, member: NodeId) {
         if self.lacks_metadata(member) {
             self.nodes[member].lost_metadata = true;
             for entry in self.intact_entries(member) {
@@ -239,7 +231,7 @@ impl Oracle {
         }
     }
 
-    pub fn handle_activity(&mut self, member: Member, activity: &Activity) {
+    pub fn handle_activity(&mut self, member: NodeId, activity: &Activity) {
         self.nodes[member].write_spoiled |= !activity.spoiled.is_empty();
         for (name, bytes) in &activity.spoiled {
             if let Some(segment) = format::segment(name) {
@@ -267,7 +259,7 @@ impl Oracle {
     /// Returns the entries that are newly committed.
     pub fn handle_step(
         &mut self,
-        member: Member,
+        member: NodeId,
         seen: &Observation,
         status: &Status,
     ) -> Check<Vec<Rc<Written>>> {

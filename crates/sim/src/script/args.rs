@@ -1,6 +1,6 @@
 //! What follows a command's name: nodes, bare words and `key=value` pairs.
 
-use caulk_consensus::{Member, Members};
+use crate::nodes::{NodeId, NodeSet};
 use goldenscript::{Argument, Command};
 use std::error::Error;
 use std::time::Duration;
@@ -40,17 +40,17 @@ impl Args<'_> {
         Ok(self.get(key).map(humantime::parse_duration).transpose()?)
     }
 
-    pub fn nodes(&self, everyone: Members) -> Members {
+    pub fn nodes(&self, everyone: NodeSet) -> NodeSet {
         everyone.filter(|member| self.has("all") || self.has(&format!("{member:?}")))
     }
 
     /// The one node that a command is about.
-    pub fn node(&self, everyone: Members) -> Result<Member> {
+    pub fn node(&self, everyone: NodeSet) -> Result<NodeId> {
         Ok(self.nodes(everyone).iter().next().ok_or("which node?")?)
     }
 
     /// The nodes that a pair names, as in `to=n1-n2`.
-    pub fn nodes_in(&self, key: &str, everyone: Members) -> Option<Members> {
+    pub fn nodes_in(&self, key: &str, everyone: NodeSet) -> Option<NodeSet> {
         self.get(key).map(|names| everyone.filter(|member| names.contains(&format!("{member:?}"))))
     }
 }

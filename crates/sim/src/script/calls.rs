@@ -4,15 +4,15 @@ use super::args::{Args, Result};
 use super::story::Story;
 use crate::clients::{linearizable, signed};
 use crate::dice::millis;
+use crate::nodes::{NodeId, NodeSet};
 use crate::process::Input;
 use bytes::Bytes;
-use caulk_consensus::{Member, Members};
 use caulk_node::kv::{Keys, Op, Outcome, Put, Range};
 use caulk_node::{Reply, Request, RequestId};
 use std::fmt::Write;
 
 impl Story {
-    fn send(&mut self, member: Member, request: Request) -> RequestId {
+    fn send(&mut self, member: NodeId, request: Request) -> RequestId {
         let (id, world) = (self.world.clients.next_id(), &mut self.world);
         let input = world.clients.send(member, request, world.now);
         world.submit(member, input);
@@ -20,26 +20,26 @@ impl Story {
     }
 
     /// Returns as soon as there is an answer, or the node is dead.
-    fn await_answer(&mut self, member: Member, id: RequestId) -> Result<RequestId> {
+    fn await_answer(&mut self, member: NodeId, id: RequestId) -> Result<RequestId> {
         while self.world.clients.answer(id).is_none() && self.world.running().contains(member) {
             self.world.run_for(millis(5))?;
         }
         Ok(id)
     }
 
-    fn call(&mut self, member: Member, request: Request) -> Result<RequestId> {
+    fn call(&mut self, member: NodeId, request: Request) -> Result<RequestId> {
         let id = self.send(member, request);
         self.await_answer(member, id)
     }
 
     /// The node that is named, or else the first that runs.
-    fn server(&self, named: Members) -> Result<Member> {
+    fn server(&self, named: NodeSet) -> Result<NodeId> {
         Ok(named.iter().chain(self.world.running().iter()).next().ok_or("no node runs")?)
     }
 
     /// With `together`, no put waits for the one before, so that they share a batch. With `unawaited`, each has its
     /// own, and nobody waits for the answer.
-    pub fn put(&mut self, args: &Args, nodes: Members) -> Result {
+    pub fn put(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (mut output, mut sent) = (String::new(), Vec::new());
         let filler = if args.has("zeros") { "\0" } else { "." };
         let padding = filler.repeat(if args.has("large") { 1200 } else { 0 });
@@ -69,7 +69,7 @@ impl Story {
     }
 
     /// Large puts that share a batch. Nobody waits for their answers.
-    pub fn put_together(&mut self, args: &Args, nodes: Members) -> Result<()> {
+    pub fn put_together(&mut self, args: &Args, nodes: NodeSet) -> Result<()> {
         let member = self.server(nodes)?;
         for (key, value) in args.pairs() {
             let value = signed(self.world.clients.next_id(), format!("{value:.<1200}").as_bytes());
@@ -80,7 +80,7 @@ impl Story {
         Ok(self.world.run_for(millis(100))?)
     }
 
-    pub fn lead(&mut self, member: Member) -> Result<()> {
+    pub fn lead(&mut self, member: NodeId) -> Result<()> {
         let leader = self.world.leader().ok_or("no leader")?;
         self.call(leader, Request::MoveLeader(member)).map(drop)
     }
@@ -100,13 +100,13 @@ impl Story {
         for number in 0..puts {
             let value = signed(self.world.clients.next_id(), &[b'.'; 300]);
             let put = Put { key: format!("fill{}", number % 8).into(), value, ..Put::default() };
-            self.call(self.server(Members::default())?, linearizable(Op::Put(put)))?;
+            self.call(self.server(NodeSet::default())?, linearizable(Op::Put(put)))?;
             self.world.run_for(millis(100))?;
         }
         Ok(())
     }
 
-    pub fn get(&mut self, args: &Args, nodes: Members) -> Result {
+    pub fn get(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (mut output, member) = (String::new(), self.server(nodes)?);
         for key in args.words().filter(|&word| word != format!("{member:?}")) {
             let keys = Keys { key: key.to_owned().into(), end: Bytes::new() };

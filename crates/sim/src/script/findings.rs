@@ -2,8 +2,9 @@
 
 use super::args::{Args, Result};
 use super::story::{Story, notices};
+use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::Stop;
-use caulk_consensus::{EntryId, Member, Members};
+use caulk_consensus::EntryId;
 use caulk_node::{Role, Status};
 
 impl Story {
@@ -47,8 +48,8 @@ impl Story {
     }
 
     /// The reason in each node's last notice about something, to show which rule it followed.
-    pub fn said(&self, nodes: Members, about: &str) -> String {
-        let last = |member: Member| {
+    pub fn said(&self, nodes: NodeSet, about: &str) -> String {
+        let last = |member: NodeId| {
             let notice = notices(&self.world.trace.text, member).rfind(|notice| notice.contains(about));
             let reason = notice
                 .map_or("nothing", |notice| notice.split_once(": ").map_or(notice, |(_, reason)| reason));
@@ -67,8 +68,8 @@ impl Story {
     pub fn loaded(&self) -> String {
         let world = &self.world;
         let is_held =
-            |&member: &Member| world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty());
-        let describe = |members: Members| {
+            |&member: &NodeId| world[member].held.as_ref().is_some_and(|(_, jobs)| !jobs.is_empty());
+        let describe = |members: NodeSet| {
             let leads = world.leader().is_some_and(|leader| members.contains(leader));
             let followers = members.len() - usize::from(leads);
             format!("{}{followers} of the followers", if leads { "the leader and " } else { "" })
@@ -81,7 +82,7 @@ impl Story {
     }
 
     /// What `caulk inspect` would find.
-    pub fn inspect(&self, member: Member) -> String {
+    pub fn inspect(&self, member: NodeId) -> String {
         match self.world.oracle.damage(member).as_slice() {
             [] => format!("{member:?}'s disk is whole"),
             damage => damage.join("\n"),
@@ -89,7 +90,7 @@ impl Story {
     }
 
     /// `caulk recover --accept-loss`, on these nodes. From here on each era is judged apart.
-    pub fn recover(&mut self, present: Members) -> Result {
+    pub fn recover(&mut self, present: NodeSet) -> Result {
         let top = self.world.oracle.newest_commit();
         self.world.recover_at_once(present, present)?;
         let recoveries = self.world.force_recovery(present, 0)?;

@@ -7,15 +7,15 @@ use crate::disk::{Faults, MemoryDisk, Remains};
 use crate::fault_kinds::{DiskDamage, Kill};
 use crate::host::Host;
 use crate::network::Packet;
+use crate::nodes::NodeId;
 use crate::process::Input;
 use crate::setup::BLOCK_BYTES;
 use crate::world::Unpaced;
-use caulk_consensus::Member;
 use caulk_node::{Config, Node, Output};
 use caulk_storage::Disk;
 
 impl Story {
-    pub fn harm(&mut self, member: Member, args: &Args) -> Result<()> {
+    pub fn harm(&mut self, member: NodeId, args: &Args) -> Result<()> {
         let at_each = |harm: Harm| -> Result<Vec<DiskDamage>> {
             Ok(self.aim(member, args)?.into_iter().map(|spot| DiskDamage::At(harm.clone(), spot)).collect())
         };
@@ -39,7 +39,7 @@ impl Story {
         Ok(())
     }
 
-    fn interrupt(&mut self, member: Member, args: &Args) -> Result<()> {
+    fn interrupt(&mut self, member: NodeId, args: &Args) -> Result<()> {
         let (world, forget) = (&mut self.world, args.time("forget")?.unwrap_or_default());
         match args.0.name.as_str() {
             "crash" => world.kill(member, Kill::Crash)?,
@@ -59,7 +59,6 @@ impl Story {
             "tear" => self.tear(member, args)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
             "move-disk" => world.move_disk(member),
-            "knock-once" => self.knock_once(member)?,
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
             "read-only" => {
                 world.steer(member, |faults| Faults { write_errors: 1.0, sync_errors: 1.0, ..faults })
@@ -81,10 +80,6 @@ impl Story {
                 self.world.oracle.resurface(member, entry);
             }
             "tear-next-repair" => world.set_trap(member),
-            "replace" => {
-                world.add_machine(member)?;
-                world.twin.iter_mut().for_each(|twin| twin.hears_all = false);
-            }
             "hold-jobs" => world[member].held = Some((args.get("named").ok_or("which?")?.into(), Vec::new())),
             "release-jobs" => world.release_jobs(member)?,
             "sync-fails" => {
@@ -102,7 +97,7 @@ impl Story {
 
     /// A byte of a key's value, or of that entry's `header`, or the one `after` it, or of every checkpoint, or only of the `newest`; or of the
     /// copies of the `metadata` with these digits.
-    fn aim(&self, member: Member, args: &Args) -> Result<Vec<Spot>> {
+    fn aim(&self, member: NodeId, args: &Args) -> Result<Vec<Spot>> {
         if let Some(copies) = args.get("metadata") {
             return Ok(copies
                 .chars()
@@ -126,7 +121,7 @@ impl Story {
     }
 
     /// As if the disk had forgotten that a file was made shorter.
-    fn add_block(&self, member: Member, args: &Args) -> Result<Spot> {
+    fn add_block(&self, member: NodeId, args: &Args) -> Result<Spot> {
         let disk = &self.world[member].host.disk;
         let is_named = |(name, _): &(String, u64)| Some(name.as_str()) == args.get("file");
         let (file, offset) = disk.list()?.into_iter().find(is_named).ok_or("to which file?")?;
@@ -135,29 +130,14 @@ impl Story {
     }
 
     /// Leaves only the first bytes of the last write, and those `from` a later place on.
-    fn tear(&self, member: Member, args: &Args) -> Result<()> {
+    fn tear(&self, member: NodeId, args: &Args) -> Result<()> {
         let keep = args.number("keep")?.ok_or("keep how many bytes?")? as usize;
         let from = args.number("from")?.map_or(usize::MAX, |from| from as usize);
         Ok(self.world[member].host.undo_in_last_write(keep..from)?)
     }
 
-    /// Delivers the first words of a blank machine at another address, which then says no more.
-    fn knock_once(&mut self, from: Member) -> Result<()> {
-        let world = &mut self.world;
-        let config = Config { address: "http://elsewhere:2380".into(), ..world.setup.config_of(from) };
-        let machine = Host::new(&world.setup, world.rng.fork()).machine(0);
-        let mut node = Node::open(config, machine, &mut Unpaced)?;
-        node.step();
-        while let Some(output) = node.poll_output() {
-            if let Output::Send { to, message, .. } = output {
-                world.deliver(to, Input::Message(Packet { from, to, message: message.into_bytes() }));
-            }
-        }
-        Ok(())
-    }
-
     /// One file goes back to what the backup has, as if the disk had dropped every later write to it.
-    fn restore_file(&self, member: Member, args: &Args) -> Result<()> {
+    fn restore_file(&self, member: NodeId, args: &Args) -> Result<()> {
         let (site, copy) = (&self.world[member], MemoryDisk::new(BLOCK_BYTES));
         site.backup.as_ref().ok_or("a backup comes first")?.put_back(&copy)?;
         let mut result = Err("the backup has nothing in that file".into());

@@ -11,7 +11,6 @@ mod findings;
 mod harm;
 mod story;
 
-use super::dice::union;
 use super::outcome::Stop;
 use super::process::Input;
 use args::{Args, Result};
@@ -71,12 +70,11 @@ impl Story {
             "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "until" => self.until(args)?,
-            "switch-machines" => world.switch_machines(),
             "restart" => world.start_all(nodes)?,
             "partition" => world.network.isolate(nodes, everyone),
             "cut" => {
                 let far = args.nodes_in("from", everyone).ok_or("from whom?")?;
-                world.network.isolate(nodes, union(nodes, far));
+                world.network.isolate(nodes, nodes.union(far));
             }
             "slow-link" => world.network.distant = (nodes, args.time("by")?.ok_or("by how much?")?),
             "load" => {

@@ -3,12 +3,12 @@
 use super::args::{Args, Result};
 use crate::dice::millis;
 use crate::disk::Rng;
+use crate::nodes::NodeId;
 use crate::oracle::Written;
 use crate::setup::Setup;
 use crate::trace::Detail;
 use crate::world::World;
 use bytes::Bytes;
-use caulk_consensus::Member;
 use caulk_node::VerifyOnStart;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,7 +44,7 @@ impl Story {
         story.world.clients.wind_down(false);
         story.world.found()?;
         story.world.run_for(millis(1000))?;
-        story.lead(Member::new(0))?;
+        story.lead(NodeId::new(0))?;
         story.world.run_for(millis(6000))?;
         Ok(story)
     }
@@ -63,7 +63,7 @@ impl Story {
         while world.now < end {
             let told = world.trace.text.len();
             world.run_for(GLANCE)?;
-            let has_happened = |member: Member| match args.get("says") {
+            let has_happened = |member: NodeId| match args.get("says") {
                 Some(words) => {
                     notices(&world.trace.text[told..], member).any(|notice| notice.contains(words))
                 }
@@ -84,6 +84,6 @@ impl Story {
 }
 
 /// What `member` has told its operator, in this part of the trace.
-pub fn notices(trace: &str, member: Member) -> impl DoubleEndedIterator<Item = &str> {
+pub fn notices(trace: &str, member: NodeId) -> impl DoubleEndedIterator<Item = &str> {
     trace.lines().filter_map(move |line| Some(line.split_once(&format!(" {member:?} says: "))?.1))
 }

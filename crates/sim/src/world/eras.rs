@@ -5,9 +5,10 @@
 //! the newest era that has committed an entry of its own. What nodes of other eras say is left out of that.
 
 use super::World;
+use crate::nodes::NodeId;
 use crate::oracle::Observation;
 use crate::outcome::{Check, require};
-use caulk_consensus::{EntryId, LeaderId, Member};
+use caulk_consensus::{EntryId, LeaderId};
 use caulk_node::kv::Revision;
 use caulk_node::{Error, Reply, RequestId};
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Eras {
     /// The era that each node was last seen in.
-    pub of_member: BTreeMap<Member, LeaderId>,
+    pub of_member: BTreeMap<NodeId, LeaderId>,
     /// The newest commit of each era.
     pub commits: BTreeMap<LeaderId, EntryId>,
     /// The highest revision that a client has had from each era.
@@ -33,7 +34,7 @@ impl World {
         self.eras.as_mut().expect("an operator is at work")
     }
 
-    pub(super) fn judge_step_in_era(&mut self, member: Member, seen: &Observation) -> Check {
+    pub(super) fn judge_step_in_era(&mut self, member: NodeId, seen: &Observation) -> Check {
         self.eras().of_member.insert(member, seen.era);
         let top = self.eras().commits.entry(seen.era).or_insert(EntryId::GENESIS);
         let (low, high) =
@@ -65,7 +66,7 @@ impl World {
     }
 
     /// Whether what `member` says now belongs to the history that clients are judged by.
-    pub(super) fn is_judged(&self, member: Member) -> bool {
+    pub(super) fn is_judged(&self, member: NodeId) -> bool {
         self.eras.as_ref().is_none_or(|Eras { of_member, judged: (era, _), .. }| {
             *era != LeaderId::default() && of_member.get(&member) == Some(era)
         })
@@ -73,7 +74,7 @@ impl World {
 
     pub(super) fn judge_reply_in_era(
         &mut self,
-        member: Member,
+        member: NodeId,
         id: RequestId,
         result: Result<Reply, Error>,
     ) -> Check {

@@ -15,7 +15,8 @@ use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note};
 use crate::disk::Rng;
 use crate::disk::damage::Backup;
-use caulk_consensus::{Member, Members};
+use crate::nodes::{MAX_NODES, NodeId, NodeSet};
+use caulk_consensus::{Configuration, Introduction, Link, Member, Members};
 use caulk_node::{ClusterId, Founding, Job, Pace, Role, State, Status};
 pub use eras::Eras;
 use std::collections::BTreeMap;
@@ -37,8 +38,6 @@ pub struct World {
     pub slowest_recovery: Duration,
     /// Set once an operator has begun a forced recovery.
     pub eras: Option<Eras>,
-    /// Set while one member has two machines.
-    pub twin: Option<Twin>,
     sites: Vec<Site>,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -61,26 +60,13 @@ pub struct Site {
     pub address: String,
     /// Jobs of this name do not start until a script says so.
     pub held: Option<(String, Vec<Job>)>,
-    /// The peers that its process has been told to find elsewhere.
-    dials: BTreeMap<Member, String>,
 }
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, pending_kill, held, dials) = Default::default();
-        Site { host, process, backup, pending_kill, life: 0, address, held, dials }
+        let (process, backup, pending_kill, held) = Default::default();
+        Site { host, process, backup, pending_kill, life: 0, address, held }
     }
-}
-
-/// The other machine of a member that has two. See `replacement`.
-pub struct Twin {
-    pub member: Member,
-    /// Messages reach either machine whichever address they are sent to, so that only the nodes' own checks keep them
-    /// apart.
-    pub hears_all: bool,
-    /// The machine that stands still, and what was on its way to it from its own jobs.
-    pub site: Site,
-    pub events: Vec<Event>,
 }
 
 pub enum Event {
@@ -88,12 +74,12 @@ pub enum Event {
     Packet(Packet),
     /// This, like a job, dies with the process that it is meant for.
     Input {
-        member: Member,
+        member: NodeId,
         life: u64,
         input: Input,
     },
     Job {
-        member: Member,
+        member: NodeId,
         life: u64,
         job: Job,
     },
@@ -111,7 +97,7 @@ impl Pace for Unpaced {
 impl World {
     pub fn new(setup: Setup, mut rng: Rng, detail: Detail) -> World {
         let site = |member| Site::new(Host::new(&setup, rng.fork()), address(member));
-        let sites: Vec<_> = setup.everyone().iter().map(site).collect();
+        let sites: Vec<_> = NodeSet::all(MAX_NODES).iter().map(site).collect();
         let mut world = World {
             network: Network::new(setup.timing.message),
             oracle: Oracle::new(
@@ -130,7 +116,6 @@ impl World {
             steps: 0,
             slowest_recovery: Duration::ZERO,
             eras: None,
-            twin: None,
             sites,
             setup,
             rng,
@@ -143,67 +128,78 @@ impl World {
     pub fn found(&mut self) -> Check {
         let (everyone, cluster) = (self.setup.everyone(), self.oracle.cluster());
         self.start_all(everyone)?;
-        let addresses = everyone.iter().map(address).collect();
-        for founding in [Founding::Reserve(cluster), Founding::Found { cluster, addresses }] {
-            for member in everyone.iter() {
-                let mut result = Ok(());
-                self.turn(member, |node| result = node.handle_founding(founding.clone()))?;
-                require!(result.is_ok(), "{member:?} could not be founded: {result:?}");
-            }
-        }
-        Ok(())
+        let founders = self.tell_founders(&Founding::Reserve(cluster))?;
+        let configuration = Configuration::founding(&founders).expect("there are one to five founders");
+        self.tell_founders(&Founding::Found { cluster, configuration }).map(drop)
     }
 
-    pub fn running(&self) -> Members {
+    fn tell_founders(&mut self, step: &Founding) -> Check<Vec<Introduction>> {
+        let mut founders = Vec::new();
+        for member in self.setup.everyone().iter() {
+            let mut result = None;
+            self.turn(member, |node| result = Some(node.handle_founding(step.clone())))?;
+            require!(matches!(result, Some(Ok(_))), "{member:?} could not be founded: {result:?}");
+            founders.extend(result.and_then(Result::ok));
+        }
+        Ok(founders)
+    }
+
+    /// What the product calls this node.
+    pub fn member(&self, node: NodeId) -> Member {
+        Member::at(&self[node].address)
+    }
+
+    /// The nodes that are now at these members' addresses.
+    pub fn nodes_at(&self, members: Members) -> NodeSet {
+        NodeSet::all(MAX_NODES).filter(|node| members.contains(self.member(node)))
+    }
+
+    pub fn running(&self) -> NodeSet {
         self.those(|_| true)
     }
 
-    pub fn serving(&self) -> Members {
+    pub fn serving(&self) -> NodeSet {
         self.those(|status| status.state == State::Serving)
     }
 
     /// The running nodes whose status passes a test.
-    pub fn those(&self, test: impl Fn(&Status) -> bool) -> Members {
+    pub fn those(&self, test: impl Fn(&Status) -> bool) -> NodeSet {
         self.setup.everyone().filter(|member| self.status(member).is_some_and(&test))
     }
 
     /// The one of the newest term, if several think that they lead.
-    pub fn leader(&self) -> Option<Member> {
+    pub fn leader(&self) -> Option<NodeId> {
         let leaders = self.those(|status| status.role == Role::Leader);
         leaders.iter().max_by_key(|&member| self.status(member).map(|status| status.term))
     }
 
-    pub fn status(&self, member: Member) -> Option<&Status> {
+    pub fn status(&self, member: NodeId) -> Option<&Status> {
         self[member].process.as_ref().map(|process| &process.status)
     }
 
     /// Tells `member` and its peers that their connections were made, or broke.
-    pub(super) fn hint_links(&mut self, member: Member, up: bool) {
+    pub(super) fn hint_links(&mut self, member: NodeId, link: Link) {
         let reached = self.running().without(member).filter(|peer| self.network.is_open(member, peer));
-        for peer in reached.iter().filter(|_| self.setup.timing.link_hints).collect::<Members>().iter() {
-            let delay = self.rng.up_to(self.setup.timing.message);
-            self.hand_in(peer, delay, Input::Link(member, up));
-            self.hand_in(member, delay, Input::Link(peer, up));
+        for peer in reached.filter(|_| self.setup.timing.link_hints).iter() {
+            // A silent peer is noticed only when a connection times out.
+            let delay =
+                self.rng.up_to(if link == Link::Lost { self.patience() } else { self.setup.timing.message });
+            self.hand_in(peer, delay, Input::Link(self.member(member), link));
+            self.hand_in(member, delay, Input::Link(self.member(peer), link));
         }
     }
 
-    pub fn hand_in(&mut self, member: Member, delay: Duration, input: Input) {
+    pub fn hand_in(&mut self, member: NodeId, delay: Duration, input: Input) {
         self.schedule(self.now + delay, Event::Input { member, life: self[member].life, input });
     }
 
     /// Takes the messages that `member` has on their way out of the network.
-    pub fn intercept(&mut self, member: Member) -> Vec<Packet> {
+    pub fn intercept(&mut self, member: NodeId) -> Vec<Packet> {
         let sent = self
             .events
             .extract_if(.., |_, event| matches!(event, Event::Packet(packet) if packet.from == member));
         sent.filter_map(|(_, event)| if let Event::Packet(packet) = event { Some(packet) } else { None })
             .collect()
-    }
-
-    /// Takes out the jobs and inputs that are bound for `member`'s process.
-    pub fn take_events_of(&mut self, member: Member) -> Vec<Event> {
-        let is_its = |event: &Event| matches!(event, Event::Input { member: to, .. } | Event::Job { member: to, .. } if *to == member);
-        self.events.extract_if(.., |_, event| is_its(event)).map(|(_, event)| event).collect()
     }
 
     pub fn schedule(&mut self, at: Duration, event: Event) {
@@ -219,8 +215,8 @@ impl World {
     pub fn run_until(
         &mut self,
         longest: Duration,
-        mut stop: impl FnMut(Member, Milestone) -> bool,
-    ) -> Check<Option<(Member, Milestone)>> {
+        mut stop: impl FnMut(NodeId, Milestone) -> bool,
+    ) -> Check<Option<(NodeId, Milestone)>> {
         let end = self.now + longest;
         loop {
             let awake = self.setup.everyone().iter().filter_map(|member| {
@@ -249,7 +245,7 @@ impl World {
 
     /// Also counts the time for which the lease clock must stand still.
     fn advance_to(&mut self, time: Duration) {
-        let sites = self.sites.iter().chain(self.twin.as_ref().map(|twin| &twin.site));
+        let sites = self.sites.iter();
         let has_leader =
             sites.flat_map(|site| &site.process).any(|process| process.status.role == Role::Leader);
         let stops_at = if has_leader { self.last_commit_at + self.lease_clock_overrun() } else { self.now };
@@ -278,7 +274,6 @@ impl World {
             Event::Input { .. } | Event::Job { .. } => {}
             Event::Clients => {
                 let awake = self.running().filter(|m| self[m].process.as_ref().is_some_and(|p| !p.paused));
-                let awake = self.twin.as_ref().map_or(awake, |twin| awake.without(twin.member));
                 let leaders = self.those(|status| status.role == Role::Leader).filter(|m| awake.contains(m));
                 for (member, input) in self.clients.act(self.now, awake, leaders) {
                     self.submit(member, input);
@@ -291,7 +286,7 @@ impl World {
     }
 
     /// Hands in what a client sent.
-    pub fn submit(&mut self, member: Member, input: Input) {
+    pub fn submit(&mut self, member: NodeId, input: Input) {
         if let (Some(eras), Input::Request(id, _)) = (&mut self.eras, &input) {
             eras.sent_in.insert(*id, eras.of_member.get(&member).copied().unwrap_or_default());
         }
@@ -304,7 +299,7 @@ impl World {
     }
 
     /// Straight into the inbox, whatever the network is like.
-    pub fn deliver(&mut self, member: Member, input: Input) {
+    pub fn deliver(&mut self, member: NodeId, input: Input) {
         let now = self.now;
         match (&mut self[member].process, input) {
             (Some(process), input) => {
@@ -326,16 +321,16 @@ impl World {
     }
 }
 
-impl Index<Member> for World {
+impl Index<NodeId> for World {
     type Output = Site;
 
-    fn index(&self, member: Member) -> &Site {
+    fn index(&self, member: NodeId) -> &Site {
         &self.sites[member.position()]
     }
 }
 
-impl IndexMut<Member> for World {
-    fn index_mut(&mut self, member: Member) -> &mut Site {
+impl IndexMut<NodeId> for World {
+    fn index_mut(&mut self, member: NodeId) -> &mut Site {
         &mut self.sites[member.position()]
     }
 }

@@ -4,12 +4,12 @@ use super::{Event, Unpaced, World};
 use crate::dice::Dice;
 use crate::host::Activity;
 use crate::network::Packet;
+use crate::nodes::{NodeId, NodeSet};
 use crate::oracle::Observation;
 use crate::outcome::{Check, Stop, require};
-use crate::process::{Input, Milestone, Process, milestones};
-use crate::setup::address;
+use crate::process::{Input, Milestone, Process, milestones, peers_of};
 use crate::trace::{Detail, note, standing};
-use caulk_consensus::{Member, Members};
+use caulk_consensus::{Link, Members};
 use caulk_node::{Config, Job, Level, Node, Output, Priority, Role};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -21,16 +21,23 @@ const STEP_TIME: Duration = Duration::from_micros(20);
 const MAX_BUSY_STEPS: u32 = 5_000;
 
 impl World {
-    pub fn start_all(&mut self, members: Members) -> Check {
+    pub fn start_all(&mut self, members: NodeSet) -> Check {
         members.except(self.running()).iter().try_for_each(|member| self.start(member))
     }
 
-    fn start(&mut self, member: Member) -> Check {
+    /// Its flags. The operator keeps `--initial-cluster` up to date.
+    fn config_of(&self, member: NodeId) -> Config {
+        let seed = |node: NodeId| (node.name(), self[node].address.clone());
+        let ((name, address), initial_cluster) =
+            (seed(member), self.setup.everyone().iter().map(seed).collect());
+        Config { name, address, initial_cluster, ..self.setup.config.clone() }
+    }
+
+    fn start(&mut self, member: NodeId) -> Check {
         note!(self, Story, "{member:?} starts");
         let seed = self.rng.u64(..);
-        let config = Config { address: self[member].address.clone(), ..self.setup.config_of(member) };
+        let config = self.config_of(member);
         let machine = self[member].host.machine(seed);
-        self[member].dials.clear();
         self[member].life += 1;
         self.oracle.handle_start(member);
         let Some((opened, _)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))? else {
@@ -38,21 +45,29 @@ impl World {
         };
         let node = opened.map_err(|error| Stop::Violation(format!("{member:?} did not start: {error}")))?;
         let busy_until = self[member].host.state().time;
-        let (status, inbox) = (node.status(), Vec::new());
-        self[member].process =
-            Some(Process { node, status, inbox, paused: false, due: busy_until, busy_until, busy_steps: 0 });
-        self.hint_links(member, true);
+        let (status, peers, inbox) = (node.status(), peers_of(&node), Vec::new());
+        self[member].process = Some(Process {
+            node,
+            status,
+            peers,
+            inbox,
+            paused: false,
+            due: busy_until,
+            busy_until,
+            busy_steps: 0,
+        });
+        self.hint_links(member, Link::Up);
         Ok(())
     }
 
     /// Runs the jobs that were held. Their node has yet to hear what came of them.
     #[cfg(test)]
-    pub fn release_jobs(&mut self, member: Member) -> Check {
+    pub fn release_jobs(&mut self, member: NodeId) -> Check {
         let (_, jobs) = self[member].held.take().unwrap_or_default();
         jobs.into_iter().try_for_each(|job| self.run_job(member, job))
     }
 
-    pub(super) fn run_job(&mut self, member: Member, job: Job) -> Check {
+    pub(super) fn run_job(&mut self, member: NodeId, job: Job) -> Check {
         match &self[member].process {
             None => {}
             Some(process) if process.paused => {
@@ -80,7 +95,7 @@ impl World {
     /// Runs product code on `member`'s machine. `None` if the process died on the way.
     fn enter<T>(
         &mut self,
-        member: Member,
+        member: NodeId,
         code: impl FnOnce(Option<&mut Process>) -> T,
     ) -> Check<Option<(T, Activity)>> {
         let site = &mut self.sites[member.position()];
@@ -109,7 +124,7 @@ impl World {
     }
 
     /// One step of a node, with all that has arrived for it.
-    pub fn turn(&mut self, member: Member, first: impl FnOnce(&mut Node)) -> Check<Vec<Milestone>> {
+    pub fn turn(&mut self, member: NodeId, first: impl FnOnce(&mut Node)) -> Check<Vec<Milestone>> {
         self.steps += 1;
         if self.trace.detail == Detail::All {
             self.note_inbox(member);
@@ -165,10 +180,9 @@ impl World {
         Ok(milestones)
     }
 
-    fn carry_out(&mut self, member: Member, output: Output, at: Duration) -> Check {
+    fn carry_out(&mut self, member: NodeId, output: Output, at: Duration) -> Check {
         match output {
-            Output::Moved { member: moved, address } => drop(self[member].dials.insert(moved, address)),
-            Output::Send { to, .. } if !self.finds(member, to) => {}
+            Output::PeersChanged => {}
             Output::Reply { id, result } if self.eras.is_some() => {
                 self.judge_reply_in_era(member, id, result)?
             }
@@ -178,7 +192,11 @@ impl World {
                 self.deliver(member, Input::WatchClosed(stream));
             }
             Output::Send { to, message, .. } => {
-                let packet = Packet { from: member, to, message: message.into_bytes() };
+                let is_peer = self[member].process.as_ref().is_some_and(|process| process.peers.contains(to));
+                let receiver = self.nodes_at(Members::default().with(to)).iter().next();
+                let Some(to) = receiver.filter(|_| is_peer) else { return Ok(()) };
+                let packet =
+                    Packet { from: member, to, sender: self.member(member), message: message.into_bytes() };
                 for arrival in self.network.send(&packet, at, &mut self.rng).into_iter().flatten() {
                     self.schedule(arrival, Event::Packet(packet.clone()));
                 }
@@ -218,16 +236,7 @@ impl World {
         Ok(())
     }
 
-    /// Whether `member` dials the address at which `peer` now is.
-    fn finds(&self, member: Member, peer: Member) -> bool {
-        match self[member].dials.get(&peer) {
-            _ if self.twin.as_ref().is_some_and(|twin| twin.hears_all) => true,
-            Some(dialled) => *dialled == self[peer].address,
-            None => self[peer].address == address(peer),
-        }
-    }
-
-    fn note_inbox(&mut self, member: Member) {
+    fn note_inbox(&mut self, member: NodeId) {
         let inbox = self[member].process.iter().flat_map(|process| &process.inbox);
         let lines: Vec<_> = inbox
             .filter_map(|input| match input {
@@ -236,8 +245,8 @@ impl World {
                     packet.from,
                     caulk_node::describe_message(&packet.message)
                 )),
-                Input::Link(peer, up) => {
-                    Some(format!("{member:?} hears that its link to {peer:?} is up: {up}"))
+                Input::Link(peer, link) => {
+                    Some(format!("{member:?} hears that its link to {peer:?} is {link:?}"))
                 }
                 _ => None,
             })
@@ -247,7 +256,7 @@ impl World {
         }
     }
 
-    fn note_changes(&mut self, member: Member, observed: &Observation, outputs: &[Output]) {
+    fn note_changes(&mut self, member: NodeId, observed: &Observation, outputs: &[Output]) {
         for output in outputs {
             if let Output::Notice { text, .. } = output {
                 note!(self, Story, "{member:?} says: {text}");
