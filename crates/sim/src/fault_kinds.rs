@@ -21,4 +21,6 @@ pub enum DiskDamage {
     Wipe,
     /// The site's backup is put back.
     OlderCopy,
+    /// Its directory goes on the shelf, and it gets the one that is at this place there, or else an empty one.
+    Remount(Option<usize>),
 }

@@ -8,7 +8,7 @@ use super::setup::BLOCK_BYTES;
 use super::trace::note;
 use super::world::World;
 use crate::disk::damage::{self, Harm};
-use crate::disk::{PowerLoss, Remains, lose_power};
+use crate::disk::{Medium, PowerLoss, Remains, lose_power};
 use crate::nodes::NodeId;
 use caulk_consensus::Link;
 use caulk_storage::Disk;
@@ -110,6 +110,10 @@ impl World {
     }
 
     pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {
+        let unmounted = matches!(disk_damage, DiskDamage::Remount(_)).then(|| {
+            self[member].host.disk.settle().expect("memory does not fail");
+            self[member].host.disk.image()
+        });
         let applied = self.try_fault(member, |world| {
             note!(world, Story, "{member:?} IS DAMAGED: {disk_damage:?}");
             let (host, backup) = (world[member].host.clone(), world[member].backup.clone());
@@ -126,13 +130,23 @@ impl World {
                     })
                 }
                 DiskDamage::AllMetadata => damage::ruin_metadata(disk, &mut world.rng),
-                DiskDamage::Wipe => damage::wipe(disk),
+                DiskDamage::Wipe | DiskDamage::Remount(None) => damage::wipe(disk),
+                DiskDamage::Remount(Some(place)) => {
+                    disk.mount(world[member].shelf[*place].clone());
+                    Ok(())
+                }
                 DiskDamage::OlderCopy => backup.expect("a backup comes first").put_back(disk),
             };
             done.expect("the file is there");
             Cause::DiskDamage(disk_damage.clone())
         });
+        if let (true, DiskDamage::Remount(place)) = (applied, &disk_damage) {
+            place.iter().for_each(|&place| drop(self[member].shelf.remove(place)));
+            self[member].shelf.extend(unmounted);
+        }
         let name = match disk_damage {
+            DiskDamage::Remount(None) => "empty directories mounted",
+            DiskDamage::Remount(Some(_)) => "earlier directories mounted again",
             DiskDamage::Wipe => "disks wiped",
             DiskDamage::OlderCopy => "older copies put back",
             _ if self[member].process.is_some() => "faults to the disk of a running node",

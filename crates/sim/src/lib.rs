@@ -57,6 +57,7 @@
 //! | `campaign`, `outcome`, `trace` | running many seeds, and reporting on them |
 //! | `script`, `fuzz` | stories that are written by hand, and forged bytes |
 
+mod absences;
 mod campaign;
 mod clients;
 mod dice;
@@ -67,6 +68,7 @@ mod faults;
 pub mod fuzz;
 mod host;
 mod liveness;
+mod membership;
 mod moved_disks;
 mod network;
 mod nodes;
@@ -131,7 +133,9 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
         let episodes = world.rng.pick(climate.episodes());
         let result = match climate {
             Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),
-            Climate::Rack => world.suffer_rack_outages(episodes).map_err(Stop::allowing_no_lost_write),
+            Climate::Rack => world
+                .suffer_rack_outages(episodes)
+                .map_err(|stop| stop.excusing_no_lost_write(world.may_lose_to_damage)),
         };
         if result.as_ref().is_err_and(Stop::is_due_refusal) {
             operator(&mut world)?;
@@ -149,7 +153,11 @@ impl World {
     }
 
     fn suffer_mixed_faults(&mut self, seed: u64, episodes: u32) -> Check {
-        self.suffer_episodes(episodes)?;
+        if seed % 4 == 2 {
+            self.change_members_under_faults(|world| world.suffer_episodes(episodes.div_ceil(4)))?;
+        } else {
+            self.suffer_episodes(episodes)?;
+        }
         self.tally.add("steps under faults", self.steps);
         // Chosen without the dice, so that it adds to the other seeds and changes none of them.
         match seed % 32 {
@@ -176,6 +184,7 @@ impl World {
         tally.add(
             match (self.setup.size(), self.setup.trusts_disks(), self.setup.config.strict_recovery) {
                 (1, ..) => "seeds with one member",
+                (2 | 4, ..) => "seeds with two or four members",
                 (3, ..) => "seeds with three members",
                 (_, true, _) => "seeds with five members and no fsync window",
                 (_, _, true) => "seeds with five members and strict recovery",

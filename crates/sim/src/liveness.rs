@@ -17,18 +17,14 @@ const RESUME_WITHIN: Duration = Duration::from_secs(30);
 impl World {
     /// Ends all faults, and takes the cluster through each situation in which it has promised to serve.
     pub fn demand_service(&mut self) -> Check {
-        self.calm();
-        self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
-        self.setup.hazards.spare_last_copy = false;
-        let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
-        self.run_for(stalls.fold(self.now, Duration::max) - self.now)?;
+        self.end_all_faults()?;
         if self.rng.percent(50) {
             self.healthy_majority_resumes()?;
         }
         self.everyone_resumes()?;
         self.release(self.setup.everyone(), 100);
         self.everything_is_repaired()?;
-        match self.rng.u32(..6) {
+        match self.rng.u32(..8) {
             0 | 1 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
                 self.rack_outage_ends()?
             }
@@ -36,9 +32,21 @@ impl World {
             3 => self.healthy_majority_resumes()?,
             4 if self.setup.size() > 1 && self.has_room_for_pins() => self.slow_transfer_ends()?,
             5 if self.setup.size() > 1 => self.slow_election_ends()?,
+            6 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
+                self.outage_with_one_away_ends()?
+            }
+            7 if self.setup.size() > 2 => self.remounted_member_rejoins()?,
             _ => return self.audit(),
         }
         self.everyone_ends_whole()
+    }
+
+    pub fn end_all_faults(&mut self) -> Check {
+        self.calm();
+        self.setup.everyone().iter().for_each(|member| _ = self.put_out_fuse(member));
+        self.setup.hazards.spare_last_copy = false;
+        let stalls = self.setup.everyone().iter().map(|member| self[member].host.state().time);
+        self.run_for(stalls.fold(self.now, Duration::max) - self.now)
     }
 
     pub fn everyone_ends_whole(&mut self) -> Check {
@@ -115,23 +123,11 @@ impl World {
         note!(self, Story, "== rack outage of {rack:?}");
         let is_catching_up = !everyone.except(rack).except(self.serving()).is_empty();
         let names: Vec<_> = rack.iter().map(|member| format!("{member:?}")).collect();
-        let may_hold_permit = self.those(|status| status.permits.contains(&names));
+        let may_hold_permit =
+            self.those(|status| status.permits.contains(&names) || self.setup.is_standing(rack));
         self.tally.add("checks that two survivors and one more resume", 1);
         for member in rack.iter() {
-            // This leaves at least one copy of the metadata: a node without any must wait for all five.
-            let kill = match self.draw_kill() {
-                Kill::PowerLoss { forget, remains: Remains::Nothing }
-                    if forget <= self.setup.config.fsync_window =>
-                {
-                    Kill::PowerLoss { forget, remains: Remains::Nothing }
-                }
-                Kill::PowerLoss { forget, remains: Remains::Prefix } => {
-                    Kill::PowerLoss { forget, remains: Remains::Prefix }
-                }
-                _ => Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::random(&mut self.rng) },
-            };
-            self.kill(member, kill)?;
-            self.damage_sparing_metadata(member);
+            self.cut_power_sparing_metadata(member)?;
         }
         let returning = self.rng.subset(rack, 1);
         self.start_all(returning)?;
@@ -150,6 +146,24 @@ impl World {
             }
             result => result,
         }
+    }
+
+    pub fn cut_power_sparing_metadata(&mut self, member: NodeId) -> Check {
+        // This leaves at least one copy of the metadata: a node without any must wait for all five.
+        let kill = match self.draw_kill() {
+            Kill::PowerLoss { forget, remains: Remains::Nothing }
+                if forget <= self.setup.config.fsync_window =>
+            {
+                Kill::PowerLoss { forget, remains: Remains::Nothing }
+            }
+            Kill::PowerLoss { forget, remains: Remains::Prefix } => {
+                Kill::PowerLoss { forget, remains: Remains::Prefix }
+            }
+            _ => Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::random(&mut self.rng) },
+        };
+        self.kill(member, kill)?;
+        self.damage_sparing_metadata(member);
+        Ok(())
     }
 
     fn damage_sparing_metadata(&mut self, member: NodeId) {
@@ -229,12 +243,17 @@ impl World {
         let is_normal = |world: &World| {
             let leader = world.leader().map(|leader| format!("{leader:?}"));
             leader.is_some()
-                && world.those(|status| status.permits.is_empty() && status.leader == leader) == everyone
+                && world.those(|status| {
+                    status.permits.is_empty()
+                        && status.away.is_none()
+                        && status.counts
+                        && status.leader == leader
+                }) == everyone
         };
         self.await_or_judge(everyone, "drop its permits", is_normal)
     }
 
-    fn must_resume(&mut self, group: NodeSet, who: &str) -> Check {
+    pub fn must_resume(&mut self, group: NodeSet, who: &str) -> Check {
         if self.resumes(group, |_| true)? {
             return Ok(());
         }
@@ -245,7 +264,7 @@ impl World {
     }
 
     /// With everyone there, a cluster that does not reach `goal` must report a loss, and be right.
-    fn await_or_judge(&mut self, group: NodeSet, goal: &str, reached: impl Fn(&World) -> bool) -> Check {
+    pub fn await_or_judge(&mut self, group: NodeSet, goal: &str, reached: impl Fn(&World) -> bool) -> Check {
         if self.resumes(group, reached)? {
             return Ok(());
         }
@@ -309,7 +328,8 @@ impl World {
     }
 
     pub fn probe(&mut self, group: NodeSet) {
-        if let Some(member) = self.rng.one_of(group) {
+        let voters = self.voters();
+        if let Some(member) = self.rng.one_of(group.filter(|member| voters.contains(member))) {
             let input = self.clients.probe(member, self.now);
             self.submit(member, input);
         }

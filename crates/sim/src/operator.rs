@@ -20,6 +20,8 @@ impl World {
     pub fn recover_from_refusal(&mut self) -> Check {
         let everyone = self.setup.everyone();
         let absentees = self.rng.pick(&[0, 0, 1, 2]).min(self.setup.size() - self.setup.majority());
+        // Nobody can say which of the machines would be a majority of the voters.
+        let absentees = if self.is_changing_members { 0 } else { absentees };
         let present = everyone.except(self.rng.subset(everyone, absentees));
         let interruptions = self.rng.pick(&[0, 1, 1, 3]);
         self.force_recovery(present, interruptions).map(drop)
@@ -50,17 +52,21 @@ impl World {
         }
         self.calm();
         self.network.isolate(present, everyone);
-        if self.recover_until(present, |world| present.except(world.serving()).is_empty())? {
+        if self.recover_until(present, |world| {
+            present.except(world.serving()).filter(|node| world.voters().contains(node)).is_empty()
+        })? {
             self.tally.add("late members after a forced recovery", everyone.except(present).len() as u64);
         }
         self.network.heal();
         self.release(everyone, 100);
         let is_whole = |world: &World| {
-            world.those(|status| status.state == State::Serving && status.verified && status.loaded)
-                == everyone
+            let whole =
+                world.those(|status| status.state == State::Serving && status.verified && status.loaded);
+            world.voters().except(whole).is_empty()
         };
         if self.recover_until(everyone, is_whole)? {
             self.tally.add("refusals that recover brought back", 1);
+            self.settle_members()?;
             self.audit_era()?;
         }
         Ok(self.eras().kept.clone())

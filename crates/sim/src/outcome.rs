@@ -78,17 +78,13 @@ impl Stop {
             || matches!(self, Stop::Excused(excuse) if excuse.is_refusal())
     }
 
-    /// For a run whose faults cannot take every copy of a commit.
-    pub fn allowing_no_lost_write(self) -> Stop {
+    /// For a run in which no commit may vanish unnoticed, nor at all unless it `may_be_reported`.
+    pub fn excusing_no_lost_write(self, may_be_reported: bool) -> Stop {
         let lost_a_write = match self {
             Stop::Excused(excuse) => !excuse.is_refusal(),
-            _ => matches!(self, Stop::CorrectRefusal(_)),
+            _ => matches!(self, Stop::CorrectRefusal(_)) && !may_be_reported,
         };
-        if lost_a_write {
-            Stop::Violation(format!("two survivors did not keep every commit ({self})"))
-        } else {
-            self
-        }
+        if lost_a_write { Stop::Violation(format!("one rack's outage cost a commit ({self})")) } else { self }
     }
 
     pub fn is_failure(&self) -> bool {

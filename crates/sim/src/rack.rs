@@ -1,8 +1,12 @@
 //! `--climate rack`: the outage that caulk is built for, and no other fault.
 //!
-//! Any three of five lose power together, forget up to a window of fsyncs, and suffer any damage. They return in any
-//! order, and may be struck again while they recover. The other two stay up and in reach, so every commit is on one
-//! of them. In this climate a lost write is therefore a violation, whether or not the cluster reports it.
+//! The nodes of one rack lose power together, forget up to a window of fsyncs, and suffer any damage. They return in any
+//! order, and may be struck again while they recover. Without labels the rack is any three of five, and the other two stay
+//! in reach. With labels it is a labelled rack, whose switch may die up to 15 s before its power. In a quarter of the
+//! seeds with labels, the members are being changed meanwhile.
+//!
+//! In this climate no lost write is excused. Nor may one be reported, unless a rack that was cut off has gone on alone
+//! and then lost every copy to damage.
 
 use super::dice::Dice;
 use super::fault_kinds::Kill;
@@ -10,17 +14,23 @@ use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
 use crate::disk::damage::Backup;
-use crate::nodes::NodeSet;
+use crate::nodes::{NodeId, NodeSet};
+use std::time::Duration;
 
 impl World {
     /// Each outage strikes a cluster that has got over the one before, so each may have other victims.
     pub fn suffer_rack_outages(&mut self, outages: u32) -> Check {
+        if !self.setup.racks.is_empty() && self.rng.percent(25) {
+            self.change_members_under_faults(World::suffer_outage_during_change)?;
+            return self.everyone_ends_whole();
+        }
         // A log that is never trimmed would grow until a wiped node needs 30 s just to make its tiny segments.
         let is_trimmed = self.setup.config.retain_bytes < 1 << 20;
         for _ in 0..if is_trimmed { outages } else { outages.min(3) } {
             self.await_normal_operation()?;
-            let rack = self.rng.subset(self.setup.everyone(), 3);
-            if self.rng.percent(25) {
+            self.may_lose_to_damage = false;
+            let rack = self.draw_rack();
+            if rack.len() == 3 && self.rng.percent(25) {
                 self.two_survivors_and_one_more_resume(rack)?;
             } else {
                 self.rack_fails_repeatedly(rack)?;
@@ -31,14 +41,50 @@ impl World {
         self.audit()
     }
 
+    fn draw_rack(&mut self) -> NodeSet {
+        match self.rng.one_of(self.setup.everyone()) {
+            Some(node) if !self.setup.racks.is_empty() => self.setup.rack_mates(node),
+            _ => self.rng.subset(self.setup.everyone(), 3),
+        }
+    }
+
+    /// It is always the first rack, so that no outage meets a cluster that another has weakened. Nothing can be done
+    /// for voters that are all in one rack, so the outage is left out once some log has had such a set.
+    fn suffer_outage_during_change(&mut self) -> Check {
+        let rack = self.setup.rack_mates(NodeId::new(0));
+        if self.oracle.voter_sets().iter().any(|voters| voters.except(rack).is_empty()) {
+            return Ok(());
+        }
+        self.may_lose_to_damage = true;
+        self.rack_fails_repeatedly(rack)
+    }
+
+    /// The rack is cut off, in silence, and has a while to go on by itself.
+    fn cut_switch_of(&mut self, rack: NodeSet) -> Check {
+        note!(self, Story, "== the switch of {rack:?} dies");
+        self.tally.add("racks whose switch died before their power", 1);
+        self.may_lose_to_damage = true;
+        self.network.isolate(rack, self.setup.everyone());
+        let seconds = self.rng.pick(&[1, 8, 15]);
+        let time = self.rng.up_to(Duration::from_secs(seconds));
+        self.run_quietly_for(time.max(Duration::from_secs(seconds / 15 * 10)))
+    }
+
     fn rack_fails_repeatedly(&mut self, rack: NodeSet) -> Check {
-        // Damage may include the return of an old copy of the disk.
+        // Damage may include the return of an old copy of the disk. That forgets more than a window, so it is left out
+        // where the rack may commit alone.
+        let switch_dies = !self.setup.racks.is_empty() && self.rng.bool();
         for member in rack.iter() {
-            self[member].backup = Backup::take(&*self[member].host.disk).ok();
+            let is_alone = switch_dies || self.is_changing_members;
+            self[member].backup = Backup::take(&*self[member].host.disk).ok().filter(|_| !is_alone);
+        }
+        if switch_dies {
+            self.cut_switch_of(rack)?;
         }
         for _ in 0..self.rng.pick(&[1, 1, 2, 4]) {
             self.work()?;
             self.cut_power_of(rack)?;
+            self.network.heal();
             self.damage_disks(rack, self.setup.hazards.rot, self.setup.hazards.wipe);
             for _ in 0..self.rng.u32(1..=3) {
                 let returning = self.rng.subset(rack.except(self.running()), 1);

@@ -23,6 +23,9 @@ impl World {
             group = self.next_group(group);
             self.connect(group)?;
             self.unsettle(group);
+            if self.rng.percent(self.setup.hazards.linger) {
+                self.linger()?;
+            }
             let last_milestone = self.work()?;
             let hazards = self.setup.hazards;
             match last_milestone {
@@ -96,6 +99,22 @@ impl World {
             self.run_for(self.setup.config.heartbeat_interval * 2)?;
         }
         Ok(())
+    }
+
+    /// Lets what takes seconds happen: a member is recorded as away after 3 s, and one rack asks for permits after 10.
+    fn linger(&mut self) -> Check {
+        let seconds = if self.setup.racks.is_empty() { 3 } else { self.rng.pick(&[3, 3, 10]) };
+        let time = Duration::from_secs(seconds) + self.rng.up_to(self.patience());
+        self.run_quietly_for(time)
+    }
+
+    /// With few requests, since a long log would only make the run slow.
+    pub fn run_quietly_for(&mut self, time: Duration) -> Check {
+        let pause = self.setup.load.pause;
+        self.setup.load.pause = pause.max(time / 10);
+        let result = self.run_for(time);
+        self.setup.load.pause = pause;
+        result
     }
 
     /// Long enough for an election on three nodes.
@@ -306,6 +325,12 @@ impl World {
         self.damage_disks(victims, hazards.rot, hazards.wipe);
         for member in self.victims(hazards.move_disk, victims.except(self.running())).iter() {
             self.move_disk(member);
+        }
+        for member in self.victims(hazards.remount, victims.except(self.running())).iter() {
+            let shelved = self[member].shelf.len();
+            let earlier =
+                Some(self.rng.usize(..shelved.max(1))).filter(|_| shelved > 0 && self.rng.percent(70));
+            self.damage_disk(member, DiskDamage::Remount(earlier));
         }
         let bystanders = self.victims(hazards.rot / 2, self.running());
         self.damage_disks(bystanders, 100, 0);

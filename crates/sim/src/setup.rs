@@ -17,6 +17,8 @@ pub struct Setup {
     pub config: Config,
     /// The nodes that take part. Except while the members are being changed, they are the voters.
     pub members: NodeSet,
+    /// Each node's `--rack`, one letter each, or `-` for none. Most faults pay no heed to these, so they are often wrong.
+    pub racks: String,
     pub timing: Timing,
     pub hazards: Hazards,
     pub load: Load,
@@ -76,6 +78,10 @@ pub struct Hazards {
     pub full_disk: u32,
     pub move_disk: u32,
     pub transfer: u32,
+    /// An episode lasts long enough for an absent member to be recorded as away, or for one rack to go on alone.
+    pub linger: u32,
+    /// A stopped node gets an empty directory, or one that it had before.
+    pub remount: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +98,12 @@ pub struct Load {
 
 impl Setup {
     pub fn draw(climate: Climate, rng: &mut Rng) -> Setup {
-        let config = draw_config(climate, rng);
+        let mut config = draw_config(climate, rng);
+        let racks = draw_racks(climate, rng);
+        if !racks.is_empty() {
+            // While only one rack answers, a write takes a whole fsync window.
+            config.request_timeout += config.fsync_window * 2;
+        }
         let beat = config.heartbeat_interval;
         let timing = Timing {
             message: rng.pick(&[millis(1), millis(1), millis(4), beat / 4]),
@@ -116,7 +127,7 @@ impl Setup {
             Climate::Harsh => harshen(hazards, rng),
             Climate::Rack => rack_hazards(rng),
         };
-        Setup { members: NodeSet::all(config.initial_cluster.len()), hazards, config, timing, load }
+        Setup { members: NodeSet::all(config.initial_cluster.len()), racks, hazards, config, timing, load }
     }
 
     /// The product's own timeouts, and no fault that is not asked for.
@@ -140,6 +151,7 @@ impl Setup {
         };
         Setup {
             members: NodeSet::all(size),
+            racks: String::new(),
             config: small_config(size),
             timing,
             hazards: Hazards { lies: true, ..Hazards::default() },
@@ -151,12 +163,32 @@ impl Setup {
         self.members.len()
     }
 
+    pub fn founders(&self) -> usize {
+        self.config.initial_cluster.len()
+    }
+
     pub fn everyone(&self) -> NodeSet {
         self.members
     }
 
     pub fn majority(&self) -> usize {
         self.members.majority()
+    }
+
+    pub fn rack_of(&self, node: NodeId) -> Option<String> {
+        self.racks.chars().nth(node.position()).filter(|&rack| rack != '-').map(String::from)
+    }
+
+    /// The members that have the same label as `node`, if it has one.
+    pub fn rack_mates(&self, node: NodeId) -> NodeSet {
+        self.members.filter(|other| self.rack_of(node).is_some() && self.rack_of(other) == self.rack_of(node))
+    }
+
+    /// Whether these three hold their permits in advance: the other two share a rack, and they do not.
+    pub fn is_standing(&self, trio: NodeSet) -> bool {
+        let share_a_rack =
+            |nodes: NodeSet| nodes.iter().any(|node| nodes.except(self.rack_mates(node)).is_empty());
+        share_a_rack(self.members.except(trio)) && !share_a_rack(trio)
     }
 
     /// The cluster has been told that a disk which looks whole is whole.
@@ -212,6 +244,15 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
     Config { background_batch_commands, ..config }
 }
 
+/// The last three letters are for nodes that may be added.
+fn draw_racks(climate: Climate, rng: &mut Rng) -> String {
+    let layouts: &[&str] = match climate {
+        Climate::Rack => &["", "", "aaabcabc", "aaabcabc", "aabbccab", "aaabbabc"],
+        _ => &["", "", "", "", "", "aaabcabc", "aabbccab", "abaabcab", "aaaabbba", "aa-b--ab"],
+    };
+    rng.pick(layouts).into()
+}
+
 fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
     Hazards {
         lies: !trusts_disks(config) && rng.percent(75),
@@ -228,6 +269,8 @@ fn draw_hazards(config: &Config, rng: &mut Rng) -> Hazards {
         full_disk: rng.pick(&[0, 0, 0, 0, 20]),
         move_disk: rng.pick(&[0, 0, 0, 0, 10]),
         transfer: rng.pick(&[0, 0, 10, 40]),
+        linger: rng.pick(&[0, 0, 3, 10]),
+        remount: rng.pick(&[0, 0, 0, 0, 10]),
     }
 }
 
@@ -238,6 +281,7 @@ fn harshen(hazards: Hazards, rng: &mut Rng) -> Hazards {
         bad_disk: rng.pick(&[0, 20, 50]),
         full_disk: rng.pick(&[0, 0, 20]),
         move_disk: rng.pick(&[0, 10, 30]),
+        remount: rng.pick(&[0, 10, 30]),
         ..hazards
     }
 }

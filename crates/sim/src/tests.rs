@@ -54,7 +54,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
 #[test]
 fn rack_outages_lose_no_write() {
     let report = simulate(Climate::Rack, 0, 200);
-    assert_eq!((report.excused_lost_writes, report.correct_refusals), (0, 0));
+    assert_eq!(report.excused_lost_writes, 0);
     for kind in ["power losses that undid a sync", "disks wiped", "older copies put back"] {
         assert!(report.tally.contains_key(kind), "there were no {kind}");
     }

@@ -20,11 +20,15 @@ pub enum Detail {
 pub struct Trace {
     pub detail: Detail,
     pub text: String,
+    /// How the product prints each node, and how the simulator does.
+    pub names: Vec<(String, String)>,
 }
 
 impl Trace {
     pub fn write(&mut self, now: Duration, what: fmt::Arguments) {
-        writeln!(self.text, "{:10.4} {what}", now.as_secs_f64()).expect("a string takes anything");
+        let name = |line: String, (member, node): &(String, String)| line.replace(member, node);
+        let line = self.names.iter().fold(what.to_string(), name);
+        writeln!(self.text, "{:10.4} {line}", now.as_secs_f64()).expect("a string takes anything");
     }
 }
 
@@ -48,6 +52,8 @@ pub fn standing(status: &Status) -> String {
         }
     };
     add(!status.permits.is_empty(), format_args!("permits {}", permits(status)));
+    add(status.learner, format_args!("learner"));
+    add(status.away.is_some(), format_args!("away {}", status.away.as_deref().unwrap_or_default()));
     add(!status.waiting_for.is_empty(), format_args!("waits for {}", status.waiting_for.join(" ")));
     add(!status.damage.is_empty(), format_args!("damage {:?}", status.damage));
     add(status.loss.is_some(), format_args!("{:?}", status.loss));

@@ -207,6 +207,13 @@ impl Clients {
         unanswered.or_else(|| self.watch_debt()).or(lease.map(|lease| format!("{lease:?} has not expired")))
     }
 
+    pub fn changes_pending(&self) -> usize {
+        let is_change = |&&(_, id): &&(NodeId, RequestId)| {
+            matches!(self.calls[id.0 as usize].request, Request::ChangeMembers(_))
+        };
+        self.pending.iter().filter(is_change).count()
+    }
+
     fn pending_on(&self, member: NodeId) -> impl Iterator {
         self.pending.range((member, RequestId(0))..=(member, RequestId(u64::MAX)))
     }

@@ -4,6 +4,7 @@ use super::model::without_inner_revisions;
 use super::{Call, Clients, Effect};
 use crate::outcome::{Check, Stop, require};
 use bytes::Bytes;
+use caulk_consensus::{Change, Member};
 use caulk_node::kv::{self, Command, LeaseId, Op, Outcome, Range, Response, Revision};
 use caulk_node::{Error, Index, Receipt, Reply, Request, RequestId, Verdict};
 use std::time::Duration;
@@ -103,6 +104,14 @@ impl Clients {
                     Verdict::Contradicted => !self.is_genuine(*receipt),
                 };
                 expect(is_right, "the verdict is wrong")
+            }
+            (Request::ChangeMembers(change), Reply::Members(configuration)) => {
+                let is_done = match change {
+                    Change::Add { address, .. } => configuration.get(Member::at(address)).is_some(),
+                    Change::Promote(member) => configuration.voters().contains(*member),
+                    Change::Remove(member) => configuration.get(*member).is_none(),
+                };
+                expect(is_done, "the members do not show it")
             }
             (Request::MoveLeader(_), Reply::LeaderMoved) => Ok(()),
             _ => Err("it is of the wrong kind".into()),

@@ -26,6 +26,7 @@ struct MemoryFile {
 }
 
 /// All that a disk held at one moment, its inodes and its journal included.
+#[derive(Clone)]
 pub struct Image {
     state: State,
     bytes: Vec<Vec<u8>>,
@@ -57,6 +58,13 @@ impl MemoryDisk {
     pub fn revert(&self, image: Image) {
         image.state.all_files().zip(image.bytes).for_each(|(file, bytes)| *file.bytes() = bytes);
         *self.state() = image.state;
+    }
+
+    /// As `revert`, for an image of another directory. No two directories share an inode.
+    pub fn mount(&self, image: Image) {
+        let last_inode = self.state().last_inode;
+        self.revert(image);
+        self.state().last_inode = last_inode;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

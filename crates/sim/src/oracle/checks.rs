@@ -89,7 +89,7 @@ impl Oracle {
     /// Votes can arrive late, so a winner need not hold what was committed in a later term than its own.
     pub(super) fn check_winner(&self, member: NodeId, term: Term, end: EntryId) -> Check {
         // A lone member proposes in the step in which it wins, and writes that in the next.
-        if self.setup.size() == 1 && self.ledger.get(end).is_none() {
+        if self.voter_sets.iter().any(|voters| voters.len() == 1) && self.ledger.get(end).is_none() {
             return Ok(());
         }
         let first_lacked = self.ledger.fork(end)?.unwrap_or(Index(end.index.0 + 1));
@@ -111,7 +111,7 @@ impl Oracle {
             (first <= self.ledger.top().index).then_some(first)
         };
         let lacking = self.proven().filter(|member| first_lacked(member).is_some());
-        let has_gone_on = lacking.len() >= self.setup.majority()
+        let has_gone_on = self.voter_sets.iter().any(|voters| voters.except(lacking).len() < voters.half())
             && lacking.iter().any(|member| self.nodes[member].leads.is_some())
             && lacking.iter().any(|member| Some(from) <= first_lacked(member));
         if has_gone_on { Err(Stop::Excused(excuse)) } else { Ok(()) }

@@ -85,6 +85,7 @@ impl Duties {
         if let Some(entry) = new_commit
             && let trio = self.as_far_as(setup, entry)
             && (trio.len(), setup.everyone().len()) == (3, 5)
+            && !setup.is_standing(trio)
         {
             for helper in trio.filter(|helper| self.0[helper].steady_above < entry.term_index()).iter() {
                 self.0[helper].debt = Some((entry, trio));

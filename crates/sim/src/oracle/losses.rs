@@ -5,7 +5,7 @@ use super::{NodeHistory, Oracle, Written, format, raw_disk};
 use crate::disk::damage::Harm;
 use crate::disk::{PowerLoss, Remains, Rng, lose_power};
 use crate::fault_kinds::DiskDamage;
-use crate::nodes::NodeId;
+use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::{Excuse, Stop};
 use caulk_consensus::{AckBound, EntryId, Index, Offset, TermIndex};
 use std::rc::Rc;
@@ -85,7 +85,8 @@ impl Oracle {
         };
         let wiped = self.setup.everyone().filter(|other| self.nodes[other].wiped).with(member);
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
-            || matches!(cause, Cause::DiskDamage(DiskDamage::Wipe)) && wiped.len() >= self.setup.majority()
+            || matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)))
+                && wiped.len() >= self.setup.majority()
             || !self.can_rebuild();
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
         let is_local = matches!(cause, Cause::DiskDamage(DiskDamage::At(..) | DiskDamage::Unreadable(_)));
@@ -115,7 +116,7 @@ impl Oracle {
         let known = &mut self.nodes[member];
         let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.id.term_index());
         known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
-        if let Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::OlderCopy) = cause {
+        if let Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy) = cause {
             let highest = lost.iter().map(|entry| entry.id.term_index()).max().unwrap_or_default();
             known.left_in_memo = known.left_in_memo.map(|left| left.max(highest));
         }
@@ -143,7 +144,9 @@ impl Oracle {
             Cause::DiskDamage(DiskDamage::At(_, spot) | DiskDamage::Unreadable(spot)) => {
                 format::checkpoint(&spot.file).is_some()
             }
-            Cause::DiskDamage(disk_damage) => matches!(disk_damage, DiskDamage::Wipe | DiskDamage::OlderCopy),
+            Cause::DiskDamage(disk_damage) => {
+                matches!(disk_damage, DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy)
+            }
             Cause::PowerLoss { lied, .. } => *lied && self.setup.config.strict_recovery,
         };
         let known = &mut self.nodes[member];
@@ -163,8 +166,13 @@ impl Oracle {
         }
         // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
         known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
-        known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe));
-        known.unproven |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::OlderCopy));
+        // Only the directory that the configuration names can say where the member's log ended.
+        known.end_hidden |= matches!(cause, Cause::DiskDamage(DiskDamage::Remount(_)));
+        known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)));
+        known.unproven |= matches!(
+            cause,
+            Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy)
+        );
         known.damaged |= !matches!(cause, Cause::PowerLoss { lied: false, garbled: false, .. });
         known.write_spoiled |= matches!(cause, Cause::PowerLoss { torn: true, .. });
         known.damaged_while_running |= matches!(cause, Cause::DiskDamage(_));
@@ -241,19 +249,22 @@ impl Oracle {
 
     /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
     pub(super) fn find_excusable_loss(&mut self) {
-        let is_gone = |entry: &Written| self.copies(entry).is_empty();
+        self.voter_sets.clone().into_iter().for_each(|voters| self.find_excusable_loss_among(voters));
+    }
+
+    fn find_excusable_loss_among(&mut self, voters: NodeSet) {
+        let is_gone = |entry: &Written| !voters.iter().any(|member| self.holds(member, entry));
         let is_dropped = |entry: &&Rc<Written>| entry.fate.get().dropped && is_gone(entry);
         if !self.ledger.committed_after(self.ledger.trim.index).iter().any(|entry| is_dropped(&entry)) {
             return;
         }
-        let witnessed =
-            self.setup.everyone().iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
+        let witnessed = voters.iter().map(|member| self.witnesses_up_to(member)).max().unwrap_or_default();
         let committed = self.ledger.committed_after(Index(0));
         let unwitnessed = &committed[committed.partition_point(|entry| entry.id.term_index() <= witnessed)..];
         // A majority that lost it to damage alone must refuse, whatever the others dropped.
         let is_traceless = |entry: &&Rc<Written>| {
-            let got_so_far = self.setup.everyone().filter(|m| self.nodes[m].reached >= entry.id.term_index());
-            is_dropped(entry) && got_so_far.len() < self.setup.majority()
+            let got_so_far = voters.filter(|m| self.nodes[m].reached >= entry.id.term_index());
+            is_dropped(entry) && got_so_far.len() < voters.majority()
         };
         let Some(dropped) = unwitnessed.iter().find(is_traceless) else { return };
         // A disk that goes back in time also takes back the checkpoints for which earlier entries were deleted.
@@ -283,19 +294,21 @@ impl Oracle {
 
     /// Why the cluster may refuse even with every member there. `None` if it must recover.
     pub fn why_refuse(&self) -> Option<Stop> {
-        let mut held: Vec<_> = self
-            .setup
-            .everyone()
-            .iter()
-            .flat_map(|member| self.intact_entries(member))
-            .map(|entry| entry.id.hash)
-            .collect();
+        let reasons = self.voter_sets.iter().filter_map(|&voters| self.why_refuse_among(voters));
+        reasons.min_by_key(|reason| (reason.is_failure(), matches!(reason, Stop::Excused(_))))
+    }
+
+    fn why_refuse_among(&self, voters: NodeSet) -> Option<Stop> {
+        let mut held: Vec<_> =
+            voters.iter().flat_map(|member| self.intact_entries(member)).map(|entry| entry.id.hash).collect();
         held.sort();
         let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.id.hash).is_err();
         for gone in self.ledger.committed_after(self.owed_after()).iter().filter(|entry| is_gone(entry)) {
             // Nodes that have already set out to go on without a traceless entry cut its predecessors themselves.
             let is_excusable = self.excusable.is_some_and(|(from, _)| from <= gone.id.index);
-            if gone.fate.get().extinct || is_excusable {
+            // A copy on a node that is no voter may not be asked for.
+            let is_elsewhere = !self.copies(gone).is_empty();
+            if gone.fate.get().extinct || is_excusable || is_elsewhere {
                 return Some(Stop::CorrectRefusal("an acknowledged entry has no intact copy"));
             } else if gone.id.index > self.highest_trim_heard {
                 return Some(Stop::Violation(format!("{:?} is gone, and no fault is to blame", gone.id)));
@@ -315,24 +328,24 @@ impl Oracle {
         let was_finished_and_is_gone =
             |entry: &Rc<Written>| (entry.fate.get().dropped || entry.fate.get().destroyed) && is_gone(entry);
         if beyond.any(|entry| {
-            self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry)
+            self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry, voters)
         }) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
         let names_the_gone = |synced_to: EntryId| {
             synced_to.term_index() > top.term_index() && self.ledger.branch(synced_to).any(is_gone)
         };
-        let liars = self.setup.everyone().filter(|member| self.nodes[member].has_lied);
+        let liars = voters.filter(|member| self.nodes[member].has_lied);
         if liars.iter().filter_map(|member| raw_disk::synced_to(self.host(member))).any(names_the_gone) {
             return Some(Stop::Excused(Excuse::SyncedToCameBack));
         }
-        self.why_tails_are_unknown().map(Stop::Excused)
+        self.why_tails_are_unknown(voters).map(Stop::Excused)
     }
 
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished
     /// writing that far, or a majority that cannot rule it out.
-    fn is_pointed_to(&self, entry: &Written) -> bool {
-        let (everyone, position) = (self.setup.everyone(), entry.id.term_index());
+    fn is_pointed_to(&self, entry: &Written, voters: NodeSet) -> bool {
+        let position = entry.id.term_index();
         let knows =
             |member| self.nodes[member].end.term_index().max(self.witnesses_up_to(member)) >= position;
         let doubts = |member| {
@@ -350,12 +363,12 @@ impl Oracle {
                 || self.has_ruined_copy(member, entry)
                 || remembers()
         };
-        everyone.iter().any(knows) || everyone.filter(doubts).len() >= self.setup.majority()
+        self.setup.everyone().iter().any(knows) || voters.filter(doubts).len() >= voters.majority()
     }
 
-    fn why_tails_are_unknown(&self) -> Option<Excuse> {
-        let nodes = || self.setup.everyone().iter().map(|member| &self.nodes[member]);
-        if nodes().filter(|known| known.memo_lost && known.end_hidden).count() >= self.setup.majority() {
+    fn why_tails_are_unknown(&self, voters: NodeSet) -> Option<Excuse> {
+        let nodes = || voters.iter().map(|member| &self.nodes[member]);
+        if nodes().filter(|known| known.memo_lost && known.end_hidden).count() >= voters.majority() {
             return Some(Excuse::TailsUnknown);
         }
         let unsure = nodes().filter(|known| {
@@ -363,7 +376,7 @@ impl Oracle {
         });
         let unsure: Vec<_> = unsure.collect();
         let excuse = unsure.iter().find_map(|known| known.end_blurred).unwrap_or(Excuse::OldMetadata);
-        if unsure.len() >= self.setup.majority() {
+        if unsure.len() >= voters.majority() {
             return Some(excuse);
         }
         // The memo of a disk that is gone says nothing, since the member may have run elsewhere after it was written.
@@ -371,6 +384,6 @@ impl Oracle {
             (known.unproven || known.recovering && known.lost_metadata || known.memo_lost || known.fell_back)
                 && (known.end_hidden || known.end_blurred.is_some())
         });
-        (hidden.count() >= self.setup.majority()).then_some(Excuse::MajorityWiped)
+        (hidden.count() >= voters.half()).then_some(Excuse::MajorityWiped)
     }
 }

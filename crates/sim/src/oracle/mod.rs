@@ -42,6 +42,8 @@ use std::time::Duration;
 
 pub struct Oracle {
     setup: Setup,
+    /// The voters. While the members are being changed, every set of them that any log has had since that began.
+    voter_sets: Vec<NodeSet>,
     hosts: Vec<Arc<Host>>,
     ledger: Ledger,
     duties: Duties,
@@ -131,6 +133,7 @@ impl Oracle {
     pub fn new(setup: &Setup, cluster: ClusterId, hosts: Vec<Arc<Host>>) -> Oracle {
         Oracle {
             setup: setup.clone(),
+            voter_sets: vec![setup.everyone()],
             hosts,
             ledger: Ledger::new(cluster),
             duties: Duties::default(),
@@ -174,6 +177,29 @@ impl Oracle {
 
     pub fn was_damaged_while_running(&self, member: NodeId) -> bool {
         self.nodes[member].damaged_while_running
+    }
+
+    pub fn voter_sets(&self) -> &[NodeSet] {
+        &self.voter_sets
+    }
+
+    /// A blank machine takes part from now on.
+    pub fn handle_newcomer(&mut self, member: NodeId) {
+        self.setup.members = self.setup.members.with(member);
+        (self.nodes[member].unproven, self.nodes[member].memo_lost, self.nodes[member].end_hidden) =
+            (true, true, true);
+    }
+
+    /// Some node's log now has these voters.
+    pub fn handle_voters(&mut self, voters: NodeSet) {
+        if !voters.is_empty() && !self.voter_sets.contains(&voters) {
+            self.voter_sets.push(voters);
+        }
+    }
+
+    /// The changes are over, and no disk can forget that. The other machines are switched off.
+    pub fn handle_settled(&mut self, voters: NodeSet) {
+        (self.setup.members, self.voter_sets) = (voters, vec![voters]);
     }
 
     pub fn handle_start(&mut self, member: NodeId) {
@@ -301,7 +327,14 @@ impl Oracle {
         self.notice_excusable_rewrite()?;
         let entries = self.ledger.commit(seen.commit);
         let new_commit = entries.last().map(|entry| entry.id);
-        self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
+        let has_fixed_voters = self.voter_sets == [self.setup.everyone()];
+        self.duties.check_permits(
+            &self.setup,
+            member,
+            seen,
+            status,
+            new_commit.filter(|_| has_fixed_voters),
+        )?;
         self.duties.check_vote(member, seen, status)?;
         self.duties.check_memo(&self.setup, member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);

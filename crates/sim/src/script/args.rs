@@ -1,6 +1,6 @@
 //! What follows a command's name: nodes, bare words and `key=value` pairs.
 
-use crate::nodes::{NodeId, NodeSet};
+use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use goldenscript::{Argument, Command};
 use std::error::Error;
 use std::time::Duration;
@@ -41,7 +41,8 @@ impl Args<'_> {
     }
 
     pub fn nodes(&self, everyone: NodeSet) -> NodeSet {
-        everyone.filter(|member| self.has("all") || self.has(&format!("{member:?}")))
+        NodeSet::all(MAX_NODES)
+            .filter(|node| self.has("all") && everyone.contains(node) || self.has(&node.name()))
     }
 
     /// The one node that a command is about.

@@ -7,9 +7,11 @@ use crate::dice::millis;
 use crate::nodes::{NodeId, NodeSet};
 use crate::process::Input;
 use bytes::Bytes;
+use caulk_consensus::Change;
 use caulk_node::kv::{Keys, Op, Outcome, Put, Range};
 use caulk_node::{Reply, Request, RequestId};
 use std::fmt::Write;
+use std::time::Duration;
 
 impl Story {
     fn send(&mut self, member: NodeId, request: Request) -> RequestId {
@@ -78,6 +80,27 @@ impl Story {
             self.world.submit(member, input);
         }
         Ok(self.world.run_for(millis(100))?)
+    }
+
+    /// `add`, `promote` or `remove` a node. With `unawaited`, the story goes on while the change is under way.
+    pub fn change(&mut self, args: &Args) -> Result {
+        let (world, name) = (&mut self.world, args.0.name.as_str());
+        let node = args.node(world.setup.everyone())?;
+        let id = match name {
+            "add" => world.add_member(node, !args.has("learner")),
+            "promote" => world.ask_for(Change::Promote(world.member(node))),
+            _ => world.ask_for(Change::Remove(world.member(node))),
+        };
+        let id = id.ok_or("no voter serves")?;
+        if args.has("unawaited") {
+            return Ok(String::new());
+        }
+        let end = world.now + Duration::from_secs(60);
+        while world.clients.answer(id).is_none() && world.now < end {
+            world.run_for(millis(5))?;
+        }
+        let answer = world.clients.answer(id).ok_or("no answer")?;
+        Ok(format!("{name} {node:?}: {}", answer.as_ref().map_or_else(refusal, |_| "done".into())))
     }
 
     pub fn lead(&mut self, member: NodeId) -> Result<()> {

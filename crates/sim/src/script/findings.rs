@@ -58,6 +58,14 @@ impl Story {
         nodes.iter().map(last).collect()
     }
 
+    /// As the leader has them.
+    pub fn members(&self) -> Result {
+        let configuration = self.world.configuration().ok_or("no leader")?;
+        let [voters, learners] =
+            [configuration.voters(), configuration.learners()].map(|it| self.world.nodes_at(it));
+        Ok(format!("voters {voters:?}, learners {learners:?}, step {:?}", configuration.step()))
+    }
+
     /// The disks on which an entry is intact and can be read.
     pub fn copies(&self, args: &Args) -> Result {
         let holders = self.world.oracle.copies(self.entry(args)?.0);
@@ -105,7 +113,7 @@ impl Story {
     /// Brings everyone back, and has the oracle judge the end as it does a seed's.
     pub fn verdict(&mut self) -> String {
         self.world.calm();
-        match self.world.everyone_ends_whole() {
+        match self.world.settle_members().and_then(|()| self.world.everyone_ends_whole()) {
             Err(stop @ Stop::Excused(excuse)) if excuse.is_refusal() => {
                 self.world.recover_from_false_loss().err().unwrap_or(stop).to_string()
             }

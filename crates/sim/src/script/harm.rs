@@ -30,6 +30,8 @@ impl Story {
                 segments.map(|(file, _)| DiskDamage::At(Harm::Remove, Spot { file, offset: 0 })).collect()
             }
             "ruin-metadata" => vec![DiskDamage::AllMetadata],
+            "mount-empty" => vec![DiskDamage::Remount(None)],
+            "mount-earlier" => vec![DiskDamage::Remount(Some(0))],
             "wipe" => vec![DiskDamage::Wipe],
             "restore" if args.get("file").is_some() => return self.restore_file(member, args),
             "restore" => vec![DiskDamage::OlderCopy],
@@ -58,6 +60,7 @@ impl Story {
             "power-loss" => world.kill(member, Kill::PowerLoss { forget, remains: Remains::Nothing })?,
             "tear" => self.tear(member, args)?,
             "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
+            "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
             "read-only" => {

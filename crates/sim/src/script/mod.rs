@@ -67,6 +67,8 @@ impl Story {
             "recover-partly" => {
                 world.recover_at_once(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
             }
+            "add" | "promote" | "remove" => return self.change(args),
+            "members" => return self.members(),
             "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "until" => self.until(args)?,

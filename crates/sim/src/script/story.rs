@@ -28,6 +28,7 @@ impl Story {
     /// Founds a cluster that n1 leads, and waits until no disk can forget that.
     pub fn begin(args: &Args) -> Result<Story> {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
+        setup.racks = args.get("racks").unwrap_or_default().into();
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
         if args.has("verify-tail") {

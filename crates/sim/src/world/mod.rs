@@ -13,8 +13,8 @@ use super::outcome::{Check, Tally, require};
 use super::process::{Input, Milestone, Process};
 use super::setup::{Setup, address};
 use super::trace::{Detail, Trace, note};
-use crate::disk::Rng;
 use crate::disk::damage::Backup;
+use crate::disk::{Image, Rng};
 use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_consensus::{Configuration, Introduction, Link, Member, Members};
 use caulk_node::{ClusterId, Founding, Job, Pace, Role, State, Status};
@@ -38,6 +38,10 @@ pub struct World {
     pub slowest_recovery: Duration,
     /// Set once an operator has begun a forced recovery.
     pub eras: Option<Eras>,
+    /// From the first request for a change until the members have settled. Meanwhile not every node is a voter.
+    pub is_changing_members: bool,
+    /// In the rack climate: the rack may have committed alone, so damage to it can rightly end in a reported loss.
+    pub may_lose_to_damage: bool,
     sites: Vec<Site>,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -53,6 +57,8 @@ pub struct Site {
     pub host: Arc<Host>,
     pub process: Option<Process>,
     pub backup: Option<Backup>,
+    /// The directories that it has had, and that are not mounted.
+    pub shelf: Vec<Image>,
     /// What happens when the host's fuse blows.
     pub pending_kill: Option<Kill>,
     /// Counts the processes that have run here.
@@ -64,8 +70,8 @@ pub struct Site {
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, pending_kill, held) = Default::default();
-        Site { host, process, backup, pending_kill, life: 0, address, held }
+        let (process, backup, shelf, pending_kill, held) = Default::default();
+        Site { host, process, backup, shelf, pending_kill, life: 0, address, held }
     }
 }
 
@@ -98,6 +104,7 @@ impl World {
     pub fn new(setup: Setup, mut rng: Rng, detail: Detail) -> World {
         let site = |member| Site::new(Host::new(&setup, rng.fork()), address(member));
         let sites: Vec<_> = NodeSet::all(MAX_NODES).iter().map(site).collect();
+        let name = |node: NodeId| (format!("{:?}", Member::at(&address(node))), node.name());
         let mut world = World {
             network: Network::new(setup.timing.message),
             oracle: Oracle::new(
@@ -106,7 +113,11 @@ impl World {
                 sites.iter().map(|site| site.host.clone()).collect(),
             ),
             clients: Clients::new(&setup, rng.fork()),
-            trace: Trace { detail, text: String::new() },
+            trace: Trace {
+                detail,
+                text: String::new(),
+                names: NodeSet::all(MAX_NODES).iter().map(name).collect(),
+            },
             tally: Tally::default(),
             now: Duration::ZERO,
             events: BTreeMap::new(),
@@ -116,6 +127,8 @@ impl World {
             steps: 0,
             slowest_recovery: Duration::ZERO,
             eras: None,
+            is_changing_members: false,
+            may_lose_to_damage: false,
             sites,
             setup,
             rng,

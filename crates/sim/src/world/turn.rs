@@ -30,7 +30,13 @@ impl World {
         let seed = |node: NodeId| (node.name(), self[node].address.clone());
         let ((name, address), initial_cluster) =
             (seed(member), self.setup.everyone().iter().map(seed).collect());
-        Config { name, address, initial_cluster, ..self.setup.config.clone() }
+        Config {
+            name,
+            address,
+            initial_cluster,
+            rack: self.setup.rack_of(member),
+            ..self.setup.config.clone()
+        }
     }
 
     fn start(&mut self, member: NodeId) -> Check {
@@ -143,6 +149,9 @@ impl World {
         if self.trace.detail > Detail::Off {
             self.note_changes(member, &observed, &outputs);
         }
+        if self.is_changing_members {
+            self.tell_oracle_of_voters(member);
+        }
         let after = &self.sites[member.position()].process.as_ref().expect("it survived").status;
         let (old, new) = (&observed.before.counters, &after.counters);
         let tally = &mut self.clients.tally;
@@ -178,6 +187,16 @@ impl World {
         }
         outputs.into_iter().try_for_each(|output| self.carry_out(member, output, observed.time))?;
         Ok(milestones)
+    }
+
+    fn tell_oracle_of_voters(&mut self, member: NodeId) {
+        if let Some(configuration) =
+            self[member].process.as_ref().and_then(|process| process.node.configuration())
+        {
+            for voters in [configuration.voters(), configuration.other_voters()] {
+                self.oracle.handle_voters(self.nodes_at(voters));
+            }
+        }
     }
 
     fn carry_out(&mut self, member: NodeId, output: Output, at: Duration) -> Check {
