@@ -41,6 +41,11 @@ impl NodeSet {
         (0..count).map(NodeId::new).collect()
     }
 
+    /// The nodes that the product calls by these names.
+    pub fn named(names: &[String]) -> NodeSet {
+        NodeSet::all(MAX_NODES).filter(|node| names.contains(&node.name()))
+    }
+
     pub fn contains(self, node: NodeId) -> bool {
         self.0 >> node.0 & 1 == 1
     }

@@ -92,9 +92,9 @@ impl Duties {
             }
         }
         let Some((entry, trio)) = self.0[member].debt else { return Ok(()) };
-        let names = || trio.iter().map(|helper| &status.members[helper.position()]);
         require!(
-            self.as_far_as(setup, entry) != trio || status.permits.iter().any(|held| held.iter().eq(names())),
+            self.as_far_as(setup, entry) != trio
+                || status.permits.iter().any(|held| NodeSet::named(held) == trio),
             "{member:?} has dropped its permit for {trio:?}, who alone hold the committed {entry:?}"
         );
         Ok(())

@@ -9,10 +9,11 @@ use std::rc::Rc;
 
 impl Oracle {
     /// For the first forced recovery, while the disks still hold the old history.
-    pub fn judge_plan(&mut self, Plan { recovery, absent, .. }: &Plan) -> Check {
+    pub fn judge_plan(&mut self, Plan { recovery, .. }: &Plan) -> Check {
+        let absent = NodeSet::named(&recovery.absent);
         let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
         let fork = self.ledger.fork(kept)?;
-        let present = self.setup.everyone().except(*absent);
+        let present = self.setup.everyone().except(absent);
         let synced = present.iter().filter_map(|member| raw_disk::synced_to(self.host(member)));
         let newest_synced =
             synced.max_by_key(EntryId::term_index).filter(|&synced_to| self.ledger.is_committed(synced_to));

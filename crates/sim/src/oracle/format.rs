@@ -12,9 +12,8 @@ const ENVELOPE_HEAD_BYTES: usize = 32;
 /// The part of the log that a file holds, if it is a segment.
 pub fn segment(name: &str) -> Option<Range<Offset>> {
     let hex = |digits: &str| u64::from_str_radix(digits, 16).ok();
-    let rest = name.strip_prefix("log-")?;
-    // The start has 16 digits, and the cluster at the end has 32.
-    let (start, length) = (hex(&rest[..16])?, hex(&rest[17..rest.len() - 33])?);
+    let (start, rest) = name.strip_prefix("log-")?.split_once('-')?;
+    let (start, length) = (hex(start)?, hex(rest.split_once('-')?.0)?);
     Some(start..start + length)
 }
 
@@ -33,7 +32,7 @@ pub fn header(parent: EntryId, header: &[u8]) -> Option<(EntryId, u64)> {
         end: parent.end + number(24..28),
         hash: Hash(header[4..20].try_into().ok()?),
     };
-    let bytes = HEADER_BYTES as u64 + number(20..24) % (1 << 30);
+    let bytes = HEADER_BYTES as u64 + number(20..24) % (1 << 29);
     let is_child = header[48..64] == parent.hash.0 && id.index.0 == parent.index.0 + 1;
     (is_child && parent.end + bytes <= id.end && id.end - parent.end < 1 << 20).then_some((id, bytes))
 }
@@ -42,7 +41,7 @@ pub fn header(parent: EntryId, header: &[u8]) -> Option<(EntryId, u64)> {
 pub fn entry(cluster: ClusterId, run: EntryRange, header_and_payload: &[u8]) -> Option<Entry> {
     let mut bytes = header_and_payload.to_vec();
     bytes.resize(run.bytes() as usize, 0);
-    let batch = Batch { range: run, bytes: Bytes::from(bytes) };
+    let batch = Batch { range: run, bytes: Bytes::from(bytes), configurations: Vec::new() };
     caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
 }
 

@@ -105,7 +105,7 @@ impl Story {
 
     pub fn lead(&mut self, member: NodeId) -> Result<()> {
         let leader = self.world.leader().ok_or("no leader")?;
-        self.call(leader, Request::MoveLeader(member)).map(drop)
+        self.call(leader, Request::MoveLeader(self.world.member(member))).map(drop)
     }
 
     /// Makes many short leaderships.

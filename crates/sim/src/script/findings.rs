@@ -27,7 +27,10 @@ impl Story {
     fn state(&self, status: &Status) -> String {
         let mut text = format!("{:?}", status.state).to_lowercase();
         if text == "waiting" {
-            text += &format!(" for {}", status.waiting_for.join(" "));
+            text += &format!(
+                " for {}",
+                NodeSet::named(&status.waiting_for).iter().map(NodeId::name).collect::<Vec<_>>().join(" ")
+            );
         }
         if let Some(loss) = &status.loss {
             let is_first = |value| {

@@ -5,13 +5,8 @@ use super::story::Story;
 use crate::disk::damage::{Backup, Files, Harm, Spot};
 use crate::disk::{Faults, MemoryDisk, Remains};
 use crate::fault_kinds::{DiskDamage, Kill};
-use crate::host::Host;
-use crate::network::Packet;
 use crate::nodes::NodeId;
-use crate::process::Input;
 use crate::setup::BLOCK_BYTES;
-use crate::world::Unpaced;
-use caulk_node::{Config, Node, Output};
 use caulk_storage::Disk;
 
 impl Story {
