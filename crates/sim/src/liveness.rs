@@ -30,8 +30,8 @@ impl World {
             }
             2 if self.setup.size() == 5 => self.follower_recovers_quietly()?,
             3 => self.healthy_majority_resumes()?,
-            4 if self.setup.size() > 1 && self.has_room_for_pins() => self.slow_transfer_ends()?,
-            5 if self.setup.size() > 1 => self.slow_election_ends()?,
+            4 if self.setup.size() > 2 && self.has_room_for_pins() => self.slow_transfer_ends()?,
+            5 if self.setup.size() > 2 => self.slow_election_ends()?,
             6 if self.setup.size() == 5 && !self.setup.config.strict_recovery => {
                 self.outage_with_one_away_ends()?
             }
@@ -57,7 +57,9 @@ impl World {
 
     /// Any three healthy nodes are enough, also if they have all just crashed.
     fn healthy_majority_resumes(&mut self) -> Check {
-        let healthy = self.serving().filter(|member| self.oracle.is_unharmed(member));
+        let named = self.oracle.surely_named();
+        let healthy =
+            self.serving().filter(|member| self.oracle.is_unharmed(member) && named.contains(member));
         let group = self.rng.subset(healthy, self.setup.majority());
         if group.len() < self.setup.majority() {
             return Ok(());
@@ -77,7 +79,9 @@ impl World {
         let everyone = self.setup.everyone();
         self.network.heal();
         self.start_all(everyone)?;
-        self.await_or_judge(everyone, "serve", |world| world.serving() == everyone)
+        self.await_or_judge(everyone, "serve", |world| {
+            world.serving() == everyone && world.oracle.surely_named() == everyone
+        })
     }
 
     /// Damage that a node has not found is found by its next pass over the disk, at the latest after a restart.

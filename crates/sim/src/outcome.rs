@@ -30,6 +30,8 @@ pub enum Excuse {
     TailsUnknown,
     /// Refused: the same, though some kept their power. Their disks are gone, and a memo says nothing without its disk.
     MajorityWiped,
+    /// Refused: the same, where some are on directories that the cluster has not admitted. Or half the voters are.
+    OtherDirectories,
     /// Refused: the same, where one of them has only an old copy of its metadata, which may lack a later term.
     OldMetadata,
     /// Refused: the same, where one of them lost its metadata, and has a gap that may be a tear or a dropped write.
@@ -58,6 +60,9 @@ impl Excuse {
             }
             Excuse::MajorityWiped => {
                 "refused because a majority lost the ends of their logs, some to a wipe that left the memo"
+            }
+            Excuse::OtherDirectories => {
+                "refused because too many voters are on directories that were not admitted"
             }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"

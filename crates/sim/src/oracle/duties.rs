@@ -107,7 +107,7 @@ impl Duties {
     /// R6: a node whose sync failed is unproven when it opens its disk again.
     pub fn check_memo(
         &mut self,
-        setup: &Setup,
+        needs_no_peers: bool,
         member: NodeId,
         seen: &Observation,
         status: &Status,
@@ -115,9 +115,8 @@ impl Duties {
         let has_failed = matches!(status.damage.first(), Some(Damage::Disk { .. }));
         let duty = &mut self.0[member];
         // An honest disk needs no memo, and a lone member may recover within the step.
-        let needs_peers = !setup.config.fsync_window.is_zero() && setup.everyone().len() > 1;
         require!(
-            !(duty.sync_failed && needs_peers && status.proven),
+            !(duty.sync_failed && !needs_no_peers && status.proven),
             "{member:?} is proven by a memo that has outlived a failed sync"
         );
         duty.sync_failed = has_failed && (duty.sync_failed || seen.sync_failed);

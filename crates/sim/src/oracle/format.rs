@@ -1,9 +1,10 @@
 //! What the oracle reads of `docs/internals/format.md`: enough to name what was written, and to find it again.
 
 use bytes::Bytes;
-use caulk_consensus::{Batch, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Rng, Term};
+use caulk_consensus::{Batch, Configuration, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Rng, Term};
 use caulk_storage::{ClusterId, Entry, HEADER_BYTES};
 use std::ops::Range;
+use std::sync::Arc;
 
 pub const CHECKPOINT: &str = "checkpoint-";
 /// An envelope's hash, magic and length.
@@ -37,12 +38,17 @@ pub fn header(parent: EntryId, header: &[u8]) -> Option<(EntryId, u64)> {
     (is_child && parent.end + bytes <= id.end && id.end - parent.end < 1 << 20).then_some((id, bytes))
 }
 
-/// `None` if the write that made these bytes was cut short.
-pub fn entry(cluster: ClusterId, run: EntryRange, header_and_payload: &[u8]) -> Option<Entry> {
+/// With the configuration that it states, if any. `None` if the write that made these bytes was cut short.
+pub fn entry(
+    cluster: ClusterId,
+    run: EntryRange,
+    header_and_payload: &[u8],
+) -> Option<(Entry, Option<Arc<Configuration>>)> {
     let mut bytes = header_and_payload.to_vec();
     bytes.resize(run.bytes() as usize, 0);
     let batch = Batch { range: run, bytes: Bytes::from(bytes), configurations: Vec::new() };
-    caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())?
+    let entry = caulk_storage::verify(cluster, &batch).then(|| caulk_storage::entries(&batch).next())??;
+    Some((entry, caulk_storage::configurations(&batch).pop().map(|logged| logged.configuration)))
 }
 
 /// What unwritten space holds.

@@ -4,18 +4,20 @@ use super::format;
 use crate::host::Host;
 use crate::outcome::{Check, Stop};
 use bytes::Bytes;
-use caulk_consensus::{EntryId, EntryRange, Hash, Index, Offset};
+use caulk_consensus::{Configuration, EntryId, EntryRange, Hash, Index, Offset};
 use caulk_node::ClusterId;
 use caulk_storage::{Content, HEADER_BYTES};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 pub struct Written {
     pub parent: EntryId,
     pub id: EntryId,
     pub content: Content,
+    pub configuration: Option<Arc<Configuration>>,
     /// Its header and payload. Padding holds nothing that could be lost.
     pub bytes: Bytes,
     pub(super) fate: Cell<Fate>,
@@ -194,7 +196,7 @@ impl Ledger {
                 rest.get(..HEADER_BYTES).and_then(|header| format::header(parent, header))
                 && self.get(id).is_none()
                 && let Some(bytes) = rest.get(..length as usize)
-                && let Some(entry) =
+                && let Some((entry, configuration)) =
                     format::entry(self.cluster, EntryRange { after: parent, last: id }, bytes)
             {
                 if let Content::Trim(to) = entry.content
@@ -203,7 +205,10 @@ impl Ledger {
                     self.written_trim = to;
                 }
                 let (content, bytes, fate) = (entry.content, Bytes::copy_from_slice(bytes), Cell::default());
-                self.entries.insert((id.end, id.hash), Rc::new(Written { parent, id, content, bytes, fate }));
+                self.entries.insert(
+                    (id.end, id.hash),
+                    Rc::new(Written { parent, id, content, configuration, bytes, fate }),
+                );
                 parents.extend(Some(id).filter(|_| id.end - parent.end <= rest.len() as u64));
             }
         }

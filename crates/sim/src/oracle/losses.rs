@@ -116,7 +116,7 @@ impl Oracle {
         let known = &mut self.nodes[member];
         let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.id.term_index());
         known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
-        if let Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy) = cause {
+        if let Cause::DiskDamage(DiskDamage::OlderCopy) = cause {
             let highest = lost.iter().map(|entry| entry.id.term_index()).max().unwrap_or_default();
             known.left_in_memo = known.left_in_memo.map(|left| left.max(highest));
         }
@@ -166,8 +166,6 @@ impl Oracle {
         }
         // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
         known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
-        // Only the directory that the configuration names can say where the member's log ended.
-        known.end_hidden |= matches!(cause, Cause::DiskDamage(DiskDamage::Remount(_)));
         known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)));
         known.unproven |= matches!(
             cause,
@@ -346,6 +344,7 @@ impl Oracle {
     /// writing that far, or a majority that cannot rule it out.
     fn is_pointed_to(&self, entry: &Written, voters: NodeSet) -> bool {
         let position = entry.id.term_index();
+        let named = self.surely_named();
         let knows =
             |member| self.nodes[member].end.term_index().max(self.witnesses_up_to(member)) >= position;
         let doubts = |member| {
@@ -358,6 +357,7 @@ impl Oracle {
             let remembers = || known.taken_back >= position && saved_bound() >= Some(AckBound::of(entry.id));
             known.end_hidden
                 || known.end_blurred.is_some()
+                || !named.contains(member)
                 || known.reached.max(known.torn_unseen) >= position
                 || holds_more()
                 || self.has_ruined_copy(member, entry)
@@ -380,10 +380,19 @@ impl Oracle {
             return Some(excuse);
         }
         // The memo of a disk that is gone says nothing, since the member may have run elsewhere after it was written.
-        let hidden = nodes().filter(|known| {
+        let is_hidden = |known: &NodeHistory| {
             (known.unproven || known.recovering && known.lost_metadata || known.memo_lost || known.fell_back)
                 && (known.end_hidden || known.end_blurred.is_some())
-        });
-        (hidden.count() >= voters.half()).then_some(Excuse::MajorityWiped)
+        };
+        let hidden = voters.filter(|member| is_hidden(&self.nodes[member]));
+        if hidden.len() >= voters.majority() {
+            return Some(Excuse::MajorityWiped);
+        }
+        // Another directory knows nothing of what the named one acknowledged, and only a majority can admit it.
+        let is_stuck = |&(of, unnamed): &(NodeSet, NodeSet)| {
+            of == voters
+                && (unnamed.len() >= voters.half() || unnamed.union(hidden).len() >= voters.majority())
+        };
+        self.unnamed_voters().iter().any(is_stuck).then_some(Excuse::OtherDirectories)
     }
 }

@@ -8,6 +8,7 @@
 //! - `evidence`: what the disks hold of that now.
 //! - `losses`: what each fault destroyed, and what follows from that.
 //! - `checks`: what must hold after each step.
+//! - `directories`: which disks count for their members.
 //! - `duties`: that permits are kept, and that a failed sync leaves its node unproven.
 //! - `forced_recovery`: what `caulk recover` should keep.
 //! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
@@ -15,6 +16,7 @@
 
 mod aim;
 mod checks;
+mod directories;
 mod duties;
 mod evidence;
 mod forced_recovery;
@@ -27,7 +29,7 @@ use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
 use super::setup::Setup;
 use crate::nodes::{NodeId, NodeSet, PerNode};
-use caulk_consensus::{EntryId, Index, LeaderId, Term, TermIndex};
+use caulk_consensus::{Configuration, EntryId, Index, LeaderId, Term, TermIndex};
 use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
@@ -45,6 +47,8 @@ pub struct Oracle {
     /// The voters. While the members are being changed, every set of them that any log has had since that began.
     voter_sets: Vec<NodeSet>,
     hosts: Vec<Arc<Host>>,
+    /// In force until an entry states another.
+    pub founding: Option<Arc<Configuration>>,
     ledger: Ledger,
     duties: Duties,
     nodes: PerNode<NodeHistory>,
@@ -70,7 +74,7 @@ struct NodeHistory {
     reached: TermIndex,
     /// The highest entry that its disk held whole and then silently lost, since it last served.
     taken_back: TermIndex,
-    /// For each of its two machines, the highest entry that went with a wiped or replaced disk, and that the memo there may
+    /// For each of its two machines, the highest entry that went when an older copy was put back, and that the memo there may
     /// still name. Serving on one machine does nothing to the other's memo.
     left_in_memo: [TermIndex; 2],
     /// The highest entry that a tear has left looking like damage, since it last served.
@@ -135,6 +139,7 @@ impl Oracle {
             setup: setup.clone(),
             voter_sets: vec![setup.everyone()],
             hosts,
+            founding: None,
             ledger: Ledger::new(cluster),
             duties: Duties::default(),
             nodes: PerNode::default(),
@@ -239,6 +244,8 @@ impl Oracle {
     fn look_for_metadata(&mut self, member: NodeId) {
         if self.lacks_metadata(member) {
             self.nodes[member].lost_metadata = true;
+            // A memo says nothing of a directory that cannot be recognised.
+            self.nodes[member].unproven |= self.directory(member).is_none();
             self.trim_without_metadata = self.ledger.written_trim;
         }
     }
@@ -336,7 +343,8 @@ impl Oracle {
             new_commit.filter(|_| has_fixed_voters),
         )?;
         self.duties.check_vote(member, seen, status)?;
-        self.duties.check_memo(&self.setup, member, seen, status)?;
+        let may_be_lone = self.voter_sets.iter().any(|voters| voters.len() == 1);
+        self.duties.check_memo(may_be_lone || self.setup.trusts_disks(), member, seen, status)?;
         self.tally.add("entries committed", entries.len() as u64);
         // A commit on top of a commit whose loss seemed excusable shows that it had a trace after all.
         if !entries.is_empty() && self.excusable.take().is_some() {

@@ -143,6 +143,7 @@ impl World {
         self.start_all(everyone)?;
         let founders = self.tell_founders(&Founding::Reserve(cluster))?;
         let configuration = Configuration::founding(&founders).expect("there are one to five founders");
+        self.oracle.founding = Some(Arc::new(configuration.clone()));
         self.tell_founders(&Founding::Found { cluster, configuration }).map(drop)
     }
 

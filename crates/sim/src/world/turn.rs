@@ -194,6 +194,8 @@ impl World {
             self[member].process.as_ref().and_then(|process| process.node.configuration())
         {
             for voters in [configuration.voters(), configuration.other_voters()] {
+                // A lone voter has nobody to make up for a disk that drops fsyncs, so none is promised there.
+                self.setup.hazards.lies &= voters.len() != 1;
                 self.oracle.handle_voters(self.nodes_at(voters));
             }
         }

@@ -90,7 +90,9 @@ impl Leader {
         // could not vouch for them afterwards.
         let is_gone = |peer| {
             let is_long_behind = !self.followers[peer].lags_less_than(RACK_PATIENCE, now);
-            cx.peers.has_closed(peer) || is_long_behind && self.since + RACK_PATIENCE <= now
+            // One that answers as a learner is in reach, and only a commit without it can make it count again.
+            let is_learner = self.followers[peer].learner().is_some();
+            cx.peers.has_closed(peer) || is_learner || is_long_behind && self.since + RACK_PATIENCE <= now
         };
         let may_ask =
             !cx.voters().share_a_rack(wanted) || cx.voters().all().except(wanted).iter().all(is_gone);

@@ -1,0 +1,62 @@
+//! R12: whether each voter's disk holds the directory that the configuration names.
+//!
+//! A node cannot be asked. One on an earlier directory goes by that directory's old log, and may well be serving.
+
+use super::{Oracle, format, raw_disk};
+use crate::nodes::{NodeId, NodeSet};
+use crate::setup::address;
+use caulk_consensus::{Configuration, Index, Member, Offset};
+use std::sync::Arc;
+
+impl Oracle {
+    /// The configurations that a recovery could find in force: the last that is safely committed, and any above it.
+    fn possible_configurations(&self) -> Vec<Arc<Configuration>> {
+        let committed = self.ledger.committed_after(Index(0));
+        let safe = self.excusable.map_or(committed.len(), |(from, _)| from.0 as usize - 1);
+        let last = committed[..safe].iter().rfind(|entry| entry.configuration.is_some());
+        let (after, position) = last.map(|entry| (entry.id.end, entry.id.term_index())).unwrap_or_default();
+        let later =
+            self.ledger.ending_in(after..Offset::MAX).filter(|entry| entry.id.term_index() > position);
+        let top = self.ledger.top().term_index();
+        let may_count = later.filter(|entry| {
+            self.ledger.is_committed(entry.id) || entry.id.term_index() > top || self.excusable.is_some()
+        });
+        let stated = last.into_iter().chain(may_count).filter_map(|entry| entry.configuration.clone());
+        stated.chain(self.founding.clone().filter(|_| last.is_none())).collect()
+    }
+
+    /// For each of those, its voters, and which of them are on another directory or are vacant.
+    pub(super) fn unnamed_voters(&self) -> Vec<(NodeSet, NodeSet)> {
+        let everyone = self.setup.everyone();
+        let directories: Vec<_> = everyone.iter().map(|node| (node, self.directory(node))).collect();
+        let sort = |configuration: Arc<Configuration>| {
+            let named =
+                |node| Some(format!("{:016x}", configuration.get(Member::at(&address(node)))?.directory?.0));
+            let unnamed = directories
+                .iter()
+                .filter(|(node, directory)| directory.is_none() || *directory != named(*node));
+            let unnamed: NodeSet = unnamed.map(|(node, _)| *node).collect();
+            [configuration.voters(), configuration.other_voters()].map(|voters| {
+                let voters = everyone.filter(|node| voters.contains(Member::at(&address(node))));
+                (voters, voters.filter(|node| unnamed.contains(node)))
+            })
+        };
+        self.possible_configurations().into_iter().flat_map(sort).collect()
+    }
+
+    /// The voters whose directories count, whichever configuration comes out on top.
+    pub fn surely_named(&self) -> NodeSet {
+        self.unnamed_voters().iter().fold(self.setup.everyone(), |named, &(_, unnamed)| named.except(unnamed))
+    }
+
+    /// `None` if nothing is left that says, so that a start would take it for a new one.
+    pub(super) fn directory(&self, member: NodeId) -> Option<String> {
+        let mut in_name = None;
+        raw_disk::visit(self.host(member), |name, _| {
+            if format::segment(name).is_some() {
+                in_name = name.rsplit('-').next().map(String::from);
+            }
+        });
+        raw_disk::metadata(self.host(member)).directory.or(in_name)
+    }
+}
