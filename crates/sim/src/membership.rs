@@ -40,38 +40,46 @@ impl World {
             (self.nodes_at(configuration.voters()), self.nodes_at(configuration.learners()));
         // The operator's `--initial-cluster` has room for all but one of the machines.
         let outsiders = NodeSet::all(MAX_NODES - 1).except(voters).except(learners);
-        match (self.rng.u32(..10), self.rng.one_of(learners), self.rng.one_of(outsiders)) {
-            (0..5, Some(learner), _) if voters.len() < 5 => {
-                self.ask_for(Change::Promote(self.member(learner)))
-            }
-            (0, Some(learner), _) => self.ask_for(Change::Remove(self.member(learner))),
+        let change = match (self.rng.u32(..10), self.rng.one_of(learners), self.rng.one_of(outsiders)) {
+            (0..5, Some(learner), _) if voters.len() < 5 => Change::Promote(self.member(learner)),
+            (0, Some(learner), _) => Change::Remove(self.member(learner)),
             (0..6, None, Some(outsider)) => {
                 let promote = voters.len() < 5 && self.rng.percent(70);
-                self.add_member(outsider, promote)
+                self.bring_in(outsider, promote)
             }
-            _ => self.rng.one_of(voters).and_then(|voter| self.ask_for(Change::Remove(self.member(voter)))),
+            _ => {
+                let voter = self.rng.one_of(voters).expect("there are voters");
+                Change::Remove(self.member(voter))
+            }
         };
+        self.ask_any_voter(change);
     }
 
     /// The machine takes part from now on, whether or not the cluster admits it. One that was removed keeps its disk.
-    pub fn add_member(&mut self, node: NodeId, promote: bool) -> Option<RequestId> {
+    pub fn bring_in(&mut self, node: NodeId, promote: bool) -> Change {
+        self.is_changing_members = true;
         if !self.setup.members.contains(node) {
             self.setup.members = self.setup.members.with(node);
             self.oracle.handle_newcomer(node);
         }
-        self.ask_for(Change::Add { address: self[node].address.clone(), promote })
+        Change::Add { address: self[node].address.clone(), promote }
     }
 
-    /// Through the leader, or any other node.
-    pub fn ask_for(&mut self, change: Change) -> Option<RequestId> {
+    fn ask_any_voter(&mut self, change: Change) {
+        let voters = self.voters();
+        if let Some(voter) = self.rng.one_of(self.serving().filter(|node| voters.contains(node))) {
+            self.ask_for(change, voter);
+        }
+    }
+
+    pub fn ask_for(&mut self, change: Change, through: NodeId) -> RequestId {
         self.is_changing_members = true;
-        let member = self.rng.one_of(self.serving().filter(|node| self.voters().contains(node)))?;
-        note!(self, Story, "== {member:?} is asked for {change:?}");
+        note!(self, Story, "== {through:?} is asked for {change:?}");
         self.tally.add("changes of members asked for", 1);
         let (id, input) =
-            (self.clients.next_id(), self.clients.send(member, Request::ChangeMembers(change), self.now));
-        self.submit(member, input);
-        Some(id)
+            (self.clients.next_id(), self.clients.send(through, Request::ChangeMembers(change), self.now));
+        self.submit(through, input);
+        id
     }
 
     /// The leader's.
@@ -95,7 +103,7 @@ impl World {
         for _ in 0..MAX_TRIES {
             let settled = self.await_no_change()?;
             let learners: Members = settled.learners();
-            learners.iter().take(1).for_each(|learner| _ = self.ask_for(Change::Remove(learner)));
+            learners.iter().take(1).for_each(|learner| self.ask_any_voter(Change::Remove(learner)));
             // By then no disk can forget it, and no request for another change is still on its way.
             self.run_quietly_for(self.setup.config.request_timeout + self.patience())?;
             if learners.is_empty()

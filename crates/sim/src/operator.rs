@@ -4,10 +4,11 @@
 //! on. In the end every node must serve, with a whole disk, and clients must be owed nothing.
 
 use super::dice::Dice;
+use super::fault_kinds::Kill;
 use super::outcome::{Check, Stop, require};
 use super::trace::note;
 use super::world::{Eras, World};
-use crate::nodes::{NodeId, NodeSet};
+use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_consensus::{EntryId, LeaderId, PLAUSIBLE_CLOCK};
 use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, RequestId, State};
 use std::time::Duration;
@@ -24,7 +25,22 @@ impl World {
         let absentees = if self.is_changing_members { 0 } else { absentees };
         let present = everyone.except(self.rng.subset(everyone, absentees));
         let interruptions = self.rng.pick(&[0, 1, 1, 3]);
+        if absentees == 0 && self.rng.percent(20) {
+            self.change_addresses()?;
+        }
         self.force_recovery(present, interruptions).map(drop)
+    }
+
+    /// Some or all of the machines come back at other addresses. All restart, so that their flags name each other.
+    fn change_addresses(&mut self) -> Check {
+        let (everyone, count) = (self.setup.everyone(), self.rng.pick(&[1, 3, MAX_NODES]));
+        let moved = self.rng.subset(everyone, count);
+        note!(self, Story, "== {moved:?} get new addresses");
+        self.tally.add("forced recoveries at new addresses", 1);
+        self.begin_judging_by_era();
+        everyone.iter().try_for_each(|node| self.kill(node, Kill::Crash))?;
+        moved.iter().for_each(|node| self[node].address.push('0'));
+        Ok(())
     }
 
     /// The README's word on a loss that is none: with every member present, every acknowledged write is kept.

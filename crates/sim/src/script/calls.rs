@@ -86,12 +86,12 @@ impl Story {
     pub fn change(&mut self, args: &Args) -> Result {
         let (world, name) = (&mut self.world, args.0.name.as_str());
         let node = args.node(world.setup.everyone())?;
-        let id = match name {
-            "add" => world.add_member(node, !args.has("learner")),
-            "promote" => world.ask_for(Change::Promote(world.member(node))),
-            _ => world.ask_for(Change::Remove(world.member(node))),
+        let change = match name {
+            "add" => world.bring_in(node, !args.has("learner")),
+            "promote" => Change::Promote(world.member(node)),
+            _ => Change::Remove(world.member(node)),
         };
-        let id = id.ok_or("no voter serves")?;
+        let id = world.ask_for(change, world.leader().ok_or("no leader")?);
         if args.has("unawaited") {
             return Ok(String::new());
         }
