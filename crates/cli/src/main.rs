@@ -115,7 +115,7 @@ fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Init { dial, timeout } => {
             let leader = block_on(admin::init(&dial.dialer()?, &dial.endpoints, timeout))?;
-            let (id, members) = (leader.cluster_id, leader.members.join(", "));
+            let (id, members) = (leader.cluster_id, leader.member_names().join(", "));
             writeln!(
                 std::io::stdout(),
                 "Founded cluster {id:x} of {members}. It takes writes; {} leads.",

@@ -3,7 +3,6 @@
 use crate::log::escape;
 use crate::status::list;
 use anyhow::{Context, Result, anyhow};
-use caulk_node::Members;
 use caulk_server::admin::{GivenUp, Inquiry};
 use caulk_server::dial::DialArgs;
 use caulk_server::units::{format_size, parse_duration};
@@ -115,10 +114,7 @@ fn tell(news: &str) {
     _ = writeln!(stdout(), "{news}");
 }
 
-fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
-    let named = |members: Members| {
-        list(&members.iter().filter_map(|member| names.get(member.position()).cloned()).collect::<Vec<_>>())
-    };
+fn describe(Inquiry { plan, .. }: &Inquiry) -> String {
     let (recovery, mut lines) = (&plan.recovery, Vec::new());
     let kept = recovery.forced_recovery.chain.end().index.0;
     let mut say = |label: &str, text: String| lines.push(format!("{label:<12} {text}"));
@@ -160,18 +156,21 @@ fn describe(Inquiry { plan, names, .. }: &Inquiry) -> String {
         say("Maybe lost", format!("{} {text}", entries(first.0, last.0)));
     }
     if !recovery.open_ended.is_empty() {
-        let who = named(recovery.open_ended);
+        let who = list(&recovery.open_ended);
         say("Maybe lost", format!("Later writes that {who} may have acknowledged, and can no longer show."));
     }
-    if !plan.absent.is_empty() {
+    if !recovery.absent.is_empty() {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
-        say("Maybe lost", format!("Later writes that only {} may hold. {text}", named(plan.absent)));
+        say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&recovery.absent)));
     }
-    if !plan.moved.is_empty() {
-        let text = "no member that knows of this recovery counts the old machine again.";
-        say("Moved", format!("{}: {text}", named(plan.moved)));
+    if !recovery.moved.is_empty() {
+        let text = "no member that knows of this recovery counts the old machine or directory again.";
+        say("Moved", format!("{}: {text}", list(&recovery.moved)));
     }
-    if !plan.absent.is_empty() || !plan.moved.is_empty() {
+    if !recovery.strangers.is_empty() {
+        say("No voters", format!("{} answered too, but will not vote.", list(&recovery.strangers)));
+    }
+    if !recovery.absent.is_empty() || !recovery.moved.is_empty() {
         let text = "If those and the absent make a majority, they could go on with the old history.";
         say("Keep off", format!("Any machine that a member has left. {text}"));
     }

@@ -33,7 +33,7 @@ mod serve;
 mod settings;
 mod tls;
 
-pub use handle::{Handle, HeaderInfo, MemberInfo, WatchReceiver, WatchSender};
+pub use handle::{Handle, HeaderInfo, WatchReceiver, WatchSender};
 pub use host::process;
 pub use net::Stream;
 pub use restore::{RestoreArgs, Restored, restore};

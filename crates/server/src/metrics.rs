@@ -1,9 +1,9 @@
 //! What the server counts around the node, for `/metrics`.
 
-use caulk_node::Priority;
+use caulk_node::{Member, Priority};
 use parking_lot::Mutex;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
@@ -14,8 +14,8 @@ pub struct Metrics {
     pub fsync: Histogram,
     pub disk_read_bytes: Counter,
     pub disk_written_bytes: Counter,
-    /// By the member's position.
-    pub peers: [PeerMetrics; 5],
+    /// Those that the node has now.
+    pub peers: Mutex<Vec<(Member, Arc<PeerMetrics>)>>,
     /// Connections that were turned away: strangers, failed handshakes, and those past the limit.
     pub connections_refused: Counter,
     /// Connections, requests and answers that were refused or held back for lack of room.

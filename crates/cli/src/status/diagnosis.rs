@@ -257,7 +257,7 @@ impl Heard<'_> {
 
     fn absent(&self) -> Vec<String> {
         let present = self.names(|_| true);
-        self.0[0].members.iter().filter(|name| !present.contains(name)).cloned().collect()
+        self.0[0].member_names().into_iter().filter(|name| !present.contains(name)).collect()
     }
 
     fn waiting_for(&self) -> Vec<String> {
@@ -273,6 +273,7 @@ fn has_failing_disk(node: &Status) -> bool {
 fn lost(loss: &Loss) -> Finding {
     Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
         LossCause::NoIntactCopy => Advice::FindOldDisks,
+        LossCause::OtherDirectories => Advice::FindOldDisks,
         LossCause::TwoHistories => Advice::ChooseHistory,
         LossCause::ForcedRecovery => Advice::FinishRecover,
     })
@@ -281,6 +282,7 @@ fn lost(loss: &Loss) -> Finding {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use caulk_node::MemberStatus;
     use caulk_server::Url;
 
     /// A serving cluster that n1 leads, of which the first `answering` answer, after `change`.
@@ -288,7 +290,10 @@ mod tests {
         let members: Vec<_> = (1..=5).map(|n| format!("n{n}")).collect();
         let node = |name: &String| Status {
             name: name.clone(),
-            members: members.clone(),
+            members: members
+                .iter()
+                .map(|name| MemberStatus { name: name.clone(), ..Default::default() })
+                .collect(),
             state: State::Serving,
             cluster_id: 7,
             takes_writes: name == "n1",

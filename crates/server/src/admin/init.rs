@@ -5,7 +5,7 @@ use super::{FOUNDING, ask};
 use crate::dial::Dialer;
 use crate::settings::Url;
 use anyhow::{Context, Result, anyhow, ensure};
-use caulk_node::{ClusterId, Founding, FoundingError, State, Status};
+use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction, State, Status};
 use futures_util::future::{join_all, try_join_all};
 use std::time::Duration;
 
@@ -19,20 +19,20 @@ pub async fn init(dialer: &Dialer, endpoints: &[Url], timeout: Duration) -> Resu
     let mut members = try_join_all(endpoints.iter().map(|url| meet(dialer, url, timeout))).await?;
     members.sort_by(|a, b| a.1.name.cmp(&b.1.name));
     check_complete(&members)?;
-    let addresses = members.iter().map(|(_, status)| status.address.clone()).collect();
     // A member that is going to refuse does so before any other has been asked.
     members.sort_by_key(|(_, status)| status.state == State::Blank);
     let founder = Founder { dialer, members, timeout };
 
     let mut cluster = ClusterId(rand::random());
-    if let Err(error) = founder.reserve(cluster).await {
+    let mut reserved = founder.reserve(cluster).await;
+    if let Err(error) = reserved {
         let Some(&FoundingError::Interrupted(earlier)) = error.downcast_ref() else { return Err(error) };
         cluster = earlier;
-        founder.reserve(cluster).await?;
+        reserved = founder.reserve(cluster).await;
     }
-    let found = Founding::Found { cluster, addresses };
+    let found = Founding::Found { cluster, configuration: reserved? };
     let results = join_all(founder.members.iter().map(|member| founder.ask(member, &found))).await;
-    results.into_iter().collect::<Result<()>>().context("the founding is unfinished; run init again")?;
+    results.into_iter().collect::<Result<Vec<_>>>().context("the founding is unfinished; run init again")?;
     wait_for_writes(dialer, endpoints, timeout).await.with_context(|| {
         format!(
             "the cluster is founded, but takes no writes after {timeout:?}. Can its members reach each other's \
@@ -59,23 +59,26 @@ async fn meet<'a>(dialer: &Dialer, url: &'a Url, timeout: Duration) -> Result<(&
 
 fn check_complete(members: &[(&Url, Status)]) -> Result<()> {
     let (_, first) = members.first().context("no endpoints were given")?;
+    if let Some((_, status)) = members.iter().find(|(_, status)| status.commit_index > 0) {
+        return Err(refusal(status, FoundingError::AlreadyFounded));
+    }
+    let listed = |status: &Status| -> Vec<String> {
+        status.members.iter().map(|member| format!("{}={}", member.name, member.address)).collect()
+    };
     for (url, status) in members {
         ensure!(
-            status.members == first.members,
+            listed(status) == listed(first),
             "{url} is in a cluster of {}, and {} in one of {}; nothing was changed",
-            status.members.join(", "),
+            listed(status).join(", "),
             first.name,
-            first.members.join(", ")
+            listed(first).join(", ")
         );
-        if status.commit_index > 0 {
-            return Err(refusal(status, FoundingError::AlreadyFounded));
-        }
     }
     let reached: Vec<_> = members.iter().map(|(_, status)| status.name.clone()).collect();
     ensure!(
-        reached == first.members,
+        reached == first.member_names(),
         "--endpoints must lead to each of {} once, but leads to {}; nothing was changed",
-        first.members.join(", "),
+        first.member_names().join(", "),
         reached.join(", ")
     );
     Ok(())
@@ -92,15 +95,18 @@ struct Founder<'a> {
 }
 
 impl Founder<'_> {
-    async fn reserve(&self, cluster: ClusterId) -> Result<()> {
+    async fn reserve(&self, cluster: ClusterId) -> Result<Configuration> {
+        let mut founders = Vec::new();
         for member in &self.members {
-            self.ask(member, &Founding::Reserve(cluster)).await?;
+            founders.push(self.ask(member, &Founding::Reserve(cluster)).await?);
         }
-        Ok(())
+        // A run that follows an interrupted one must come to the same configuration.
+        founders.sort_by(|a, b| a.name.cmp(&b.name));
+        Configuration::founding(&founders).context("nothing was changed")
     }
 
-    async fn ask(&self, (url, member): &(&Url, Status), founding: &Founding) -> Result<()> {
-        let answer: Result<(), FoundingError> =
+    async fn ask(&self, (url, member): &(&Url, Status), founding: &Founding) -> Result<Introduction> {
+        let answer: Result<Introduction, FoundingError> =
             ask(self.dialer, url, FOUNDING, founding, self.timeout).await?;
         answer.map_err(|error| refusal(member, error))
     }

@@ -37,7 +37,6 @@ pub struct Inquiry {
     present: Vec<Url>,
     /// Why each of the others did not.
     pub silences: Vec<anyhow::Error>,
-    pub names: Vec<String>,
     pub plan: Plan,
 }
 
@@ -79,7 +78,7 @@ impl Inquiry {
             bail!("no member answers: {first:#}");
         }
         let plan = Plan::new(&replies, wall_clock())?;
-        Ok(Inquiry { dialer, present, silences, names: replies.swap_remove(0).members, plan })
+        Ok(Inquiry { dialer, present, silences, plan })
     }
 
     /// Asks the members what the plan would take from them. Changes nothing.
@@ -104,10 +103,7 @@ impl Inquiry {
             keys.append(&mut page.keys);
             match page.next.filter(|_| keys.len() < MAX_KEYS_LISTED && began.elapsed() < timeout) {
                 Some(next) => from = next,
-                None => {
-                    let name = self.names.get(reply.member.position()).cloned().unwrap_or_default();
-                    return Ok((name, Preview { keys, ..page }));
-                }
+                None => return Ok((reply.own.name, Preview { keys, ..page })),
             }
         }
     }

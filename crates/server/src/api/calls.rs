@@ -1,7 +1,8 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
 use super::services::{
-    auth, cluster, election, health, kv, lease, log, maintenance, outline, range_stream, unbuilt, watch,
+    auth, cluster, election, health, kv, lease, log, maintenance, members, outline, range_stream, unbuilt,
+    watch,
 };
 use super::transport::Call;
 
@@ -31,11 +32,11 @@ pub fn all() -> Vec<Call> {
         Call::stream("v3electionpb.Election/Observe", &["election/observe"], election::observe),
         Call::unary("v3electionpb.Election/Resign", &["election/resign"], election::resign),
 
-        Call::unary("etcdserverpb.Cluster/MemberList", &["cluster/member/list"], cluster::member_list),
-        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], unbuilt::membership),
-        Call::unary("etcdserverpb.Cluster/MemberRemove", &["cluster/member/remove"], unbuilt::membership),
-        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], unbuilt::membership),
-        Call::unary("etcdserverpb.Cluster/MemberPromote", &["cluster/member/promote"], unbuilt::membership),
+        Call::unary("etcdserverpb.Cluster/MemberList", &["cluster/member/list"], members::list),
+        Call::unary("etcdserverpb.Cluster/MemberAdd", &["cluster/member/add"], members::add).blocking(),
+        Call::unary("etcdserverpb.Cluster/MemberRemove", &["cluster/member/remove"], members::remove).blocking(),
+        Call::unary("etcdserverpb.Cluster/MemberUpdate", &["cluster/member/update"], members::update),
+        Call::unary("etcdserverpb.Cluster/MemberPromote", &["cluster/member/promote"], members::promote).blocking(),
 
         Call::unary("etcdserverpb.Maintenance/Status", &["maintenance/status"], cluster::status),
         Call::unary("etcdserverpb.Maintenance/Alarm", &["maintenance/alarm"], cluster::alarm),

@@ -5,10 +5,10 @@
 
 use super::services::ETCD_VERSION;
 use super::transport::{Call, Transports};
-use crate::MemberInfo;
+use crate::handle::member_id;
 use crate::metrics::{Counter, Histogram, Metrics, PRIORITY_NAMES, PeerMetrics};
 use crate::tls::Tls;
-use caulk_node::{Role, State, Status};
+use caulk_node::{MemberKind, Role, State, Status};
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ pub async fn render(transports: &Transports) -> String {
     condition(&mut page, &status);
     progress(&mut page, &status);
     machine(&mut page, handle.metrics());
-    peers(&mut page, handle.metrics(), &handle.members(), &status.name);
+    peers(&mut page, handle.metrics(), status.cluster_id);
     calls(&mut page, &transports.calls);
     certificates(&mut page, &transports.settings.tls);
     process(&mut page);
@@ -35,6 +35,7 @@ fn etcd(page: &mut Page, status: &Status) {
     page.family("etcd_server_version", "The release of etcd whose API is served.");
     page.sample(&format!(r#"server_version="{ETCD_VERSION}""#), 1);
     page.flag("etcd_server_has_leader", "Whether this node knows a leader.", status.leader.is_some());
+    page.flag("etcd_server_is_learner", "Whether this node follows the log without counting.", status.learner);
     page.flag("etcd_server_is_leader", "Whether this node leads.", status.role == Role::Leader);
     page.one("etcd_server_leader_changes_seen_total", "Leaders seen.", counters.leader_changes);
     page.one("etcd_server_proposals_committed_total", "The commit index.", status.commit_index);
@@ -74,6 +75,8 @@ fn condition(page: &mut Page, status: &Status) {
     page.one("caulk_lacking_bytes", "What repair or recovery has still to fetch.", status.lacking_bytes);
     page.one("caulk_waiting_for_members", "Members without whom there is no going on.", status.waiting_for.len());
     page.one("caulk_permits", "Trios that this node holds a permit for.", status.permits.len());
+    page.one("caulk_voters", "Members that vote.", status.members.iter().filter(|member| member.kind != MemberKind::Learner).count());
+    page.flag("caulk_counts", "Whether this node counts in quorums.", status.counts);
     page.one("caulk_term", "The current term.", status.term);
 }
 
@@ -118,11 +121,11 @@ fn machine(page: &mut Page, metrics: &Metrics) {
     }
 }
 
-fn peers(page: &mut Page, metrics: &Metrics, members: &[MemberInfo], me: &str) {
+fn peers(page: &mut Page, metrics: &Metrics, cluster: u64) {
     let mut family = |name, label, help, counter: fn(&PeerMetrics) -> &Counter| {
         page.family(name, help);
-        for (member, metrics) in members.iter().zip(&metrics.peers).filter(|(member, _)| member.name != me) {
-            page.sample(&format!(r#"{label}="{:x}""#, member.id), counter(metrics).get());
+        for (member, metrics) in metrics.peers.lock().iter() {
+            page.sample(&format!(r#"{label}="{:x}""#, member_id(cluster, *member)), counter(metrics).get());
         }
     };
     family("etcd_network_peer_sent_bytes_total", "To", "Sent to a peer.", |peer| &peer.sent_bytes);

@@ -5,6 +5,7 @@ use super::services::{Backend, ETCD_MINOR_VERSION, ETCD_VERSION};
 use super::transport::{Body, json, text};
 use crate::proto::etcdserverpb::AlarmType;
 use bytes::Bytes;
+use caulk_node::State;
 use caulk_node::kv::{Command, Keys, Op, Range};
 use http::{Response, StatusCode, Uri};
 use serde_json::json;
@@ -52,6 +53,9 @@ enum Check {
     /// Answering is all that it takes.
     Running,
     NoLoss,
+    /// A rolling restart or replacement may take the next member down once this passes. So it is not enough that the
+    /// node can forward requests: it must be able to stand in for that member.
+    Counts,
     Read {
         serializable: bool,
     },
@@ -63,13 +67,20 @@ const READINESS: [(&str, Check); 4] = [
     ("data_corruption", Check::NoLoss),
     ("serializable_read", Check::Read { serializable: true }),
     ("linearizable_read", Check::Read { serializable: false }),
-    ("non_learner", Check::Running),
+    ("non_learner", Check::Counts),
 ];
 
 impl Check {
     async fn run(self, backend: &Backend) -> Result<(), String> {
         match self {
             Check::Running => Ok(()),
+            Check::Counts => match backend.handle.status().await {
+                status if status.state != State::Serving || !status.counts => {
+                    Err(format!("it does not count in quorums yet: {}", status.detail))
+                }
+                status if !status.loaded => Err("it is loading its keys".to_owned()),
+                _ => Ok(()),
+            },
             Check::NoLoss => {
                 match alarms(&backend.handle.status().await).any(|is| is == AlarmType::Corrupt) {
                     true => Err("alarm activated: CORRUPT".to_owned()),

@@ -3,25 +3,26 @@
 //! They may run on another thread than the node, which blocks in every sync. What is asked of it goes through a
 //! mailbox; what it says about itself is published after each step, and so can be read while it is stuck.
 
-use crate::admission::Refusals;
-use crate::metrics::Metrics;
 pub(crate) mod mailbox;
 
-use crate::settings::{Roster, Url};
+use crate::admission::Refusals;
+use crate::metrics::Metrics;
+use crate::settings::Roster;
 use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
 use caulk_node::{
-    Done, Error, Founding, FoundingError, Overload, OverloadCause, RecoverError, RecoverReply, RecoverStep,
-    Reply, Request, State, Status, StreamId,
+    Done, Error, Founding, FoundingError, Introduction, Member, MemberStatus, Overload, OverloadCause,
+    RecoverError, RecoverReply, RecoverStep, Reply, Request, State, Status, StreamId,
 };
 use mailbox::Mailbox;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
 const MAX_WAITING: usize = 32_768;
@@ -42,9 +43,10 @@ pub(crate) struct Shared {
     pub outbox: Mailbox<Delivery>,
     pub metrics: Arc<Metrics>,
     refusals: Arc<Refusals>,
-    pub members: Mutex<Vec<MemberInfo>>,
+    /// They are not in the log. Each member tells its own in the handshake.
+    client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
     published: Mutex<Published>,
-    member_id: u64,
+    me: Member,
     room: Arc<Semaphore>,
     watch_room: Arc<Semaphore>,
     streams: AtomicU64,
@@ -81,7 +83,7 @@ impl std::fmt::Display for Stall {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HeaderInfo {
     pub cluster_id: u64,
-    /// This node's [`MemberInfo::id`].
+    /// etcd's id for this node. It depends on `cluster_id`.
     pub member_id: u64,
     /// Never goes back in one process.
     pub term: u32,
@@ -90,22 +92,9 @@ pub struct HeaderInfo {
     pub auth_enabled: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct MemberInfo {
-    /// Never zero, and the same on every node and in every run.
-    pub id: u64,
-    pub name: String,
-    pub peer_urls: Vec<String>,
-    /// Empty until this process has met the member.
-    pub client_urls: Vec<String>,
-}
-
-impl MemberInfo {
-    fn new(roster: &Roster, name: &str, url: &Url) -> MemberInfo {
-        // Below 2^63, because some clients keep it in a signed number.
-        let id = xxh3_64(format!("{}\0{name}", roster.token).as_bytes()) >> 1 | 1;
-        MemberInfo { id, name: name.into(), peer_urls: vec![url.to_string()], client_urls: Vec::new() }
-    }
+/// etcd's id for a member. It is never zero, and is below 2^63, because some clients keep it in a signed number.
+pub(crate) fn member_id(cluster: u64, member: Member) -> u64 {
+    xxh3_64_with_seed(&u32::from(member).to_le_bytes(), cluster) >> 1 | 1
 }
 
 pub(crate) type ReplySender = oneshot::Sender<Result<Reply, Error>>;
@@ -118,7 +107,7 @@ pub(crate) enum Input {
     Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
-    Founding(Founding, oneshot::Sender<Result<(), FoundingError>>),
+    Founding(Founding, oneshot::Sender<Result<Introduction, FoundingError>>),
     Recover(RecoverStep, oneshot::Sender<Result<RecoverReply, RecoverError>>),
     Done(Done),
     TransferLeadership,
@@ -133,27 +122,23 @@ pub(crate) enum Delivery {
 
 impl Handle {
     pub(crate) fn new(roster: &Roster) -> Handle {
-        let mut members: Vec<_> =
-            roster.members.iter().map(|(name, url)| MemberInfo::new(roster, name, url)).collect();
-        let me = &mut members[roster.me.position()];
-        me.peer_urls = vec![roster.address.to_string()];
-        me.client_urls = roster.client_urls.clone();
-        let member_id = me.id;
+        let me = Member::at(&roster.address.to_string());
+        let seed = |(name, address)| MemberStatus { name, address, ..MemberStatus::default() };
         let status = Status {
-            name: me.name.clone(),
-            members: roster.names(),
+            name: roster.name.clone(),
+            members: roster.seeds().into_iter().map(seed).collect(),
             address: roster.address.to_string(),
             detail: "Starting: it is reading and verifying its disk.".into(),
             ..Status::default()
         };
-        let header_info = HeaderInfo { member_id, ..HeaderInfo::default() };
+        let header_info = HeaderInfo { member_id: member_id(0, me), ..HeaderInfo::default() };
         let metrics = Arc::<Metrics>::default();
         Handle(Arc::new(Shared {
             inbox: Mailbox::default(),
             outbox: Mailbox::default(),
             refusals: Arc::new(Refusals::new(metrics.clone())),
             metrics,
-            members: Mutex::new(members),
+            client_urls: Mutex::new([(me, roster.client_urls.clone())].into()),
             published: Mutex::new(Published {
                 status,
                 header_info,
@@ -162,7 +147,7 @@ impl Handle {
                 led_at: None,
                 opened: false,
             }),
-            member_id,
+            me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),
             streams: AtomicU64::new(1),
@@ -217,9 +202,13 @@ impl Handle {
         self.0.published.lock().header_info
     }
 
-    /// Sorted by name, so that a member's position here is its `Member`.
-    pub fn members(&self) -> Vec<MemberInfo> {
-        self.0.members.lock().clone()
+    /// Empty until this process has reached the member.
+    pub(crate) fn client_urls(&self, member: Member) -> Vec<String> {
+        self.0.client_urls.lock().get(&member).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn set_client_urls(&self, member: Member, urls: Vec<String>) {
+        self.0.client_urls.lock().insert(member, urls);
     }
 
     pub fn metrics(&self) -> &Metrics {
@@ -230,7 +219,7 @@ impl Handle {
         &self.0.refusals
     }
 
-    pub(crate) async fn found(&self, founding: Founding) -> Result<(), FoundingError> {
+    pub(crate) async fn found(&self, founding: Founding) -> Result<Introduction, FoundingError> {
         let (reply_to, answer) = oneshot::channel();
         self.0.inbox.post(Input::Founding(founding, reply_to));
         answer.await.unwrap_or(Err(FoundingError::NotReserved))
@@ -245,8 +234,10 @@ impl Handle {
     /// Whether the node has heard from a leader within the last `while_ago`.
     pub(crate) fn was_led_within(&self, while_ago: Duration) -> bool {
         let published = self.0.published.lock();
-        // A lone member has nobody to hear from, and so may not have stepped for a while.
-        let leads_alone = published.header_info.has_leader && published.status.members.len() == 1;
+        let votes = |member: &&MemberStatus| member.kind != caulk_node::MemberKind::Learner;
+        // A lone voter has nobody to hear from, and so may not have stepped for a while.
+        let leads_alone =
+            published.header_info.has_leader && published.status.members.iter().filter(votes).count() == 1;
         leads_alone || published.led_at.is_some_and(|at| at.elapsed() < while_ago)
     }
 
@@ -257,7 +248,7 @@ impl Handle {
         }
         published.header_info = HeaderInfo {
             cluster_id: status.cluster_id,
-            member_id: self.0.member_id,
+            member_id: member_id(status.cluster_id, self.0.me),
             term: status.term.max(published.header_info.term),
             has_leader: status.leader.is_some(),
             auth_enabled: status.auth_enabled,

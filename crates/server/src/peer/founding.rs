@@ -5,9 +5,10 @@
 //! member's certificate and perhaps no administrator's. A member obeys only if it has the flag too.
 
 use super::handshake::{Lane, receive, send};
-use super::{Links, PATIENCE};
+use super::{Links, TIMEOUT};
 use crate::net::{self, Stream};
-use caulk_node::{ClusterId, Founding, FoundingError, Member};
+use crate::settings::Url;
+use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction};
 use futures_util::future::join_all;
 use std::io;
 use std::rc::Rc;
@@ -15,8 +16,8 @@ use std::time::Duration;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// `None` from a member that lacks the flag.
-type Answer = Option<Result<(), FoundingError>>;
+/// `None` from a member that lacks the flag, or has other members in `--initial-cluster`.
+type Answer = Option<Result<Introduction, FoundingError>>;
 
 /// Why a round did not found the cluster.
 enum Setback {
@@ -29,7 +30,7 @@ enum Setback {
 /// Tries until the cluster is founded, or any member turns out to have data.
 pub(super) async fn found_if_blank(links: Rc<Links>) {
     let roster = &links.handshaker.roster;
-    if !roster.init_if_blank || roster.name(roster.me) != roster.members[0].0 {
+    if !roster.init_if_blank || roster.address != roster.members[0].1 {
         return;
     }
     let (mut cluster, mut reported) = (ClusterId(rand::random()), String::new());
@@ -52,42 +53,52 @@ pub(super) async fn found_if_blank(links: Rc<Links>) {
 
 async fn round(links: &Links, cluster: ClusterId) -> Result<(), Setback> {
     let roster = &links.handshaker.roster;
-    let peers: Vec<Member> = roster.peers().collect();
+    // The founder's name sorts first.
+    let (me, peers) = roster.members.split_at(1);
     // A reservation keeps a blank node from joining an existing cluster for a moment, so this node's comes last.
-    ask_all(links, &peers, &Founding::Reserve(cluster)).await?;
-    ask_all(links, &[roster.me], &Founding::Reserve(cluster)).await?;
-    let addresses = roster.members.iter().map(|(_, url)| url.to_string()).collect();
-    ask_all(links, &[&peers[..], &[roster.me]].concat(), &Founding::Found { cluster, addresses }).await
+    let others = ask_all(links, peers, &Founding::Reserve(cluster)).await?;
+    let own = ask_all(links, me, &Founding::Reserve(cluster)).await?;
+    let configuration = Configuration::founding(&[own, others].concat());
+    let configuration = configuration.map_err(|error| Setback::Waiting(error.to_string()))?;
+    ask_all(links, &[peers, me].concat(), &Founding::Found { cluster, configuration }).await.map(drop)
 }
 
-async fn ask_all(links: &Links, members: &[Member], founding: &Founding) -> Result<(), Setback> {
-    let answers = join_all(members.iter().map(|&member| ask(links, member, founding))).await;
-    let mut outcome = Ok(());
-    for (&member, answer) in members.iter().zip(answers) {
-        let waiting = |reason: &dyn std::fmt::Display| {
-            Setback::Waiting(format!("{}: {reason}", links.handshaker.roster.name(member)))
-        };
-        outcome = Err(match answer {
-            Ok(Some(Ok(()))) => continue,
+async fn ask_all(
+    links: &Links,
+    members: &[(String, Url)],
+    founding: &Founding,
+) -> Result<Vec<Introduction>, Setback> {
+    let answers = join_all(members.iter().map(|(_, url)| ask(links, url, founding))).await;
+    let (mut introductions, mut setback) = (Vec::new(), None);
+    for ((name, _), answer) in members.iter().zip(answers) {
+        let waiting = |reason: &dyn std::fmt::Display| Some(Setback::Waiting(format!("{name}: {reason}")));
+        match answer {
+            Ok(Some(Ok(introduction))) => introductions.push(introduction),
             Ok(Some(Err(FoundingError::AlreadyFounded))) => return Err(Setback::AlreadyFounded),
-            Ok(Some(Err(FoundingError::Interrupted(earlier)))) => Setback::Interrupted(earlier),
-            Ok(Some(Err(error))) => waiting(&error),
-            Ok(None) => waiting(&"it has no --init-if-blank, or has --initial-cluster-state existing"),
-            Err(error) => waiting(&error),
-        });
+            Ok(Some(Err(FoundingError::Interrupted(earlier)))) => {
+                setback = Some(Setback::Interrupted(earlier))
+            }
+            Ok(Some(Err(error))) => setback = waiting(&error),
+            Ok(None) => {
+                setback = waiting(
+                    &"it has no --init-if-blank, or has --initial-cluster-state existing, or another --initial-cluster",
+                )
+            }
+            Err(error) => setback = waiting(&error),
+        }
     }
-    outcome
+    setback.map_or(Ok(introductions), Err)
 }
 
-async fn ask(links: &Links, member: Member, founding: &Founding) -> io::Result<Answer> {
-    if member == links.handshaker.roster.me {
+async fn ask(links: &Links, url: &Url, founding: &Founding) -> io::Result<Answer> {
+    let roster = &links.handshaker.roster;
+    if *url == roster.address {
         return Ok(Some(links.handle.found(founding.clone()).await));
     }
-    let url = links.peer(member).address.borrow().clone();
-    net::within(PATIENCE, async {
-        let stream = net::connect(links.handshaker.roster.route(&url)).await?;
-        let (mut stream, _) = links.handshaker.call(stream, &url, member, Lane::Founding).await?;
-        send(&mut stream, founding).await?;
+    net::within(TIMEOUT, async {
+        let stream = net::connect(roster.route(url)).await?;
+        let (mut stream, _) = links.handshaker.call(stream, url, Lane::Founding).await??;
+        send(&mut stream, &(roster.seeds(), founding)).await?;
         receive(&mut stream).await
     })
     .await
@@ -95,9 +106,10 @@ async fn ask(links: &Links, member: Member, founding: &Founding) -> io::Result<A
 
 /// The other end of [`ask`].
 pub(super) async fn answer(links: &Links, mut stream: Box<dyn Stream>) -> io::Result<()> {
-    net::within(PATIENCE, async {
-        let founding = receive(&mut stream).await?;
-        let answer: Answer = match links.handshaker.roster.init_if_blank {
+    net::within(TIMEOUT, async {
+        let (seeds, founding): (Vec<(String, String)>, _) = receive(&mut stream).await?;
+        let roster = &links.handshaker.roster;
+        let answer: Answer = match roster.init_if_blank && seeds == roster.seeds() {
             true => Some(links.handle.found(founding).await),
             false => None,
         };

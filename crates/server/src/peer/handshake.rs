@@ -1,15 +1,14 @@
 //! The first exchange on a link: who is calling whom, and whether their settings agree.
 //!
-//! It keeps mistakes in configuration out, and says which one was made. It proves nothing: TLS does that, and
-//! the node itself checks that each message is of its cluster.
+//! A member is its peer address. So a caller says which address it advertises, and is admitted only if the cluster has
+//! that on record. With TLS its certificate must be valid for that address, just as it must be when it is dialled there.
+//! Without TLS nothing is proved, and the handshake only keeps mistakes in configuration out and says which was made.
 
 use super::frame;
 use crate::handle::Handle;
-use crate::logging::Throttle;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
 use crate::tls::{Credentials, Tls};
-use caulk_node::Member;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -19,7 +18,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_128;
 
-const VERSION: u32 = 13;
+const VERSION: u32 = 14;
 const MAX_BYTES: usize = 16 << 10;
 
 /// Each lane is a connection of its own, so that a heartbeat never queues behind a megabyte of repair.
@@ -36,12 +35,13 @@ struct Hello {
     version: u32,
     /// The public id, or zero from a node that is blank.
     cluster: u64,
-    names: Vec<String>,
     token: u128,
     fsync_window: Duration,
-    from: Member,
-    to: Member,
+    /// The caller's name and advertised address.
+    name: String,
     address: String,
+    /// The address that it means to reach.
+    to: String,
     lane: Lane,
     process: u64,
 }
@@ -50,18 +50,47 @@ struct Hello {
 pub(super) struct Welcome {
     pub process: u64,
     pub client_urls: Vec<String>,
-    /// Where the caller is called back.
-    pub calls_at: String,
 }
 
 pub(super) struct Caller {
-    pub member: Member,
     pub lane: Lane,
     pub process: u64,
 }
 
-/// Why a caller is turned away: a kind, for the [`Throttle`], and the words for both operators.
-type Refusal = (&'static str, String);
+/// Why a caller is turned away. Both ends log it. Later variants say more about where the caller stands.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
+pub(super) enum Refusal {
+    /// Its settings differ, as these words say.
+    #[error("{}", .0.replace(char::is_control, " "))]
+    Settings(String),
+    #[error("{}", .0.replace(char::is_control, " "))]
+    Certificate(String),
+    #[error("the cluster has no member at the caller's address")]
+    NotAMember {
+        /// The address of a member that has the caller's name.
+        name_is_at: Option<String>,
+    },
+    #[error("the caller has been removed from the cluster")]
+    Removed,
+}
+
+impl Refusal {
+    /// Each is logged at its own rate, so that one caller who keeps trying does not hide another.
+    fn kind(&self) -> &'static str {
+        match self {
+            Refusal::Settings(_) => "a peer's settings",
+            Refusal::Certificate(_) => "a peer's certificate",
+            Refusal::NotAMember { .. } => "not a member",
+            Refusal::Removed => "a removed member",
+        }
+    }
+}
+
+impl From<Refusal> for io::Error {
+    fn from(refusal: Refusal) -> io::Error {
+        io::Error::new(io::ErrorKind::PermissionDenied, format!("it refuses this node: {refusal}"))
+    }
+}
 
 pub(crate) struct Handshaker {
     pub(super) roster: Roster,
@@ -70,7 +99,6 @@ pub(crate) struct Handshaker {
     allowed_names: Vec<String>,
     /// Tells this process from earlier ones of the same member.
     process: u64,
-    pub(super) complaints: Throttle,
 }
 
 impl Handshaker {
@@ -80,139 +108,125 @@ impl Handshaker {
         tls: Option<Arc<Tls>>,
         allowed_names: Vec<String>,
     ) -> Handshaker {
-        Handshaker {
-            roster,
-            handle,
-            tls,
-            allowed_names,
-            process: rand::random(),
-            complaints: Throttle::default(),
-        }
+        Handshaker { roster, handle, tls, allowed_names, process: rand::random() }
     }
 
-    /// A refusal is `PermissionDenied`.
+    /// If this node refuses the one that answers, the error is `PermissionDenied`.
     pub(super) async fn call(
         &self,
         stream: TcpStream,
         url: &Url,
-        to: Member,
         lane: Lane,
-    ) -> io::Result<(Box<dyn Stream>, Welcome)> {
-        let denied = |reason: String| io::Error::new(io::ErrorKind::PermissionDenied, reason);
+    ) -> io::Result<Result<(Box<dyn Stream>, Welcome), Refusal>> {
         let mut stream: Box<dyn Stream> = match &self.tls {
             Some(tls) => {
                 let (stream, shown) = tls.connect(url, stream).await?;
-                self.check_common_name(&shown).map_err(|(_, reason)| denied(reason))?;
+                self.check_common_name(&shown)
+                    .map_err(|why| io::Error::new(io::ErrorKind::PermissionDenied, why))?;
                 stream
             }
             None => Box::new(stream),
         };
-        send(&mut stream, &self.hello(to, lane)).await?;
-        match receive::<Result<Welcome, String>>(&mut stream).await? {
-            Ok(welcome) => Ok((stream, welcome)),
-            Err(reason) => {
-                Err(denied(format!("it refuses this node: {}", reason.replace(char::is_control, " "))))
-            }
-        }
+        send(&mut stream, &self.hello(url.to_string(), lane)).await?;
+        let answer: Result<Welcome, Refusal> = receive(&mut stream).await?;
+        Ok(answer.map(|welcome| (stream, welcome)))
     }
 
-    /// `None` if the caller was turned away, and told why.
-    pub(super) async fn answer(
+    /// `admit` is given the name and address of a caller that has passed every other check. Returns `None` if the caller
+    /// was turned away, and told why.
+    pub(super) async fn answer<Peer>(
         &self,
         stream: TcpStream,
         from: SocketAddr,
-        address_of: impl Fn(Member) -> String,
-    ) -> io::Result<Option<(Box<dyn Stream>, Caller)>> {
+        admit: impl Fn(&str, &str) -> Result<Peer, Refusal>,
+    ) -> io::Result<Option<(Box<dyn Stream>, Peer, Caller)>> {
         let (mut stream, shown) = match &self.tls {
             Some(tls) => tls.accept(stream).await?,
             None => (Box::new(stream) as Box<dyn Stream>, Credentials::default()),
         };
         let hello: Hello = receive(&mut stream).await?;
-        if let Err((kind, reason)) = self.check_certificate(&hello, &shown).and_then(|()| self.check(&hello))
-        {
-            self.complaints.warn(kind, format_args!("refused a peer at {from}: {reason}"));
-            send(&mut stream, &Err::<Welcome, _>(reason)).await?;
-            return Ok(None);
+        let verdict = (self.check_certificate(&hello, &shown).map_err(Refusal::Certificate))
+            .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings))
+            .and_then(|()| admit(&hello.name, &hello.address));
+        match verdict {
+            Ok(peer) => {
+                let welcome = Welcome { process: self.process, client_urls: self.roster.client_urls.clone() };
+                send(&mut stream, &Ok::<_, Refusal>(welcome)).await?;
+                Ok(Some((stream, peer, Caller { lane: hello.lane, process: hello.process })))
+            }
+            Err(refusal) => {
+                let address = format!("{:.255}", hello.address);
+                let line =
+                    format_args!("refused a peer at {from}, which claims to be {address:?}: {refusal}");
+                self.handle.refusals().connection(refusal.kind(), line);
+                send(&mut stream, &Err::<Welcome, _>(refusal)).await.map(|()| None)
+            }
         }
-        let welcome = Welcome {
-            process: self.process,
-            client_urls: self.roster.client_urls.clone(),
-            calls_at: address_of(hello.from),
-        };
-        send(&mut stream, &Ok::<_, String>(welcome)).await?;
-        Ok(Some((stream, Caller { member: hello.from, lane: hello.lane, process: hello.process })))
     }
 
-    /// Decodes and checks a greeting, and does no more.
+    /// Decodes and checks a handshake's messages, and does no more.
     #[cfg(any(test, fuzzing))]
     pub(crate) fn hear(&self, bytes: &[u8]) {
-        _ = postcard::from_bytes(bytes).map(|hello| self.check(&hello));
-        _ = postcard::from_bytes::<Result<Welcome, String>>(bytes);
+        _ = postcard::from_bytes(bytes).map(|hello| self.check_settings(&hello));
+        _ = postcard::from_bytes::<Result<Welcome, Refusal>>(bytes);
+        _ = postcard::from_bytes::<(Vec<(String, String)>, caulk_node::Founding)>(bytes);
     }
 
-    fn hello(&self, to: Member, lane: Lane) -> Hello {
+    fn hello(&self, to: String, lane: Lane) -> Hello {
         let roster = &self.roster;
         Hello {
             version: VERSION,
             cluster: self.handle.header_info().cluster_id,
-            names: roster.names(),
             token: xxh3_128(roster.token.as_bytes()),
             fsync_window: roster.fsync_window,
-            from: roster.me,
-            to,
+            name: roster.name.clone(),
             address: roster.address.to_string(),
+            to,
             lane,
             process: self.process,
         }
     }
 
-    fn check(&self, theirs: &Hello) -> Result<(), Refusal> {
-        let ours = self.hello(theirs.from, theirs.lane);
-        let me = self.roster.name(ours.from);
-        if theirs.version != ours.version {
-            Err((
-                "version",
-                format!("the caller speaks version {}, and {me} version {VERSION}", theirs.version),
-            ))
+    fn check_settings(&self, theirs: &Hello) -> Result<(), String> {
+        let ours = self.hello(String::new(), theirs.lane);
+        let me = &ours.name;
+        Err(if theirs.version != ours.version {
+            format!("the caller speaks version {}, and {me} version {VERSION}", theirs.version)
         } else if theirs.cluster != ours.cluster && theirs.cluster != 0 && ours.cluster != 0 {
-            let (theirs, ours) = (theirs.cluster, ours.cluster);
-            Err(("cluster", format!("the caller is of another cluster, {theirs:x}; {me} is of {ours:x}")))
+            format!("the caller is of another cluster, {:x}; {me} is of {:x}", theirs.cluster, ours.cluster)
         } else if theirs.token != ours.token {
-            Err((
-                "token",
-                format!("the caller is of another cluster: its --initial-cluster-token is not {me}'s"),
-            ))
-        } else if theirs.names != ours.names {
-            Err((
-                "names",
-                format!("the caller is of another cluster, {:?}; {me}'s is {:?}", theirs.names, ours.names),
-            ))
+            format!("the caller is of another cluster: its --initial-cluster-token is not {me}'s")
         } else if theirs.fsync_window != ours.fsync_window {
-            let (theirs, ours) = (theirs.fsync_window, ours.fsync_window);
-            Err(("window", format!("the caller's --fsync-window is {theirs:?}, and {me}'s is {ours:?}")))
-        } else if theirs.to != ours.from || !self.roster.peers().any(|peer| peer == theirs.from) {
-            Err(("member", format!("the caller's --initial-cluster gives {me}'s address to another member")))
+            format!(
+                "the caller's --fsync-window is {:?}, and {me}'s is {:?}",
+                theirs.fsync_window, ours.fsync_window
+            )
+        } else if theirs.to != ours.address {
+            format!(
+                "the caller wants {:.255}, and has reached {me}, which advertises {}",
+                theirs.to, ours.address
+            )
         } else {
-            Ok(())
-        }
+            return Ok(());
+        })
     }
 
     /// Clients and members often share an authority, so being signed by it is not enough.
-    fn check_certificate(&self, hello: &Hello, shown: &Credentials) -> Result<(), Refusal> {
+    fn check_certificate(&self, hello: &Hello, shown: &Credentials) -> Result<(), String> {
         let Some(tls) = &self.tls else { return Ok(()) };
-        let address: Url = hello.address.parse().map_err(|reason| ("certificate", reason))?;
+        let address: Url = hello.address.parse().map_err(|_| "the caller's address is no URL")?;
         tls.could_serve(shown, &address).map_err(|error| {
-            ("certificate", format!("the caller's certificate is not that of a member at {address}: {error}"))
+            format!("the caller's certificate is not that of a member at {address}: {error}")
         })?;
         self.check_common_name(shown)
     }
 
-    fn check_common_name(&self, shown: &Credentials) -> Result<(), Refusal> {
+    fn check_common_name(&self, shown: &Credentials) -> Result<(), String> {
         let name = shown.common_name().unwrap_or_default();
         if self.allowed_names.is_empty() || self.allowed_names.contains(&name) {
             return Ok(());
         }
-        Err(("common name", format!("the common name {name:?} is not in --peer-cert-allowed-cn")))
+        Err(format!("the common name {name:?} is not in --peer-cert-allowed-cn"))
     }
 }
 

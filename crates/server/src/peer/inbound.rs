@@ -5,10 +5,10 @@
 //! in favour of an older connection from its own address: the newest is the likeliest to be a member that has restarted.
 
 use super::handshake::{Caller, Lane};
-use super::{Event, Links, PATIENCE, founding, frame};
+use super::state::Peer;
+use super::{Event, Links, TIMEOUT, founding, frame};
 use crate::admission::{Allowance, ConnectionLimits, Slot};
 use crate::net::{self, Port, Stream};
-use caulk_node::Member;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -54,49 +54,57 @@ async fn serve(
     as_stranger: Slot,
     members: &Arc<Allowance>,
 ) -> io::Result<()> {
-    net::tune(&stream, PATIENCE)?;
-    let address_of = |member| links.peer(member).address.borrow().to_string();
-    let handshake = net::within(PATIENCE, links.handshaker.answer(stream, from, address_of));
-    let Some(answered) = as_stranger.until_evicted(handshake).await else { return Ok(()) };
-    let Some((stream, Caller { member, lane, process })) = answered? else {
-        links.handle.metrics().connections_refused.add(1);
+    net::tune(&stream, TIMEOUT)?;
+    let handshake = links.handshaker.answer(stream, from, |name, address| links.admit(name, address));
+    let Some(answered) = as_stranger.until_evicted(net::within(TIMEOUT, handshake)).await else {
         return Ok(());
     };
+    let Some((stream, peer, Caller { lane, process })) = answered? else { return Ok(()) };
     let Some(slot) = members.admit(from).await else { return Ok(()) };
     drop(as_stranger);
     if lane == Lane::Founding {
         return founding::answer(links, stream).await;
     }
-    let relaying = async { slot.until_evicted(relay(links, member, stream)).await.unwrap_or(Ok(())) };
-    if lane == Lane::Bulk {
-        return relaying.await;
-    }
-    let peer = links.peer(member);
+    let evicted = || Err(io::Error::other("a newer connection has taken its place"));
+    let relaying = async { slot.until_evicted(relay(links, &peer, stream)).await.unwrap_or_else(evicted) };
+    let serving = async {
+        if lane == Lane::Bulk { relaying.await } else { track(links, &peer, process, relaying).await }
+    };
+    peer.until_dismissed(serving).await.unwrap_or(Ok(()))
+}
+
+/// Keeps the state of the link up to date while `relaying` reads a connection of the prompt lane.
+async fn track(
+    links: &Links,
+    peer: &Peer,
+    process: u64,
+    relaying: impl Future<Output = io::Result<()>>,
+) -> io::Result<()> {
     peer.prompt.heard_from(process);
     peer.bulk.heard_from(process);
-    peer.heard_on.update(|count| count + 1);
-    links.review(member);
+    peer.inbound.update(|count| count + 1);
+    links.review(peer, None);
 
     let result = relaying.await;
 
-    peer.heard_on.update(|count| count - 1);
-    // If the other direction broke first, the peer's last messages came after the hint, and may have undone it.
-    if !peer.up.get() {
-        links.events.post(Event::Link { peer: member, up: false });
+    peer.inbound.update(|count| count - 1);
+    // If the other direction broke first, the peer's last messages came after that news, and may have undone it.
+    if let Some(link) = peer.reported_failure() {
+        links.events.post(Event::Link(peer.member, link));
     }
-    links.review(member);
+    links.review(peer, result.as_ref().err());
     result
 }
 
-async fn relay(links: &Links, from: Member, stream: Box<dyn Stream>) -> io::Result<()> {
+async fn relay(links: &Links, from: &Peer, stream: Box<dyn Stream>) -> io::Result<()> {
     let mut stream = BufReader::with_capacity(BUFFER_BYTES, stream);
     loop {
         let mut bytes = 0;
         while bytes < TURN_BYTES {
             let message = frame::read(&mut stream, frame::MAX_MESSAGE_BYTES).await?;
             bytes += message.len();
-            links.metrics(from).received_bytes.add(message.len() as u64);
-            links.events.post(Event::Message(from, message));
+            from.metrics.received_bytes.add(message.len() as u64);
+            links.events.post(Event::Message(from.member, message));
         }
         tokio::task::yield_now().await;
     }

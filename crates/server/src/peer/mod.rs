@@ -1,8 +1,10 @@
 //! Links to the other members.
 //!
-//! A node dials each peer and only sends on that connection; it hears the peer on the one that the peer dials.
-//! So no rule is needed for who calls whom, and messages go only to the address that this node believes in.
-//! All of it runs on the node's own thread: a message is read and handled within one wake-up.
+//! A node dials each peer and only sends on that connection; it hears the peer on the one that the peer dials. So no
+//! rule is needed for who calls whom, and messages go only to an address that the cluster has on record. The node says
+//! who its peers are, and that changes as members come and go. Nobody else is dialled or admitted.
+//!
+//! All of it runs on the node's own thread, so a message is read and handled within one wake-up.
 
 mod founding;
 pub(crate) mod frame;
@@ -10,6 +12,7 @@ mod handshake;
 mod inbound;
 mod outbound;
 mod queue;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -18,25 +21,28 @@ pub(crate) use handshake::Handshaker;
 use crate::admission::ConnectionLimits;
 use crate::handle::Handle;
 use crate::handle::mailbox::Mailbox;
-use crate::metrics::PeerMetrics;
 use crate::net::Port;
 use crate::settings::Url;
 use bytes::Bytes;
-use caulk_node::{Member, Outgoing, State, Status};
-use handshake::Lane;
-use outbound::Outbound;
-use std::cell::{Cell, RefCell};
+use caulk_node::{Configuration, Link, Member, Outgoing, State, Status};
+use handshake::{Lane, Refusal};
+use state::Peer;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 use tokio::task::spawn_local;
 
-/// How long a peer's machine may leave a connection, a greeting or sent bytes unanswered.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a peer's machine may leave a connection, a handshake or sent bytes unanswered.
+const TIMEOUT: Duration = Duration::from_secs(3);
 
+/// What the links have to tell the node.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Event {
     Message(Member, Bytes),
-    Link { peer: Member, up: bool },
+    Link(Member, Link),
 }
 
 pub(crate) struct Links {
@@ -44,117 +50,134 @@ pub(crate) struct Links {
     pub events: Mailbox<Event>,
     handshaker: Handshaker,
     handle: Handle,
-    /// By position. This node's own is never used.
-    peers: Vec<Peer>,
-}
-
-struct Peer {
-    address: RefCell<Url>,
-    prompt: Outbound,
-    bulk: Outbound,
-    /// Open connections from it, in the prompt lane. An old one may linger, and two processes may claim a name.
-    heard_on: Cell<usize>,
-    up: Cell<bool>,
-    /// Where it said that it would call this node.
-    calls_at: RefCell<String>,
-    /// Since when it has taken this node's call, and made none of its own.
-    unanswered_since: Cell<Option<Instant>>,
-}
-
-impl Peer {
-    fn lane(&self, lane: Lane) -> &Outbound {
-        match lane {
-            Lane::Prompt => &self.prompt,
-            Lane::Bulk => &self.bulk,
-            Lane::Founding => unreachable!("nothing is queued for a founding"),
-        }
-    }
+    peers: RefCell<BTreeMap<Member, Rc<Peer>>>,
+    /// The node's. It only words the refusal of a caller that is not among `peers`.
+    pub configuration: RefCell<Option<Arc<Configuration>>>,
 }
 
 impl Links {
-    /// Spawns tasks on the current thread.
+    /// Spawns tasks on the current thread. There are no peers until [`Links::set_peers`].
     pub fn start(handshaker: Handshaker, ports: Vec<Port>, limits: ConnectionLimits) -> Rc<Links> {
-        let handle = handshaker.handle.clone();
-        let peers = handshaker.roster.members.iter().map(|(_, url)| Peer {
-            address: RefCell::new(url.clone()),
-            prompt: Outbound::default(),
-            bulk: Outbound::default(),
-            heard_on: Cell::new(0),
-            up: Cell::new(false),
-            calls_at: RefCell::default(),
-            unanswered_since: Cell::new(None),
-        });
-        let links = Rc::new(Links { events: Mailbox::default(), peers: peers.collect(), handshaker, handle });
+        let (handle, (events, peers, configuration)) = (handshaker.handle.clone(), Default::default());
+        let links = Rc::new(Links { events, handshaker, handle, peers, configuration });
         inbound::listen(&links, ports, limits);
-        for member in links.handshaker.roster.peers() {
-            for lane in [Lane::Prompt, Lane::Bulk] {
-                spawn_local(outbound::maintain(links.clone(), member, lane));
-            }
-        }
         spawn_local(founding::found_if_blank(links.clone()));
         links
     }
 
+    /// Dials those who are new, and closes every connection with those who are left out.
+    pub fn set_peers(self: &Rc<Self>, wanted: &[(Member, String)]) {
+        let mut peers = self.peers.borrow_mut();
+        let is_unwanted =
+            |member: &Member, peer: &mut Rc<Peer>| !wanted.contains(&(*member, peer.url.to_string()));
+        peers.extract_if(.., is_unwanted).for_each(|(_, peer)| peer.dismiss());
+        for (member, address) in wanted {
+            match address.parse::<Url>() {
+                _ if peers.contains_key(member) => {}
+                Ok(url) => drop(peers.insert(*member, self.dial(*member, url))),
+                Err(error) => tracing::warn!("a member's address cannot be dialled: {error}"),
+            }
+        }
+        *self.handle.metrics().peers.lock() =
+            peers.values().map(|peer| (peer.member, peer.metrics.clone())).collect();
+    }
+
+    fn dial(self: &Rc<Self>, member: Member, url: Url) -> Rc<Peer> {
+        let peer = Rc::new(Peer::new(member, url));
+        for lane in [Lane::Prompt, Lane::Bulk] {
+            let (links, peer) = (self.clone(), peer.clone());
+            spawn_local(async move { peer.until_dismissed(outbound::maintain(&links, &peer, lane)).await });
+        }
+        peer
+    }
+
     /// What is sent before this thread's tasks next run leaves in one write, but for a backlog of forwarded requests.
     pub fn send(&self, to: Member, message: Outgoing, bulk: bool) {
-        if !self.peer(to).lane(if bulk { Lane::Bulk } else { Lane::Prompt }).push(message) {
-            self.metrics(to).sent_failures.add(1);
+        if let Some(peer) = self.peers.borrow().get(&to)
+            && !if bulk { &peer.bulk } else { &peer.prompt }.push(message)
+        {
+            peer.metrics.sent_failures.add(1);
         }
     }
 
-    pub fn relocate(&self, member: Member, address: &str) {
-        let (name, peer) = (self.handshaker.roster.name(member), self.peer(member));
-        let url = match address.parse::<Url>() {
-            Ok(url) => url,
-            Err(error) => return tracing::warn!("cannot follow {name} to its new address: {error}"),
-        };
-        if peer.address.replace(url.clone()) != url {
-            tracing::info!("{name} is now reached at {url}");
-            self.handle.0.members.lock()[member.position()].peer_urls = vec![url.to_string()];
-            peer.prompt.redial();
-            peer.bulk.redial();
+    /// The peer that a caller claims to be. The whole address is compared, since a `Member` is only a short hash of it.
+    fn admit(&self, name: &str, address: &str) -> Result<Rc<Peer>, Refusal> {
+        let (member, configuration) = (Member::at(address), self.configuration.borrow());
+        match (self.peers.borrow().get(&member), &*configuration) {
+            (Some(peer), _) if peer.url.to_string() == address => Ok(peer.clone()),
+            (_, Some(known)) if known.was_removed(member) => Err(Refusal::Removed),
+            (_, known) => {
+                let namesake = known.iter().flat_map(|known| known.members()).find(|info| info.name == name);
+                Err(Refusal::NotAMember { name_is_at: namesake.map(|info| info.address.clone()) })
+            }
         }
     }
 
-    /// A node that reaches its peers and hears from none only knows that it waits. This says why.
+    /// A node whose peers do not talk to it only knows that it waits. This adds why, from what the handshakes showed.
     pub fn explain_silence(&self, status: &mut Status) {
-        let is_overdue = |peer: &&Peer| peer.unanswered_since.get().is_some_and(|at| at.elapsed() > PATIENCE);
-        let Some(peer) = self.peers.iter().find(is_overdue) else { return };
-        if status.state == State::Lost || self.peers.iter().any(|peer| peer.heard_on.get() > 0) {
+        if status.leader.is_some() || status.removed || status.state == State::Lost {
             return;
         }
-        let (name, calls_at) = (&status.name, peer.calls_at.borrow().escape_debug().to_string());
-        if calls_at != status.address {
-            return status.report_seat_elsewhere(&calls_at);
-        }
-        status.detail = format!("it reaches its peers, but their calls to {calls_at} do not arrive");
-        status.misplaced = Some(format!(
-            "Check that {calls_at} leads to {name}'s --listen-peer-urls, and look in its peers' logs for a refusal \
-             or a move of {name}."
-        ));
-    }
-
-    /// A link is up while messages can pass both ways.
-    fn review(&self, member: Member) {
-        let peer = self.peer(member);
-        let up = peer.prompt.is_connected() && peer.heard_on.get() > 0;
-        let since = peer.unanswered_since.get().unwrap_or_else(Instant::now);
-        peer.unanswered_since.set(Some(since).filter(|_| peer.prompt.is_connected() && !up));
-        if peer.up.replace(up) != up {
-            tracing::info!(
-                "the link to {} is {}",
-                self.handshaker.roster.name(member),
-                if up { "up" } else { "down" }
-            );
-            self.events.post(Event::Link { peer: member, up });
+        let peers = self.peers.borrow();
+        let refusals = || peers.values().filter_map(|peer| peer.refusal.borrow().clone());
+        let (name, address) = (&status.name, &status.address);
+        if refusals().any(|refusal| refusal == Refusal::Removed) {
+            (status.removed, status.misplaced) = (true, None);
+            status.detail = "it has been removed from the cluster, and can be stopped".into();
+        } else if peers.values().any(|peer| peer.is_heard()) {
+            // Some peers do talk to it, and the others may only be behind.
+        } else if let Some(Refusal::NotAMember { name_is_at }) = refusals().max() {
+            let (detail, advice) =
+                not_a_member(name, address, name_is_at.map(|at| at.escape_debug().to_string()));
+            (status.detail, status.misplaced) = (detail, Some(advice));
+        } else if peers.values().any(|peer| peer.unanswered_for() > TIMEOUT) {
+            status.detail = format!("it reaches its peers, but their calls to {address} do not arrive");
+            status.misplaced = Some(format!(
+                "Check that {address} leads to {name}'s --listen-peer-urls, and look in its peers' logs for a refusal."
+            ));
         }
     }
 
-    fn peer(&self, member: Member) -> &Peer {
-        &self.peers[member.position()]
+    /// Tells the node if a link has come up, or has gone down and how. `failure` is what ended a connection or a dial.
+    fn review(&self, peer: &Peer, failure: Option<&io::Error>) {
+        let was_up = peer.is_reported_up();
+        let Some(link) = peer.review(failure.map(how_it_ended)) else { return };
+        if was_up != (link == Link::Up) {
+            let configuration = self.configuration.borrow();
+            let info = configuration.as_ref().and_then(|known| known.get(peer.member));
+            let seed = self.handshaker.roster.members.iter().find(|(_, url)| *url == peer.url);
+            let name =
+                info.map(|info| &info.name).or(seed.map(|(name, _)| name)).filter(|name| !name.is_empty());
+            let name = name.cloned().unwrap_or_else(|| peer.url.to_string());
+            tracing::info!("the link to {name} is {}", if was_up { "down" } else { "up" });
+        }
+        self.events.post(Event::Link(peer.member, link));
     }
+}
 
-    fn metrics(&self, member: Member) -> &PeerMetrics {
-        &self.handle.metrics().peers[member.position()]
+/// `Closed` tells the node that the peer's machine is there, and so has not lost power. When in doubt it is `Lost`.
+fn how_it_ended(error: &io::Error) -> Link {
+    use io::ErrorKind::{ConnectionRefused, ConnectionReset, UnexpectedEof};
+    if matches!(error.kind(), ConnectionRefused | ConnectionReset | UnexpectedEof) {
+        Link::Closed
+    } else {
+        Link::Lost
+    }
+}
+
+/// The detail and the advice for a node at an address that its peers do not have on record.
+fn not_a_member(name: &str, address: &str, name_is_at: Option<String>) -> (String, String) {
+    match name_is_at {
+        Some(other) => (
+            format!("it was started at {address}, but the cluster has {name} at {other}"),
+            format!(
+                "If {name}'s address is a mistake, start it with {other} as its peer URL. If it is to move, \
+                 `caulk replace` admits it, and without a leader `caulk recover` does."
+            ),
+        ),
+        None => (
+            format!("its peers have no member at {address}"),
+            format!("If {name} is a new member, run `etcdctl member add {name} --peer-urls {address}`."),
+        ),
     }
 }

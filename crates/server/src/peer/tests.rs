@@ -24,6 +24,18 @@ impl Network {
         Network([A, B].map(|_| Port::bind(&Url::loopback(0), false).unwrap()))
     }
 
+    fn member(&self, member: usize) -> Member {
+        Member::at(&self.0[member].url().to_string())
+    }
+
+    fn link(&self, peer: usize, link: Link) -> Event {
+        Event::Link(self.member(peer), link)
+    }
+
+    fn message(&self, from: usize, text: &'static str) -> Event {
+        Event::Message(self.member(from), text.into())
+    }
+
     fn start(&self, member: usize, flags: &str) -> Process {
         let [a, b] = [A, B].map(|member| self.0[member].url());
         let name = ["a", "b"][member];
@@ -34,11 +46,24 @@ impl Network {
         let limits = ConnectionLimits::within(1024, 1).unwrap();
         let links =
             runtime.block_on(async { Links::start(handshaker, vec![self.0[member].share()], limits) });
-        Process { runtime, links, events: VecDeque::new() }
+        let process = Process { runtime, links, events: VecDeque::new() };
+        process.set_peers(
+            roster.members.iter().map(|(_, url)| url.clone()).filter(|url| *url != roster.address),
+        );
+        process
     }
 }
 
 impl Process {
+    fn set_peers(&self, urls: impl IntoIterator<Item = Url>) {
+        let peers = urls.into_iter().map(|url| (Member::at(&url.to_string()), url.to_string()));
+        self.runtime.block_on(async { self.links.set_peers(&Vec::from_iter(peers)) });
+    }
+
+    fn peer(&self, member: Member) -> Rc<Peer> {
+        self.links.peers.borrow()[&member].clone()
+    }
+
     fn run_briefly(&mut self) {
         self.runtime.block_on(async { tokio::time::sleep(Duration::from_millis(1)).await });
         let mut events = Vec::new();
@@ -68,18 +93,10 @@ fn run_until(a: &mut Process, b: &mut Process, done: impl Fn(&Process, &Process)
     panic!("it never happened");
 }
 
-fn link(peer: usize, up: bool) -> Event {
-    Event::Link { peer: Member::new(peer), up }
-}
-
-fn message(from: usize, text: &'static str) -> Event {
-    Event::Message(Member::new(from), text.into())
-}
-
 fn linked(network: &Network) -> (Process, Process) {
     let (mut a, mut b) = (network.start(A, "--advertise-client-urls a:1"), network.start(B, ""));
-    assert_eq!(a.next(&mut b), link(B, true));
-    assert_eq!(b.next(&mut a), link(A, true));
+    assert_eq!(a.next(&mut b), network.link(B, Link::Up));
+    assert_eq!(b.next(&mut a), network.link(A, Link::Up));
     (a, b)
 }
 
@@ -88,11 +105,11 @@ fn both_lanes_carry_messages_and_a_greeting_carries_client_urls() {
     let network = Network::new();
     let (mut a, mut b) = linked(&network);
     for bulk in [false, true] {
-        a.links.send(Member::new(B), Bytes::from("one").into(), bulk);
-        a.links.send(Member::new(B), Bytes::from("two").into(), bulk);
-        assert_eq!([b.next(&mut a), b.next(&mut a)], [message(A, "one"), message(A, "two")]);
+        a.links.send(network.member(B), Bytes::from("one").into(), bulk);
+        a.links.send(network.member(B), Bytes::from("two").into(), bulk);
+        assert_eq!([b.next(&mut a), b.next(&mut a)], [network.message(A, "one"), network.message(A, "two")]);
     }
-    assert_eq!(b.links.handle.members()[A].client_urls, ["http://a:1"]);
+    assert_eq!(b.links.handle.client_urls(network.member(A)), ["http://a:1"]);
 }
 
 #[test]
@@ -100,27 +117,28 @@ fn a_heartbeat_overtakes_bulk_and_a_full_queue_drops() {
     let network = Network::new();
     let (mut a, mut b) = linked(&network);
     let slice = Bytes::from(vec![0; 1 << 20]);
-    (0..40).for_each(|_| a.links.send(Member::new(B), slice.clone().into(), true));
-    a.links.send(Member::new(B), Bytes::from("heartbeat").into(), false);
-    assert!(b.next(&mut a) == message(A, "heartbeat"));
-    assert_eq!(a.links.metrics(Member::new(B)).sent_failures.get(), 8);
+    (0..40).for_each(|_| a.links.send(network.member(B), slice.clone().into(), true));
+    a.links.send(network.member(B), Bytes::from("heartbeat").into(), false);
+    assert!(b.next(&mut a) == network.message(A, "heartbeat"));
+    assert_eq!(a.peer(network.member(B)).metrics.sent_failures.get(), 8);
 }
 
 #[test]
 fn a_death_is_the_last_that_is_heard_of_a_peer_and_its_successor_is_linked() {
     let network = Network::new();
     let (mut a, mut b) = linked(&network);
-    b.links.send(Member::new(A), Bytes::from("last words").into(), false);
+    b.links.send(network.member(A), Bytes::from("last words").into(), false);
     b.run_briefly();
     drop(b);
-    while a.links.peers[B].heard_on.get() > 0 || a.links.peers[B].prompt.is_connected() {
+    let peer = a.peer(network.member(B));
+    while peer.is_heard() || peer.prompt.is_connected() {
         a.run_briefly();
     }
-    assert!(a.events.contains(&message(B, "last words")));
-    assert_eq!(a.events.drain(..).next_back(), Some(link(B, false)));
+    assert!(a.events.contains(&network.message(B, "last words")));
+    assert_eq!(a.events.drain(..).next_back(), Some(network.link(B, Link::Closed)));
 
     let mut b = network.start(B, "");
-    assert_eq!(a.next(&mut b), link(B, true));
+    assert_eq!(a.next(&mut b), network.link(B, Link::Up));
 }
 
 #[test]
@@ -128,33 +146,41 @@ fn a_peer_that_closed_nothing_is_dialled_again_when_its_successor_calls() {
     let network = Network::new();
     let (mut a, _without_power) = linked(&network);
     let mut b = network.start(B, "");
-    assert_eq!(b.next(&mut a), link(A, true));
-    a.links.send(Member::new(B), Bytes::from("welcome back").into(), false);
-    assert_eq!(b.next(&mut a), message(A, "welcome back"));
+    assert_eq!(b.next(&mut a), network.link(A, Link::Up));
+    a.links.send(network.member(B), Bytes::from("welcome back").into(), false);
+    assert_eq!(b.next(&mut a), network.message(A, "welcome back"));
 }
 
 #[test]
-fn a_member_that_moved_is_dialled_at_its_new_address() {
-    let mut network = Network::new();
-    let mut a = network.start(A, "");
-    let _old_port = std::mem::replace(&mut network.0[B], Port::bind(&Url::loopback(0), false).unwrap());
-    let mut b = network.start(B, "");
-    b.links.send(Member::new(A), Bytes::from("I have moved").into(), false);
-    assert_eq!(a.next(&mut b), message(B, "I have moved"));
-    a.links.relocate(Member::new(B), &network.0[B].url().to_string());
-    assert_eq!(a.next(&mut b), link(B, true));
+fn a_peer_is_cut_off_once_it_is_left_out_and_linked_again_once_it_is_listed() {
+    let network = Network::new();
+    let (mut a, mut b) = linked(&network);
+    a.set_peers([]);
+    run_until(&mut a, &mut b, |_, b| b.peer(network.member(A)).refusal.borrow().is_some());
+    let mut status = Status::default();
+    b.links.explain_silence(&mut status);
+    assert!(status.misplaced.unwrap().contains("etcdctl member add") && a.events.is_empty());
+
+    a.set_peers([network.0[B].url()]);
+    assert_eq!(a.next(&mut b), network.link(B, Link::Up));
+}
+
+#[test]
+fn only_an_answer_from_the_peers_machine_counts_as_closed() {
+    use io::ErrorKind::*;
+    for kind in [TimedOut, HostUnreachable, NetworkUnreachable, BrokenPipe, Other] {
+        assert_eq!(how_it_ended(&kind.into()), Link::Lost);
+    }
 }
 
 #[test]
 fn a_node_with_other_settings_is_refused() {
-    for flags in
-        ["--initial-cluster-token other", "--fsync-window 0", "--initial-cluster d=h:1,e=h:2", "--name c"]
-    {
+    for flags in ["--initial-cluster-token other", "--fsync-window 0", "--initial-advertise-peer-urls h:1"] {
         let network = Network::new();
         let (mut a, mut b) = (network.start(A, ""), network.start(B, flags));
-        a.links.send(Member::new(B), Bytes::from("for b").into(), false);
+        a.links.send(network.member(B), Bytes::from("for b").into(), false);
         run_until(&mut a, &mut b, |_, b| b.refused() > 1);
-        assert!(b.events.is_empty() && !a.links.peers[B].up.get(), "{flags}");
+        assert!(b.events.is_empty() && !a.peer(network.member(B)).is_reported_up(), "{flags}");
     }
 }
 
@@ -173,6 +199,6 @@ fn garbage_on_the_port_changes_nothing() {
         }
     });
     assert_eq!(a.refused(), 4);
-    b.links.send(Member::new(A), Bytes::from("still here").into(), false);
-    assert_eq!(a.next(&mut b), message(B, "still here"));
+    b.links.send(network.member(A), Bytes::from("still here").into(), false);
+    assert_eq!(a.next(&mut b), network.message(B, "still here"));
 }

@@ -27,6 +27,7 @@ const START_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// After a longer step, the node must hear its peers before it looks at the time again.
 const BRIEF_STEP: Duration = Duration::from_millis(1);
+const REMOVED: &str = "To bring it back, add it as a new member.";
 
 /// All that the node's thread starts from.
 pub(crate) struct NodeThread {
@@ -57,11 +58,12 @@ impl NodeThread {
             reply_senders: HashMap::new(),
             watchers: HashMap::new(),
             requests: 0,
-            misplaced: None,
+            advice: None,
             events: Vec::new(),
             inputs: Vec::new(),
             deliveries: Vec::new(),
         };
+        driver.links.set_peers(&driver.node.peers());
         while standby.during(|| driver.step()).is_continue() {
             // Unlike `LocalSet::run_until`, this lets the links read what has come before the node is asked.
             let mut rest = pin!(driver.rest());
@@ -85,8 +87,8 @@ struct Driver {
     reply_senders: HashMap<RequestId, ReplySender>,
     watchers: HashMap<StreamId, Watcher>,
     requests: u64,
-    /// As last logged.
-    misplaced: Option<String>,
+    /// The advice on this node's place in the cluster that was last logged.
+    advice: Option<String>,
     // Empty between steps, and kept for their memory.
     events: Vec<Event>,
     inputs: Vec<Input>,
@@ -99,7 +101,7 @@ impl Driver {
         for event in self.events.drain(..) {
             match event {
                 Event::Message(from, message) => self.node.handle_message(from, message),
-                Event::Link { peer, up } => self.node.handle_link(peer, up),
+                Event::Link(peer, link) => self.node.handle_link(peer, link),
             }
         }
         let mut inputs = std::mem::take(&mut self.inputs);
@@ -128,10 +130,12 @@ impl Driver {
 
     fn publish_status(&mut self) {
         let mut status = self.node.status();
+        self.links.configuration.replace(self.node.configuration());
         self.links.explain_silence(&mut status);
-        if status.misplaced != self.misplaced {
-            self.misplaced.clone_from(&status.misplaced);
-            self.misplaced.iter().for_each(|advice| tracing::warn!("{}. {advice}", status.detail));
+        let advice = if status.removed { Some(REMOVED) } else { status.misplaced.as_deref() };
+        if advice != self.advice.as_deref() {
+            advice.inspect(|advice| tracing::warn!("{}. {advice}", status.detail));
+            self.advice = advice.map(String::from);
         }
         self.handle.publish(status, Instant::now());
     }
@@ -191,7 +195,7 @@ impl Driver {
                 return Some(Delivery::Watch(self.watchers.remove(&stream)?, Err(error), 0));
             }
             Output::Send { to, message, bulk } => self.links.send(to, message, bulk),
-            Output::Moved { member, address } => self.links.relocate(member, &address),
+            Output::PeersChanged => self.links.set_peers(&self.node.peers()),
             Output::Job(job) => {
                 let handle = self.handle.clone();
                 self.jobs.start(job, move |done| handle.0.inbox.post(Input::Done(done)));

@@ -59,13 +59,13 @@ pub struct AddressArgs {
     /// Where to listen for the other members
     #[arg(long, value_name = "URL", value_delimiter = ',', default_value = "http://127.0.0.1:2380")]
     pub listen_peer_urls: Vec<Url>,
-    /// Where the others find this member; a change is a move [default: its entry in --initial-cluster]
+    /// Where the others find this member. The cluster knows a member by this address [default: its entry in --initial-cluster]
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub initial_advertise_peer_urls: Vec<Url>,
     /// More places to listen, for /metrics, /status and the health checks alone
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub listen_metrics_urls: Vec<Url>,
-    /// All 1, 3 or 5 members, and where to dial them [default: this one alone]
+    /// The members to found a cluster with, or to ask for the present ones [default: this one alone]
     #[arg(long, value_name = "NAME=URL", value_delimiter = ',', value_parser = parse_member)]
     pub initial_cluster: Vec<(String, Url)>,
     /// Reach the peer at the first URL by connecting to the second, such as a tunnel. TLS still checks the first
@@ -266,8 +266,8 @@ fn like_etcd(arg: Arg) -> Arg {
 
 pub(crate) fn parse_member(text: &str) -> Result<(String, Url), String> {
     match text.split_once('=') {
-        Some((name, url)) if !name.trim().is_empty() => Ok((name.trim().into(), url.parse()?)),
-        _ => Err("expected NAME=URL, such as n1=http://127.0.0.1:2380".into()),
+        Some((name, url)) => Ok((name.trim().into(), url.parse()?)),
+        None => Err("expected NAME=URL, such as n1=http://127.0.0.1:2380".into()),
     }
 }
 

@@ -17,7 +17,7 @@ pub use sources::{CommandLine, Environment, misspelt_variables};
 pub use url::Url;
 
 use anyhow::{Context, Result, ensure};
-use caulk_node::{Config, Member};
+use caulk_node::{Config, MAX_MEMBERS};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -27,9 +27,11 @@ const MAX_NAME_BYTES: usize = 128;
 /// The cluster as this member's command line describes it.
 #[derive(Clone, Debug)]
 pub(crate) struct Roster {
-    /// Sorted by name, each with the address at which this member dials it.
+    /// `--initial-cluster`, sorted by name, with this member at `address`. Once there is a cluster these are only
+    /// somewhere to ask, since its log says who the members are.
     pub members: Vec<(String, Url)>,
-    pub me: Member,
+    pub name: String,
+    /// The advertised peer address, which is what makes this the member that it is.
     pub address: Url,
     pub client_urls: Vec<String>,
     /// `--peer-route`.
@@ -45,16 +47,8 @@ impl Roster {
         self.routes.iter().find(|(peer, _)| peer == url).map_or(url, |(_, through)| through)
     }
 
-    pub fn names(&self) -> Vec<String> {
-        self.members.iter().map(|(name, _)| name.clone()).collect()
-    }
-
-    pub fn name(&self, member: Member) -> &str {
-        &self.members[member.position()].0
-    }
-
-    pub fn peers(&self) -> impl Iterator<Item = Member> {
-        (0..self.members.len()).map(Member::new).filter(|&member| member != self.me)
+    pub fn seeds(&self) -> Vec<(String, String)> {
+        self.members.iter().map(|(name, url)| (name.clone(), url.to_string())).collect()
     }
 }
 
@@ -96,7 +90,7 @@ impl ServeArgs {
             quota_bytes: tuning.quota_backend_bytes,
             // etcd's floor.
             watch_progress_interval: tuning.watch_progress_notify_interval.max(Duration::from_millis(100)),
-            ..Config::new(roster.names(), roster.me, roster.address.to_string())
+            ..Config::new(roster.name.clone(), roster.address.to_string(), roster.seeds())
         })
     }
 
@@ -107,27 +101,33 @@ impl ServeArgs {
         if members.is_empty() {
             members.push((name.clone(), advertised.unwrap_or(&addresses.listen_peer_urls[0]).clone()));
         }
-        // etcd lets a member have several addresses. The first is used.
+        ensure!(!name.is_empty(), "--name must not be empty");
+        // etcd lets a member have several addresses. The first is used. A member that has been added, and has not
+        // started yet, has no name.
         members.sort_by(|a, b| a.0.cmp(&b.0));
-        members.dedup_by(|a, b| a.0 == b.0);
+        members.dedup_by(|a, b| a.0 == b.0 && !a.0.is_empty());
         let size = members.len();
-        ensure!(matches!(size, 1 | 3 | 5), "--initial-cluster names {size} members; a cluster has 1, 3 or 5");
+        ensure!(
+            size <= MAX_MEMBERS,
+            "--initial-cluster names {size} members; a cluster has at most {MAX_MEMBERS}"
+        );
+        let me = members.iter().position(|(member, _)| member == name);
+        let me = me.with_context(|| format!("--name {name} is not in --initial-cluster"))?;
+        advertised.inspect(|&url| members[me].1 = url.clone());
         for (position, (name, url)) in members.iter().enumerate() {
-            ensure!((1..=MAX_NAME_BYTES).contains(&name.len()), "a name has 1 to {MAX_NAME_BYTES} bytes");
+            ensure!(name.len() <= MAX_NAME_BYTES, "a name has at most {MAX_NAME_BYTES} bytes");
             ensure!(
                 members[..position].iter().all(|(_, other)| other != url),
                 "--initial-cluster gives two members the address {url}"
             );
         }
-        let me = members.iter().position(|(member, _)| member == name);
-        let me = me.with_context(|| format!("--name {name} is not in --initial-cluster"))?;
         let client_urls = match &addresses.advertise_client_urls[..] {
             [] => &addresses.listen_client_urls,
             urls => urls,
         };
         Ok(Roster {
-            me: Member::new(me),
-            address: advertised.unwrap_or(&members[me].1).clone(),
+            name: name.clone(),
+            address: members[me].1.clone(),
             client_urls: client_urls.iter().map(Url::to_string).collect(),
             routes: addresses.peer_route.clone(),
             token: addresses.initial_cluster_token.clone(),
@@ -156,15 +156,16 @@ pub(crate) mod tests {
 
     #[test]
     fn the_flags_defaults_are_the_nodes() {
-        let defaults = Config::new(vec!["default".into()], Member::new(0), "http://127.0.0.1:2380".into());
+        let (name, address) = ("default".to_owned(), "http://127.0.0.1:2380".to_owned());
+        let defaults = Config::new(name.clone(), address.clone(), vec![(name, address)]);
         assert_eq!(format!("{:?}", parse("").config().unwrap()), format!("{defaults:?}"));
     }
 
     #[test]
     fn members_are_sorted_by_name() {
         let config = parse("--name b --initial-cluster c=h:3,b=h:2,a=h:1,b=h:4").config().unwrap();
-        assert_eq!(config.names, ["a", "b", "c"]);
-        assert_eq!((config.me, config.address.as_str()), (Member::new(1), "http://h:2"));
+        assert_eq!(Vec::from_iter(config.initial_cluster.iter().map(|(name, _)| name)), ["a", "b", "c"]);
+        assert_eq!(config.address, "http://h:2");
     }
 
     #[test]
@@ -177,7 +178,7 @@ pub(crate) mod tests {
     #[test]
     fn contradictions_are_named() {
         for (line, complaint) in [
-            ("--name a --initial-cluster a=h:1,b=h:2", "names 2 members"),
+            ("--name a --initial-cluster a=h:1,=h:2,=h:3,=h:4,=h:5,=h:6,=h:7,=h:8,=h:9", "names 9 members"),
             ("--name z --initial-cluster a=h:1", "--name z is not in"),
             ("--name a --initial-cluster a=h:1,b=h:1,c=h:3", "two members the address"),
             ("--election-timeout 200", "five times"),

@@ -1,29 +1,21 @@
-//! The calls about members and their condition. Apart from a move of the leader they need no quorum and
-//! commit nothing, so they answer when they are most wanted.
+//! The calls about a node's condition. Apart from a move of the leader they need no quorum and commit nothing, so they
+//! answer when they are most wanted.
 
+use super::members::{find, is_learner};
 use super::{Answer, Backend, ETCD_MINOR_VERSION, ETCD_VERSION, errors};
+use crate::handle::member_id;
 use crate::proto::etcdserverpb::{self as pb, AlarmType, alarm_request::AlarmAction};
 use caulk_node::kv::Revision;
-use caulk_node::{Error, Member, Request, Role, Status};
+use caulk_node::{Error, Member, MemberKind, Request, Role, Status};
 use std::sync::Arc;
 use tonic::Code;
-
-pub async fn member_list(backend: Arc<Backend>, _: pb::MemberListRequest) -> Answer<pb::MemberListResponse> {
-    let members = backend.handle.members().into_iter().map(|member| pb::Member {
-        id: member.id,
-        name: member.name,
-        peer_ur_ls: member.peer_urls,
-        client_ur_ls: member.client_urls,
-        is_learner: false,
-    });
-    Ok(pb::MemberListResponse { header: backend.header(Revision(0)), members: members.collect() })
-}
 
 pub async fn status(backend: Arc<Backend>, _: pb::StatusRequest) -> Answer<pb::StatusResponse> {
     let status = backend.handle.status().await;
     let header_info = backend.handle.header_info();
-    let leader =
-        backend.handle.members().into_iter().find(|member| Some(&member.name) == status.leader.as_ref());
+    // While a member is being replaced, a learner may have its name too.
+    let namesakes = status.members.iter().filter(|member| Some(&member.name) == status.leader.as_ref());
+    let leader = namesakes.min_by_key(|member| member.kind != MemberKind::Voter);
     let no_leader = leader.is_none().then(|| errors::status(Error::NoLeader).message().to_owned());
     let alarms = alarms(&status)
         .map(|alarm| format!("memberID:{} alarm:{} ", header_info.member_id, alarm.as_str_name()));
@@ -36,13 +28,16 @@ pub async fn status(backend: Arc<Backend>, _: pb::StatusRequest) -> Answer<pb::S
         db_size: size,
         db_size_in_use: size,
         db_size_quota: status.quota_bytes as i64,
-        leader: leader.map_or(0, |leader| leader.id),
+        leader: leader.map_or(0, |leader| member_id(status.cluster_id, Member::at(&leader.address))),
+        is_learner: status
+            .members
+            .iter()
+            .any(|member| member.address == status.address && is_learner(member)),
         raft_index: status.commit_index,
         raft_term: header_info.term.into(),
         raft_applied_index: status.applied_index,
         errors: no_leader.into_iter().chain(alarms).collect(),
         downgrade_info: Some(pb::DowngradeInfo::default()),
-        ..Default::default()
     })
 }
 
@@ -79,11 +74,13 @@ pub async fn move_leader(
     request: pb::MoveLeaderRequest,
 ) -> Answer<pb::MoveLeaderResponse> {
     backend.require_administrator().await?;
-    if backend.handle.status().await.role != Role::Leader {
+    let status = backend.handle.status().await;
+    if status.role != Role::Leader {
         return Err(errors::status(Error::NotLeader));
     }
-    let position = backend.handle.members().iter().position(|member| member.id == request.target_id);
-    let position = position.ok_or_else(|| errors::etcd(Code::FailedPrecondition, "bad leader transferee"))?;
-    backend.request(Request::MoveLeader(Member::new(position))).await?;
+    let target =
+        find(&status.members, status.cluster_id, request.target_id).filter(|it| it.kind == MemberKind::Voter);
+    let target = target.ok_or_else(|| errors::etcd(Code::FailedPrecondition, "bad leader transferee"))?;
+    backend.request(Request::MoveLeader(Member::at(&target.address))).await?;
     Ok(pb::MoveLeaderResponse { header: backend.local_header().await })
 }

@@ -1,7 +1,7 @@
 //! The node's errors, as etcd words them. Clients match on the text, so nothing may be added to it.
 
 use caulk_node::kv::AuthError;
-use caulk_node::{Error, kv};
+use caulk_node::{ChangeError, Error, kv};
 use tonic::{Code, Status};
 
 pub fn status(error: Error) -> Status {
@@ -15,6 +15,7 @@ pub fn status(error: Error) -> Status {
         Error::Kv(TooCostly(_) | LeaseFull | TooManyLeases | TooManyRevisions) => {
             return Status::resource_exhausted(format!("caulk: {error}"));
         }
+        Error::Members(error) => return members(error),
         Error::Kv(error) => kv_code(error),
         Error::NoLeader | Error::LeaderChanged | Error::TimedOut | Error::OutcomeUnknown => Code::Unavailable,
         Error::NotLeader => Code::FailedPrecondition,
@@ -27,6 +28,27 @@ pub fn status(error: Error) -> Status {
         Error::Contradicted => return Status::failed_precondition(format!("caulk: {error}")),
     };
     etcd(code, error)
+}
+
+pub fn members(error: ChangeError) -> Status {
+    let refused = |text| etcd(Code::FailedPrecondition, text);
+    match error {
+        ChangeError::Exists => refused("Peer URLs already exists"),
+        ChangeError::NotFound => etcd(Code::NotFound, "member not found"),
+        ChangeError::NotLearner => refused("can only promote a learner member"),
+        ChangeError::LearnerBehind => {
+            refused("can only promote a learner member which is in sync with leader")
+        }
+        ChangeError::TooManyMembers => refused("too many learner members in cluster"),
+        ChangeError::BadAddress => etcd(Code::InvalidArgument, "given member URLs are invalid"),
+        // Here a person needs the reason more than a program needs the exact text.
+        ChangeError::NoQuorum { .. } | ChangeError::LastVoter => etcd(
+            Code::FailedPrecondition,
+            format_args!("re-configuration failed due to not enough started members: {error}"),
+        ),
+        ChangeError::TooManyVoters => Status::failed_precondition(format!("caulk: {error}")),
+        ChangeError::NotLeader | ChangeError::Busy => Status::unavailable(format!("caulk: {error}")),
+    }
 }
 
 /// For a call of several steps, one of which has already written. If a later step finds no leader, the call must not

@@ -10,6 +10,7 @@ pub mod kv;
 pub mod lease;
 pub mod log;
 pub mod maintenance;
+pub mod members;
 pub mod outline;
 mod passwords;
 mod queue;

@@ -122,7 +122,7 @@ impl Call {
         Call { function, ..self }
     }
 
-    /// For a unary call that is answered only when another client lets go, as a lock is.
+    /// For a unary call that is answered only when others have done their part, as a lock or a change of members is.
     pub fn blocking(self) -> Call {
         Call { waits_for_others: true, ..self }
     }

@@ -1,0 +1,137 @@
+//! etcd's Cluster service: listing, adding, promoting and removing members.
+//!
+//! A voter that has not started yet would weaken every quorum. So each member is added as a learner. One that was asked
+//! for as a voter is promoted by the leader once it has caught up, and is listed as a voter from the start, as in etcd.
+
+use super::{Answer, Backend, errors, mismatch};
+use crate::handle::member_id;
+use crate::proto::etcdserverpb as pb;
+use crate::settings::Url;
+use caulk_node::kv::Revision;
+use caulk_node::{Change, ChangeError, Member, MemberInfo, MemberKind, MemberStatus, Reply, Request};
+use std::sync::Arc;
+use tonic::Status;
+
+/// Without `linearizable` this needs no quorum.
+pub async fn list(backend: Arc<Backend>, request: pb::MemberListRequest) -> Answer<pb::MemberListResponse> {
+    let members = match request.linearizable {
+        true => ask(&backend, Request::ListMembers).await?,
+        false => backend.handle.status().await.members,
+    };
+    Ok(pb::MemberListResponse { header: backend.header(Revision(0)), members: describe(&backend, members) })
+}
+
+pub async fn add(backend: Arc<Backend>, request: pb::MemberAddRequest) -> Answer<pb::MemberAddResponse> {
+    backend.require_administrator().await?;
+    let address = peer_address(&backend, &request.peer_ur_ls).await?;
+    let add = Change::Add { address: address.clone(), promote: !request.is_learner };
+    let members = describe(&backend, ask(&backend, Request::ChangeMembers(add)).await?);
+    let member = members.iter().find(|member| member.peer_ur_ls == [&*address]).cloned();
+    Ok(pb::MemberAddResponse { header: backend.header(Revision(0)), member, members })
+}
+
+pub async fn promote(
+    backend: Arc<Backend>,
+    request: pb::MemberPromoteRequest,
+) -> Answer<pb::MemberPromoteResponse> {
+    let members = change(&backend, request.id, Change::Promote).await?;
+    Ok(pb::MemberPromoteResponse { header: backend.header(Revision(0)), members })
+}
+
+pub async fn remove(
+    backend: Arc<Backend>,
+    request: pb::MemberRemoveRequest,
+) -> Answer<pb::MemberRemoveResponse> {
+    let members = change(&backend, request.id, Change::Remove).await?;
+    Ok(pb::MemberRemoveResponse { header: backend.header(Revision(0)), members })
+}
+
+/// A member is its address, so this succeeds only if it changes nothing, as when an installer repeats it at each start.
+pub async fn update(
+    backend: Arc<Backend>,
+    request: pb::MemberUpdateRequest,
+) -> Answer<pb::MemberUpdateResponse> {
+    let (members, old) = look_up(&backend, request.id).await?;
+    let new = peer_address(&backend, &request.peer_ur_ls).await?;
+    if new == old {
+        Ok(pb::MemberUpdateResponse {
+            header: backend.header(Revision(0)),
+            members: describe(&backend, members),
+        })
+    } else if members.iter().any(|member| member.address == new) {
+        Err(errors::members(ChangeError::Exists))
+    } else if members.len() == 1 {
+        Err(Status::failed_precondition(format!(
+            "caulk: a lone member takes a new address by itself: restart it with --initial-advertise-peer-urls {new}"
+        )))
+    } else {
+        Err(Status::failed_precondition(format!(
+            "caulk: a member's address cannot change, or the old machine could come back beside the new; run \
+             `caulk replace {old} --peer-url {new}`, which adds the new one and then removes the old"
+        )))
+    }
+}
+
+pub(super) fn find(members: &[MemberStatus], cluster: u64, id: u64) -> Option<&MemberStatus> {
+    members.iter().find(|member| member_id(cluster, Member::at(&member.address)) == id)
+}
+
+/// In etcd's sense: it will not vote until somebody promotes it.
+pub(super) fn is_learner(member: &MemberStatus) -> bool {
+    matches!(member.kind, MemberKind::Learner | MemberKind::Joining) && !member.promote
+}
+
+async fn change(backend: &Backend, id: u64, change: fn(Member) -> Change) -> Answer<Vec<pb::Member>> {
+    let (_, address) = look_up(backend, id).await?;
+    Ok(describe(backend, ask(backend, Request::ChangeMembers(change(Member::at(&address)))).await?))
+}
+
+/// For the administrator: the members, and the address of the one with this id. This node's own list may be too old.
+async fn look_up(backend: &Backend, id: u64) -> Answer<(Vec<MemberStatus>, String)> {
+    backend.require_administrator().await?;
+    let members = ask(backend, Request::ListMembers).await?;
+    let address =
+        find(&members, backend.handle.header_info().cluster_id, id).map(|member| member.address.clone());
+    Ok((members, address.ok_or_else(|| errors::members(ChangeError::NotFound))?))
+}
+
+async fn ask(backend: &Backend, request: Request) -> Answer<Vec<MemberStatus>> {
+    let Reply::Members(configuration) = backend.request(request).await? else { return Err(mismatch()) };
+    let member = |info: &MemberInfo| MemberStatus {
+        name: info.name.clone(),
+        address: info.address.clone(),
+        kind: if configuration.voters().contains(info.member()) {
+            MemberKind::Voter
+        } else {
+            MemberKind::Learner
+        },
+        promote: info.promote,
+        ..MemberStatus::default()
+    };
+    Ok(configuration.members().iter().map(member).collect())
+}
+
+fn describe(backend: &Backend, members: Vec<MemberStatus>) -> Vec<pb::Member> {
+    let cluster = backend.handle.header_info().cluster_id;
+    let describe = |member: MemberStatus| pb::Member {
+        id: member_id(cluster, Member::at(&member.address)),
+        client_ur_ls: backend.handle.client_urls(Member::at(&member.address)),
+        is_learner: is_learner(&member),
+        name: member.name,
+        peer_ur_ls: vec![member.address],
+    };
+    members.into_iter().map(describe).collect()
+}
+
+/// The first of `urls`, spelt as the member itself will spell it. A cluster's peers all use TLS, or none does.
+async fn peer_address(backend: &Backend, urls: &[String]) -> Answer<String> {
+    let url = urls.first().and_then(|url| url.parse::<Url>().ok());
+    let url = url.ok_or_else(|| errors::members(ChangeError::BadAddress))?;
+    let own = backend.handle.status().await.address;
+    if url.tls != own.starts_with("https:") {
+        return Err(Status::invalid_argument(format!(
+            "caulk: {url} must have the scheme of the other peers, such as {own}"
+        )));
+    }
+    Ok(url.to_string())
+}
