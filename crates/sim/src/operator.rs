@@ -101,7 +101,7 @@ impl World {
     #[cfg(test)]
     pub fn recover_at_once(&mut self, present: NodeSet, told: NodeSet) -> Check {
         self.begin_judging_by_era();
-        self.recover(present, told, usize::MAX).map(drop)
+        self.recover(present, told, usize::MAX, self.patience()).map(drop)
     }
 
     fn begin_judging_by_era(&mut self) {
@@ -121,7 +121,8 @@ impl World {
             self.light_fuse(member, calls, kill);
         }
         let steps = self.rng.usize(1..=present.len() * 3);
-        self.recover(present, present, steps)?;
+        let patience = self.draw_patience();
+        self.recover(present, present, steps, patience)?;
         self.tally.add("recovers interrupted", 1);
         let time = self.patience() / self.rng.pick(&[1, 10, 1000]);
         self.run_and_ask(time, present)?;
@@ -139,22 +140,33 @@ impl World {
             if goal(self) && self.clients.newest_acknowledged_write() >= Some(start) {
                 return Ok(true);
             }
-            if self.recover(present, present, usize::MAX)? == Some(RecoverError::AllBlank) {
+            let patience = self.draw_patience();
+            if self.recover(present, present, usize::MAX, patience)? == Some(RecoverError::AllBlank) {
                 return Ok(false);
             }
         }
         Err(Stop::NeedlessRefusal(format!("recover brought no service back: {}", self.describe(present))))
     }
 
+    /// How long a run waits for a state that is only in memory to be written.
+    fn draw_patience(&mut self) -> Duration {
+        self.patience() * self.rng.pick(&[0, 1, 1, 1])
+    }
+
     /// One run, which stops short after `steps` requests that change something. Its decision goes to `told`.
-    fn recover(&mut self, present: NodeSet, told: NodeSet, mut steps: usize) -> Check<Option<RecoverError>> {
+    fn recover(
+        &mut self,
+        present: NodeSet,
+        told: NodeSet,
+        mut steps: usize,
+        patience: Duration,
+    ) -> Check<Option<RecoverError>> {
         let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
         let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
             Ok(plan) => plan,
             Err(refusal) => return Ok(Some(refusal)),
         };
-        let (mut step, give_up_at) =
-            (plan.fence(), self.now + self.patience() * self.rng.pick(&[0, 1, 1, 1]));
+        let (mut step, give_up_at) = (plan.fence(), self.now + patience);
         loop {
             let Some(statements) = self.tell(present, &step, &mut steps)? else { return Ok(None) };
             match plan.revise(&statements, self.now < give_up_at) {
