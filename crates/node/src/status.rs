@@ -30,6 +30,8 @@ pub struct Status {
     pub directory: Option<String>,
     /// As the end of this node's log has them, or `--initial-cluster` while it has no configuration.
     pub members: Vec<MemberStatus>,
+    /// How far a change of voters has come at the end of its log, if one is under way.
+    pub change: Option<ChangeStep>,
     /// It follows the log without counting: it is no voter, or its directory is not yet the one on record.
     pub learner: bool,
     /// It is serving, is a voter on the directory on record, and its leader counts it.
@@ -131,6 +133,16 @@ pub struct MemberStatus {
     pub directory: Option<String>,
     /// How far it is behind, if it follows as a learner and this node leads.
     pub lag_bytes: Option<u64>,
+}
+
+/// The two steps of a change of voters that come before its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeStep {
+    /// Quorums are still among the old voters, and the change may yet be given up.
+    Announce,
+    /// Quorums are among the new voters.
+    Switch,
 }
 
 /// A member's part in the cluster.

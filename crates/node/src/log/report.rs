@@ -3,7 +3,7 @@
 use super::words::{LEARNING, report_loss, waiting, with_next_step, words};
 use super::{Context, Life, Open, Replica};
 use crate::api::Level;
-use crate::status::{Damage, MemberKind, MemberStatus, Role, State, Status};
+use crate::status::{ChangeStep, Damage, MemberKind, MemberStatus, Role, State, Status};
 use caulk_consensus::{
     Condition, Configuration, DirectoryId, EntryRange, Event, MemberInfo, RoleName, Stage, Step,
 };
@@ -110,6 +110,11 @@ impl Open {
         status.leader = consensus.leader().map(|(leader, _)| roster.name(leader));
         status.takes_writes = consensus.takes_writes() && !consensus.is_full();
         status.directory = Some(hexadecimal(self.storage.directory()));
+        status.change = match consensus.configuration().step() {
+            Step::Announce => Some(ChangeStep::Announce),
+            Step::Switch => Some(ChangeStep::Switch),
+            Step::Finish => None,
+        };
         status.counts = consensus.counts();
         status.removed = consensus.was_removed(roster.me());
         status.away = consensus.away().map(|member| roster.name(member));
