@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod cap;
+pub mod change_members;
 pub mod chaos;
 pub mod clients;
 pub mod cluster;

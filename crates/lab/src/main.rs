@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use caulk_lab::{
-    Findings, bench, chaos, compare, demo, failover, full_log, harm, hostile, migration, node, rack, record,
+    Findings, bench, change_members, chaos, compare, demo, failover, full_log, harm, hostile, migration,
+    node, rack, record,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -24,6 +25,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    ChangeMembers(change_members::Args),
     Chaos(chaos::Args),
     Compare(compare::Args),
     CompareMerge(compare::MergeArgs),
@@ -47,6 +49,7 @@ fn main() -> Result<ExitCode> {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
+        Command::ChangeMembers(args) => conclude(&change_members::run(&args)?, json),
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),
         Command::CompareMerge(args) => conclude(&compare::merge(args)?, json),

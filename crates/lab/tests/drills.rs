@@ -86,6 +86,15 @@ fn the_failover_benchmark_gets_right_answers() -> Result<()> {
     Ok(())
 }
 
+/// As above, the length of the gaps is not judged.
+#[test]
+fn no_call_fails_while_a_cluster_grows_moves_and_shrinks() -> Result<()> {
+    let (_, printed, report) = lab_whether_it_succeeds("change-members --rate 200 --keys 1000")?;
+    let counts = ["failed_calls", "wrong_answers", "lost_writes", "watchers_behind"].map(|key| &report[key]);
+    assert_eq!(counts, [0, 0, 0, 0], "{printed}");
+    Ok(())
+}
+
 #[test]
 fn after_a_rack_outage_only_the_cluster_that_lost_an_entry_refuses() -> Result<()> {
     let page = tempfile::NamedTempFile::new()?;

@@ -5,6 +5,7 @@
 
 mod faults;
 mod lifetime;
+mod members;
 mod racks;
 mod refusal;
 mod rounds;
@@ -37,7 +38,7 @@ pub struct Args {
     /// How many run at once [default: one for each core]
     #[arg(long)]
     pub clusters: Option<usize>,
-    /// Leave out rack labels, silent failures and members that are away for long
+    /// Leave out rack labels, silent failures, changes of members, and members that are away for long
     #[arg(long)]
     pub no_labels: bool,
     /// Where their files go [default: the temporary directory]

@@ -3,8 +3,8 @@
 //! exception of [`super::refusal`].
 
 use super::faults::Kept;
-use super::racks;
 use super::trial::{Failure, Trial, pick};
+use super::{members, racks};
 use crate::cluster::Link;
 use crate::disk::damage::{Files, Harm, Spot};
 use anyhow::Result;
@@ -13,28 +13,29 @@ use std::time::Duration;
 
 type Play = fn(&mut Trial, &[usize]) -> Result<(), Failure>;
 
-pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
-    let rounds: [(&str, Play); 11] = [
-        ("round: minority", minority),
-        ("round: all crash", all_crash),
-        ("round: blackout", blackout),
-        ("round: storm", storm),
-        ("round: storm", storm),
-        ("round: rack outage", rack_outage),
-        ("round: rack outage", rack_outage),
-        ("round: damage in every log", damage_every_log),
-        ("round: laggards", laggards),
-        ("round: long absence", racks::long_absence),
-        ("round: labelled rack outage", racks::labelled_outage),
+/// A round that is listed twice is twice as likely.
+fn playable(nodes: usize, is_fleet: bool, labels: &[&str]) -> Vec<(&'static str, Play)> {
+    let is_five = nodes == 5;
+    let rounds: [(&str, Play, bool); 12] = [
+        ("round: minority", minority, true),
+        ("round: all crash", all_crash, true),
+        ("round: blackout", blackout, true),
+        ("round: storm", storm, true),
+        ("round: storm", storm, true),
+        ("round: rack outage", rack_outage, is_five),
+        ("round: rack outage", rack_outage, is_five),
+        ("round: damage in every log", damage_every_log, is_five),
+        ("round: laggards", laggards, is_five),
+        ("round: change of members", members::remove_and_add_again, is_fleet),
+        ("round: long absence", racks::long_absence, is_five && is_fleet),
+        ("round: labelled rack outage", racks::labelled_outage, is_five && !labels.is_empty()),
     ];
+    rounds.into_iter().filter_map(|(name, play, fits)| fits.then_some((name, play))).collect()
+}
+
+pub fn play_one(trial: &mut Trial) -> Result<(), Failure> {
     let mut order = trial.cluster.all();
-    let playable = match order.len() {
-        5 if !trial.racks.is_empty() => 11,
-        5 if trial.is_fleet => 10,
-        5 => 9,
-        _ => 5,
-    };
-    let (name, round) = pick(&mut trial.rng, &rounds[..playable]);
+    let (name, round) = pick(&mut trial.rng, &playable(order.len(), trial.is_fleet, trial.racks));
     trial.rng.shuffle(&mut order);
     // Each round does its worst to the first nodes of the order, and it matters most if that is the leader.
     if trial.rng.bool() {

@@ -28,7 +28,7 @@ pub struct Trial<'a> {
     pub rng: Rng,
     /// `--fsync-window`.
     pub window: Duration,
-    /// Whether it meets what a real fleet does: labels, silent failures and long absences.
+    /// Whether it meets what a real fleet does: labels, silent failures, long absences and changes of members.
     pub is_fleet: bool,
     /// Each node's `--rack`, if they have any.
     pub racks: &'static [&'static str],

@@ -5,6 +5,7 @@
 
 mod address;
 mod children;
+mod members;
 mod network;
 mod node;
 pub mod tls;
@@ -231,6 +232,28 @@ impl Cluster {
         new.peers = self.peers();
         new.peers.insert(new.name.clone(), new.peer_address);
         Ok(std::mem::replace(&mut self[i], new))
+    }
+
+    /// A blank machine for one more member, not yet started. Returns its number.
+    pub fn add_machine(&mut self) -> Result<usize> {
+        let name = format!("n{}", self.nodes.len() + 1);
+        let mut new = self.new_machine(&name, |_| name.clone())?;
+        (new.program, new.args) = (self[0].program.clone(), self[0].args.clone());
+        new.args.push("--initial-cluster-state=existing".into());
+        new.peers = self.peers();
+        new.peers.insert(name, new.peer_address);
+        self.nodes.push(new);
+        Ok(self.nodes.len() - 1)
+    }
+
+    /// Takes a machine out of the harness's care, as it is. Those after it move down by one.
+    pub fn take_machine(&mut self, i: usize) -> Node {
+        self.nodes.remove(i)
+    }
+
+    /// Where the machines that are added next will listen.
+    pub fn spare_endpoints(&self) -> Vec<String> {
+        self.spares.iter().map(|host| format!("http://{host}")).collect()
     }
 
     /// Governs the connections that the nodes `from` make to the nodes `to`. Needs [`Options::links`].

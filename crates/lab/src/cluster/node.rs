@@ -233,6 +233,11 @@ impl Node {
         status_at(&self.endpoint())
     }
 
+    /// Whether `GET /readyz` passes.
+    pub fn is_ready(&self) -> bool {
+        HTTP.get(format!("{}/readyz", self.endpoint())).call().is_ok()
+    }
+
     /// One gRPC call, on a new connection. The outer error is that none could be made.
     pub fn call<R: Request>(&self, request: &R) -> Result<Result<R::Response, Failure>> {
         BACKGROUND
@@ -346,7 +351,15 @@ pub(super) fn peer_address(client_address: SocketAddr) -> SocketAddr {
 /// `GET /status`.
 pub fn status_at(endpoint: &str) -> Result<Status> {
     let body = HTTP.get(format!("{endpoint}/status")).call()?.body_mut().read_to_string()?;
-    serde_json::from_str(&body).with_context(|| format!("not a status: {body}"))
+    let parse = || {
+        let mut status: serde_json::Value = serde_json::from_str(&body)?;
+        // Builds that we compare with give only the members' names.
+        if status["members"][0].is_string() {
+            status["members"] = serde_json::json!([]);
+        }
+        serde_json::from_value(status)
+    };
+    parse().with_context(|| format!("not a status: {body}"))
 }
 
 /// Removes all that a directory holds.

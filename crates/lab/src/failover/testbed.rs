@@ -1,12 +1,10 @@
 //! A fresh cluster with its keys, led by its first node, so that each scenario can name its victims in advance.
 
-use crate::cluster::{Cluster, PROMISED_RECOVERY};
-use crate::grpc::{self, Endpoint, Pool};
+use crate::cluster::Cluster;
+use crate::grpc::{self, Endpoint};
 use crate::load::{self, Checks, Keys, Load, Pace, Plan, Shape, Threads};
-use anyhow::{Context, Result, ensure};
-use caulk_server::proto::etcdserverpb::{MoveLeaderRequest, StatusRequest};
+use anyhow::Result;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 pub const LEADER: usize = 0;
 
@@ -27,24 +25,10 @@ impl Testbed {
         self.cluster.start(&self.cluster.all())?;
         self.cluster.init()?;
         load::populate(&self.endpoints, &self.keys).await?;
-        self.move_leader().await
-    }
-
-    async fn move_leader(&self) -> Result<()> {
-        let connect =
-            async |node: usize| Pool::connect(&self.cluster[node].endpoint(), PROMISED_RECOVERY).await;
-        let header = connect(LEADER).await?.call(&StatusRequest {}).await?.header;
-        let (request, began) =
-            (MoveLeaderRequest { target_id: header.context("no header")?.member_id }, Instant::now());
-        loop {
-            let leader = load::leader(&self.endpoints).await?;
-            if leader == LEADER {
-                return Ok(());
-            }
-            let moved = connect(leader).await?.call(&request).await;
-            ensure!(began.elapsed() < PROMISED_RECOVERY, "the leadership does not move: {moved:?}");
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        // It blocks on the lab's own runtime, which no thread of another runtime may do.
+        std::thread::scope(|scope| {
+            scope.spawn(|| self.cluster.move_leader_to(LEADER)).join().expect("it does not panic")
+        })
     }
 
     /// Its clients call only these `nodes`.

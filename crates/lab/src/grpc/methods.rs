@@ -28,6 +28,10 @@ methods! {
     "/etcdserverpb.Lease/LeaseRevoke": etcd::LeaseRevokeRequest => etcd::LeaseRevokeResponse;
     "/etcdserverpb.Lease/LeaseLeases": etcd::LeaseLeasesRequest => etcd::LeaseLeasesResponse;
     "/etcdserverpb.Lease/LeaseTimeToLive": etcd::LeaseTimeToLiveRequest => etcd::LeaseTimeToLiveResponse;
+    "/etcdserverpb.Cluster/MemberAdd": etcd::MemberAddRequest => etcd::MemberAddResponse;
+    "/etcdserverpb.Cluster/MemberList": etcd::MemberListRequest => etcd::MemberListResponse;
+    "/etcdserverpb.Cluster/MemberPromote": etcd::MemberPromoteRequest => etcd::MemberPromoteResponse;
+    "/etcdserverpb.Cluster/MemberRemove": etcd::MemberRemoveRequest => etcd::MemberRemoveResponse;
     "/etcdserverpb.Maintenance/Status": etcd::StatusRequest => etcd::StatusResponse;
     "/etcdserverpb.Maintenance/MoveLeader": etcd::MoveLeaderRequest => etcd::MoveLeaderResponse;
     "/v3lockpb.Lock/Lock": lock::LockRequest => lock::LockResponse;

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -40,6 +40,8 @@ pub struct Endpoint {
     url: Url,
     authority: Authority,
     dialer: Dialer,
+    /// Shared by its clones.
+    in_use: Arc<AtomicBool>,
 }
 
 /// How to reach `urls` with no certificates.
@@ -52,9 +54,19 @@ impl Endpoint {
     pub fn all(args: &DialArgs) -> Result<Vec<Endpoint>> {
         let dialer = args.dialer_offering(&["h2"])?;
         let endpoint = |url: &Url| {
-            Ok(Endpoint { url: url.clone(), authority: url.authority().parse()?, dialer: dialer.clone() })
+            Ok(Endpoint {
+                url: url.clone(),
+                authority: url.authority().parse()?,
+                dialer: dialer.clone(),
+                in_use: Arc::new(true.into()),
+            })
         };
         args.endpoints.iter().map(endpoint).collect()
+    }
+
+    /// Whether pools send it new calls, as when a load balancer adds or drains a machine.
+    pub fn set_in_use(&self, in_use: bool) {
+        self.in_use.store(in_use, Relaxed);
     }
 }
 
@@ -253,6 +265,9 @@ impl Pool {
         }
         for _ in 0..self.connections.len() {
             let connection = &self.connections[self.turn.fetch_add(1, Relaxed) % self.connections.len()];
+            if !connection.endpoint.in_use.load(Relaxed) {
+                continue;
+            }
             // A clone may queue behind the server's limit on streams; the original could only once.
             let Some(mut sender) = connection.sender.lock().clone() else { continue };
             if let Ok(begun) = sender.send_request(head(&connection.endpoint, method), false) {

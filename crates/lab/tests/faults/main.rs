@@ -5,6 +5,7 @@
 //! every disk whole. A story that fails keeps its nodes' logs and files, and says where.
 
 mod bad_input;
+mod changes;
 mod damaged_outages;
 mod forgetting;
 mod loss;

@@ -152,3 +152,28 @@ fn a_member_that_returns_to_its_first_directory_is_not_believed() -> Result<()> 
     story.expect_writes("the third returned")?;
     story.finish()
 }
+
+/// A reboots without its mount, and is refilled on the empty directory. To believe its real disk afterwards would be to
+/// go on with the two laggards, and without the 200 writes.
+#[test]
+fn a_disk_that_is_mounted_again_does_not_roll_history_back() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [b, a, c, d, e] = story.cast()?;
+    story.power_loss(&[a])?;
+    let empty = story[a].data_dir.with_added_extension("unmounted");
+    let real = std::mem::replace(&mut story[a].data_dir, empty);
+    story.start(&[a])?;
+    story.wait_until_whole()?;
+
+    story.crash(&[d, e]);
+    story.expect_writes("two went down")?;
+    (0..200).try_for_each(|_| story.clients.write(a).map(drop))?;
+    story.crash(&[b, c]);
+    story.power_loss(&[a])?;
+    story[a].data_dir = real;
+    story.start(&[a, d, e])?;
+    story.expect_refusal(&[a, d, e], "no leader", |status| !status.takes_writes)?;
+    story.start(&[b, c])?;
+    story.expect_writes("those with the writes returned")?;
+    story.finish()
+}

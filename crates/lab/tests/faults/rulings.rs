@@ -144,7 +144,7 @@ fn a_wiped_machine_at_a_new_address_is_admitted_after_a_ruling() -> Result<()> {
     story[0].wipe()?;
     let old = story.replace(0)?;
     (story[0].data_dir, story[0].run_dir) = (old.data_dir.clone(), old.run_dir.clone());
-    story.start(&[0])?;
+    story.take_over_from(old.peer_address, 0)?;
     story.wait_until_serving(&[0])?;
     story.end()
 }
@@ -241,6 +241,36 @@ fn three_members_that_never_return_are_replaced_at_new_addresses() -> Result<()>
     ensure!(old[0].status()?.state != State::Serving);
     drop(old);
     live_on(story)
+}
+
+/// Commits were on four, so the survivors hold every write between them, and the clients' whole record must hold.
+#[test]
+fn two_survivors_and_three_blank_machines_keep_every_write_of_the_load() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    story.crash_silently(&[a, b, c]);
+    [a, b, c].into_iter().try_for_each(|node| story.replace_and_call(node).map(drop))?;
+    story.start(&[a, b, c])?;
+    story.expect_refusal(&[d, e], "no leader", |status| status.leader.is_none())?;
+    accept_loss(&story)?;
+    story.finish_after_a_loss()
+}
+
+#[test]
+fn a_cluster_whose_addresses_have_all_changed_comes_back_with_every_write() -> Result<()> {
+    let mut story = Story::begin()?;
+    let all = story.cast::<5>()?;
+    story.power_loss(&all)?;
+    for node in all {
+        let old = story.replace_and_call(node)?;
+        story[node].data_dir = old.data_dir.clone();
+    }
+    let peers = story.peers();
+    all.iter().for_each(|&node| story[node].peers = peers.clone());
+    story.start(&all)?;
+    story.expect_refusal(&all, "no leader", |status| status.leader.is_none())?;
+    accept_loss(&story)?;
+    story.finish_after_a_loss()
 }
 
 #[test]

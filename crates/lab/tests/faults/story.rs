@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
-use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
+use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, Program, poll};
 use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_node::{Role, State, Status};
@@ -45,20 +45,33 @@ impl Story {
     }
 
     pub fn begin_with(nodes: usize, flags: &[&str]) -> Result<Story> {
-        let mut story = Story::begin_idle(nodes, flags)?;
-        story.clients.start();
-        story.write_segments(3)?;
-        Ok(story)
+        Story::begin_idle(nodes, flags)?.under_load()
+    }
+
+    /// With each node's `--rack`.
+    pub fn begin_labelled(racks: &'static [&'static str]) -> Result<Story> {
+        Story::found(racks.len(), racks, &[])?.under_load()
+    }
+
+    fn under_load(mut self) -> Result<Story> {
+        self.clients.start();
+        self.write_segments(3)?;
+        Ok(self)
     }
 
     /// The disks drop every sync, which does no harm until a power loss is told to forget.
     pub fn begin_idle(nodes: usize, flags: &[&str]) -> Result<Story> {
+        Story::found(nodes, &[], flags)
+    }
+
+    fn found(nodes: usize, racks: &'static [&'static str], flags: &[&str]) -> Result<Story> {
         let _turn = Turn::take();
         let args = ["--segment-bytes", "524288"].iter().chain(flags).map(|&flag| flag.to_owned()).collect();
         let cluster = Cluster::found(&Options {
             nodes,
             program: Program::Lab,
             args,
+            racks,
             links: true,
             spare_machines: 5,
             ..Options::default()
@@ -119,6 +132,19 @@ impl Story {
         self.flip(&[leader], &Landmark { value: put.value.to_vec(), indexes: 0..=0 })?;
         self.heal();
         self.start(&all)
+    }
+
+    /// [`Cluster::replace`], with clients that call the new machine too.
+    pub fn replace_and_call(&mut self, node: usize) -> Result<Node> {
+        let old = self.replace(node)?;
+        self.clients.add_endpoint(self.cluster[node].endpoint())?;
+        Ok(old)
+    }
+
+    /// Moves a member to a new machine as an administrator would, and returns the old one as it is.
+    pub fn move_member(&mut self, node: usize) -> Result<Node> {
+        let old = self.replace_and_call(node)?;
+        self.take_over_from(old.peer_address, node).map(|()| old)
     }
 
     pub fn wipe(&self, nodes: &[usize]) -> Result<()> {

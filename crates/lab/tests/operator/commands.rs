@@ -3,7 +3,7 @@
 use crate::{Running, command, endpoints, fails, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll};
-use caulk_node::{ClusterId, Founding, State};
+use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction, State};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
@@ -33,15 +33,15 @@ fn init_needs_every_member() -> Result<()> {
 fn an_interrupted_init_can_be_run_again() -> Result<()> {
     for founded in [0, 1, 2] {
         let cluster = blank_cluster()?;
-        let addresses =
-            cluster.all().into_iter().map(|node| format!("http://{}", cluster[node].peer_address));
-        let found = Founding::Found { cluster: ClusterId(7), addresses: addresses.collect() };
-        for (phase, reached) in [(Founding::Reserve(ClusterId(7)), 5), (found, founded)] {
-            for url in &cluster.endpoints()[..reached] {
-                let answer = post(url, "/admin/founding", &serde_json::to_string(&phase)?)?;
-                ensure!(answer.contains("Ok"), "{url}: {answer}");
-            }
-        }
+        let ask = |url: &String, phase: &Founding| -> Result<Introduction> {
+            let answer = post(url, "/admin/founding", &serde_json::to_string(phase)?)?;
+            Ok(serde_json::from_str::<Result<_, FoundingError>>(&answer)??)
+        };
+        let (urls, reserve) = (cluster.endpoints(), Founding::Reserve(ClusterId(7)));
+        let founders: Vec<_> = urls.iter().map(|url| ask(url, &reserve)).collect::<Result<_>>()?;
+        let found =
+            Founding::Found { cluster: ClusterId(7), configuration: Configuration::founding(&founders)? };
+        urls[..founded].iter().try_for_each(|url| ask(url, &found).map(drop))?;
         succeeds(&format!("init {}", endpoints(&cluster)))
             .with_context(|| format!("{founded} were founded"))?;
         cluster.wait_until_serving(&cluster.all())?;

@@ -4,7 +4,11 @@ use crate::authority::{Authority, Kind, Pair};
 use crate::{Running, command, fails, outcome, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll, program};
+use caulk_lab::disk::damage::Files;
 use std::fs;
+use std::time::Duration;
+
+const SECRET: &str = "a-secret-for-members-only";
 
 struct Secured {
     running: Vec<Running>,
@@ -207,6 +211,49 @@ fn a_common_name_that_is_not_listed_is_refused_on_the_peer_port() -> Result<()> 
     let secured = Secured::new()?;
     let pair = secured.authority.issue("intruder", Kind::Member(secured.cluster[2].peer_address.ip()))?;
     refused_as_a_peer(secured, pair, "--peer-cert-allowed-cn n1,n2,n3", "\"intruder\" is not in")
+}
+
+/// Another machine has a good certificate of its own from the same authority, n3's name and the cluster's token. It
+/// starts while n3 is down, and gives either its own address or n3's.
+fn a_stranger_gets_nothing(claims_the_address: bool) -> Result<()> {
+    let mut secured = Secured::start_all("")?;
+    let root = secured.client("root")?;
+    succeeds(&format!("init {root}"))?;
+    succeeds(&format!("log append {root} {SECRET}"))?;
+    secured.running.pop();
+
+    let member = secured.cluster.replace(2)?;
+    let mut flags = String::new();
+    if claims_the_address {
+        secured.cluster[2].peers = member.peers.clone();
+        flags = format!("--initial-advertise-peer-urls https://{}", member.peer_address);
+    }
+    secured.start(2, None, &flags)?;
+    std::thread::sleep(Duration::from_secs(10));
+    let stranger = std::mem::replace(&mut secured.cluster[2], member);
+    ensure!(stranger.locate(Files::Any, SECRET.as_bytes())?.is_empty(), "the stranger has been sent the log");
+    let log = fs::read_to_string(&stranger.log)?;
+    ensure!(!log.contains("is up"), "{log}");
+
+    // The member is not locked out, though the stranger still runs.
+    secured.start(2, None, "")?;
+    let healthy = || succeeds(&format!("status {root}")).ok().filter(|printed| printed.contains("healthy: "));
+    poll(PROMISED_RECOVERY, healthy).context("the member did not get back in")?;
+    ensure!(
+        !secured.cluster[2].locate(Files::Any, SECRET.as_bytes())?.is_empty(),
+        "the search finds nothing"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_stranger_with_a_valid_certificate_cannot_take_a_members_name() -> Result<()> {
+    a_stranger_gets_nothing(false)
+}
+
+#[test]
+fn a_stranger_with_a_valid_certificate_cannot_take_a_members_address() -> Result<()> {
+    a_stranger_gets_nothing(true)
 }
 
 #[test]
