@@ -78,8 +78,8 @@ impl Node {
     }
 
     /// Before a clean stop: if this node leads, it asks another to. Watch `status` for the result.
-    pub fn hand_over(&mut self) {
-        self.replica.hand_over(None);
+    pub fn transfer_leadership(&mut self) {
+        self.replica.transfer_leadership(None);
     }
 
     /// Acts on all that was handed in, and on the time. This is where the node writes and syncs its log,

@@ -74,7 +74,7 @@ impl Process {
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),
                 Input::WatchClosed(stream) => node.handle_watch_closed(stream),
                 Input::Done(done) => node.handle_done(done),
-                Input::TransferLeadership => node.hand_over(),
+                Input::TransferLeadership => node.transfer_leadership(),
             }
             // A disk that fails later in the step takes the node's commit back with it, though not its answers.
             seen = newer(seen, node);

@@ -159,7 +159,7 @@ impl Replica {
     }
 
     /// Starts to pass leadership to `to`, or to whoever is fittest.
-    pub fn hand_over(&mut self, to: Option<Member>) {
+    pub fn transfer_leadership(&mut self, to: Option<Member>) {
         let now = self.now();
         if let Some(consensus) = self.consensus_mut() {
             consensus.transfer_leadership(now, to);

@@ -162,7 +162,7 @@ impl Driver {
             Input::Founding(founding, reply_to) => drop(reply_to.send(self.node.handle_founding(founding))),
             Input::Recover(step, reply_to) => drop(reply_to.send(self.node.handle_recover(step))),
             Input::Done(done) => self.node.handle_done(done),
-            Input::TransferLeadership => self.node.hand_over(),
+            Input::TransferLeadership => self.node.transfer_leadership(),
             // The stream has ended.
             Input::Watch(..) | Input::WatchSent(..) | Input::Stop => {}
         }

@@ -369,7 +369,7 @@ impl Calls {
                 self.reply(number, Reply::LeaderMoved, cx)
             }
             (_, &Request::MoveLeader(to)) => {
-                cx.replica.hand_over(Some(to));
+                cx.replica.transfer_leadership(Some(to));
                 self.enter(number, Stage::MovingLeader(to), cx);
             }
             (Caller::Client(_), Request::ChangeMembers(_)) => self.forward(number, ForwardRequest::Read, cx),
