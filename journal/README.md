@@ -30,6 +30,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [How far the revision jumps after a forced recovery](revision-after-recovery.md)
 - [Which branch a forced recovery keeps](which-branch-to-keep.md)
 - [Restoring members apart](restore.md)
+- [Moving a member: `caulk replace`, and who may connect](moving-a-member.md)
 
 ## Designs that we gave up
 

@@ -8,6 +8,7 @@ mod inspect;
 mod log;
 mod migrate;
 mod recover;
+mod replace;
 mod status;
 
 use anyhow::{Context, Result};
@@ -56,6 +57,8 @@ enum Command {
     Inspect(inspect::Inspect),
     /// The way out of a refusal. Without --accept-loss it only prints what would be given up
     Recover(recover::Recover),
+    /// Move a member to a new machine. If this is interrupted, run it again
+    Replace(replace::Replace),
     /// Take and verify backups
     #[command(subcommand)]
     Backup(backup::Backup),
@@ -126,6 +129,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Status(status) => return block_on(status.run()),
         Command::Inspect(inspect) => return inspect.run(),
         Command::Recover(recover) => block_on(recover.run())?,
+        Command::Replace(replace) => block_on(replace.run())?,
         Command::Aside(aside) => return aside.run(),
         Command::Restore(args) => {
             let restored = caulk_server::restore(&args)?;

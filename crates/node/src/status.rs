@@ -106,6 +106,16 @@ impl Status {
         self.quota_bytes > 0 && self.state_bytes >= self.quota_bytes
     }
 
+    /// Says that the cluster has a member of this node's name at `expected`, and not where it was started.
+    pub fn report_misplaced(&mut self, expected: &str) {
+        let Status { name, address, .. } = self;
+        self.detail = format!("it was started at {address}, but the cluster has {name} at {expected}");
+        self.misplaced = Some(format!(
+            "If {name}'s address is a mistake, start it with {expected} as its peer URL. If it is to move, \
+             `caulk replace` admits it, and without a leader `caulk recover` does."
+        ));
+    }
+
     /// The names of `members`, in order. One that has not yet started has none, and is given by its address.
     pub fn member_names(&self) -> Vec<String> {
         let name = |member: &MemberStatus| {

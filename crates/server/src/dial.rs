@@ -75,13 +75,13 @@ impl Dialer {
             .with_context(|| format!("not a caulk node: /status answers {code}"))
     }
 
-    /// The members whose client URL the node at `url` knows, by name.
+    /// The members whose client URL the node at `url` knows, by peer address.
     pub async fn client_urls(&self, url: &Url, timeout: Duration) -> Result<Vec<(String, Url)>> {
         let (_, body) =
             self.exchange(url, Method::POST, "/v3/cluster/member/list", "{}".into(), timeout).await?;
         let list: serde_json::Value = serde_json::from_slice(&body)?;
         let known = |member: &serde_json::Value| {
-            Some((member["name"].as_str()?.into(), member["clientURLs"][0].as_str()?.parse().ok()?))
+            Some((member["peerURLs"][0].as_str()?.into(), member["clientURLs"][0].as_str()?.parse().ok()?))
         };
         Ok(list["members"].as_array().into_iter().flatten().filter_map(known).collect())
     }

@@ -33,6 +33,7 @@ mod serve;
 mod settings;
 mod tls;
 
+pub use api::is_change_error;
 pub use handle::{Handle, HeaderInfo, WatchReceiver, WatchSender};
 pub use host::process;
 pub use net::Stream;

@@ -29,6 +29,19 @@ pub enum Advice {
     BringBack {
         members: Vec<String>,
     },
+    /// A blank node can answer in place of a member whose disk is gone. It never makes the cluster give a write up.
+    StartBlank {
+        addresses: Vec<String>,
+    },
+    Recover,
+    /// These were added as members.
+    StartNewMember {
+        addresses: Vec<String>,
+    },
+    /// These run on other directories than the ones that the cluster has on record.
+    MountDisks {
+        members: Vec<String>,
+    },
     ReplaceDisk {
         members: Vec<String>,
     },
@@ -76,12 +89,29 @@ impl fmt::Display for Advice {
                 )
             }
             Advice::Restart { members } => {
-                write!(f, "Bring back {}, with the old data directory or an empty one.", list(members))
+                write!(
+                    f,
+                    "Bring back {}, with the old data directory or an empty one, or move it with `caulk replace`.",
+                    list(members)
+                )
             }
-            Advice::BringBack { members } => write!(
+            Advice::BringBack { members } => write!(f, "Bring back {}, and delete nothing.", list(members)),
+            Advice::StartBlank { addresses } => write!(
                 f,
-                "Bring back {}, and delete nothing. If that can never be, `caulk recover` says what going on \
-                 would risk.",
+                "If a disk or machine is gone for good, start a blank node in its place, at {}: that gives nothing up.",
+                list(addresses)
+            ),
+            Advice::Recover => write!(
+                f,
+                "If that can never be, or is not enough, `caulk recover` says what going on would risk."
+            ),
+            Advice::StartNewMember { addresses } => {
+                write!(f, "Start a node on an empty directory at {}, or remove that member.", list(addresses))
+            }
+            Advice::MountDisks { members } => write!(
+                f,
+                "Delete nothing. Look for a missing mount or a wrong --data-dir on {}: with the right disks it goes on by \
+                 itself. If they are gone, `caulk recover` says what can be kept.",
                 list(members)
             ),
             Advice::ReplaceDisk { members } => {
@@ -98,8 +128,7 @@ impl fmt::Display for Advice {
             Advice::CheckNetwork => write!(f, "If this lasts, check the network between the peer ports."),
             Advice::CheckLinks { members } => write!(
                 f,
-                "If this lasts, read the log of {}, and check the network between the peer ports. A machine \
-                 that has been replaced is never heard again: stop it.",
+                "If this lasts, read the log of {}, and check the network between the peer ports.",
                 list(members)
             ),
             Advice::FixAddress { words, .. } => f.write_str(words),

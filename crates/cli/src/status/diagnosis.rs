@@ -3,7 +3,9 @@
 use super::advice::Advice;
 use super::warning::{Warning, warnings};
 use super::{Answer, list};
-use caulk_node::{Damage, LoadProgress, Loss, LossCause, OverloadCause, Role, State, Status};
+use caulk_node::{
+    Damage, LoadProgress, Loss, LossCause, MemberKind, MemberStatus, OverloadCause, Role, State, Status,
+};
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -80,10 +82,13 @@ impl Finding {
 }
 
 pub(super) fn diagnose(cluster: Option<String>, answers: Vec<Answer>) -> Report {
-    let heard = Heard(answers.iter().filter_map(|answer| answer.status.as_ref().ok()).collect());
+    let everyone = Heard(answers.iter().flat_map(|answer| &answer.status).collect());
+    // What a removed node believes of the cluster is out of date.
+    let (removed, members): (Vec<&Status>, _) = everyone.0.iter().partition(|node| everyone.is_removed(node));
+    let heard = Heard(members);
     let Finding { condition, sentences, advice } =
         heard.with_overloads(heard.with_misplaced(heard.finding()));
-    let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0));
+    let (waiting_for, warnings) = (heard.waiting_for(), warnings(&heard.0, heard.members(), &removed));
     let words: Vec<_> = advice.iter().map(Advice::to_string).collect();
     let node = |Answer { endpoint, status }| NodeReport {
         endpoint: endpoint.to_string(),
@@ -119,7 +124,7 @@ impl Heard<'_> {
         } else if let Some(leader) = leader {
             self.taking_writes(leader)
         } else if let Some(loss) = loss {
-            lost(loss)
+            self.lost(loss)
         } else if self.0.iter().all(|node| node.state == State::Blank) {
             Finding::new(Condition::Blank, "No member that answers has data, or knows of a cluster.")
                 .advise(Advice::Init { absent: self.absent() })
@@ -167,11 +172,24 @@ impl Heard<'_> {
     fn taking_writes(&self, leader: &Status) -> Finding {
         let mut finding =
             Finding::new(Condition::Healthy, format!("It takes writes, and {} leads.", leader.name));
-        let absent = self.absent();
+        let (unstarted, absent): (Vec<_>, Vec<_>) =
+            self.absent_members().partition(|member| member.name.is_empty());
         if !absent.is_empty() {
+            let absent = Vec::from_iter(absent.into_iter().map(label));
             finding.note_trouble(format!("No answer from {}.", list(&absent)));
             finding.advice.push(Advice::Restart { members: absent });
         }
+        if !unstarted.is_empty() {
+            let addresses = Vec::from_iter(unstarted.into_iter().map(label));
+            finding.note_trouble(format!("A member was added at {}, and has not started.", list(&addresses)));
+            finding.advice.push(Advice::StartNewMember { addresses });
+        }
+        for away in BTreeSet::from_iter(self.0.iter().flat_map(|node| &node.away)) {
+            finding.note_trouble(format!(
+                "{away} is on record as away, and counts again once it has caught up."
+            ));
+        }
+        self.note_changes(&mut finding);
         self.repairs().into_iter().for_each(|sentence| finding.note_trouble(sentence));
         let failing = self.names(has_failing_disk);
         if !failing.is_empty() {
@@ -197,23 +215,67 @@ impl Heard<'_> {
         finding
     }
 
+    /// A learner that is meant to stay one is no trouble.
+    fn note_changes(&self, finding: &mut Finding) {
+        for member in self.members().iter().filter(|member| !member.name.is_empty()) {
+            let (name, lag) =
+                (&member.name, member.lag_bytes.map(|bytes| format!(", {} behind", format_size(bytes))));
+            let lag = lag.unwrap_or_default();
+            match member.kind {
+                MemberKind::Voter => {}
+                MemberKind::Joining => finding.note_trouble(format!("{name} is becoming a voter.")),
+                MemberKind::Leaving => finding.note_trouble(format!("{name} is being removed.")),
+                MemberKind::Learner if member.promote => {
+                    finding.note_trouble(format!("{name} will vote once it has caught up{lag}."))
+                }
+                MemberKind::Learner => finding.sentences.push(format!("{name} is a learner{lag}.")),
+            }
+        }
+    }
+
+    /// The ways out of a wait for members that do not answer, the cheapest first. Only the last can give anything up.
+    fn waiting_for_absent(&self, why: &str, members: Vec<String>) -> Finding {
+        let awaited = self.absent_members().filter(|member| members.contains(&label(member)));
+        let addresses = awaited.map(|member| member.address.clone()).collect();
+        Finding::new(Condition::Waiting, format!("It takes no writes: {why} {}.", list(&members)))
+            .advise(Advice::BringBack { members })
+            .advise(Advice::StartBlank { addresses })
+            .advise(Advice::Recover)
+    }
+
+    fn lost(&self, loss: &Loss) -> Finding {
+        let is_on_record = |node: &Status| {
+            self.members()
+                .iter()
+                .any(|member| member.address == node.address && member.directory == node.directory)
+        };
+        Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
+            LossCause::NoIntactCopy => Advice::FindOldDisks,
+            LossCause::OtherDirectories => {
+                Advice::MountDisks { members: self.names(|node| !is_on_record(node)) }
+            }
+            LossCause::TwoHistories => Advice::ChooseHistory,
+            LossCause::ForcedRecovery => Advice::FinishRecover,
+        })
+    }
+
     fn refusing_writes(&self) -> Finding {
         let (absent, full, awaited) = (self.absent(), self.names(|node| node.disk_full), self.waiting_for());
         let needed: Vec<_> = awaited.iter().filter(|name| absent.contains(name)).cloned().collect();
         let absent_leader =
             self.0.iter().find_map(|node| node.leader.clone().filter(|name| absent.contains(name)));
+        let votes = |member: &&MemberStatus| member.kind != MemberKind::Learner;
+        let absent_voters = Vec::from_iter(self.absent_members().filter(votes).map(label));
         let no_writes =
             |condition, why: String| Finding::new(condition, format!("It takes no writes: {why}."));
         if !needed.is_empty() {
-            no_writes(Condition::Waiting, format!("it waits for {}", list(&needed)))
-                .advise(Advice::BringBack { members: needed })
+            self.waiting_for_absent("it waits for", needed)
         } else if let Some(leader) = absent_leader {
             let summary =
                 format!("{leader} is said to lead, but does not answer here, so writes cannot be confirmed.");
             Finding::new(Condition::Unreachable, summary).advise(Advice::AskLeader { leader })
-        } else if absent.len() > self.0[0].members.len() / 2 {
-            no_writes(Condition::Waiting, format!("no answer from {}", list(&absent)))
-                .advise(Advice::BringBack { members: absent })
+        } else if 2 * absent_voters.len() >= self.members().iter().filter(votes).count() {
+            self.waiting_for_absent("no answer from", absent_voters)
         } else if !awaited.is_empty() && self.repairs().is_empty() {
             let why = format!("members wait for {}, which can be reached from here", list(&awaited));
             no_writes(Condition::Waiting, why).advise(Advice::CheckNetwork)
@@ -229,6 +291,10 @@ impl Heard<'_> {
     fn repairs(&self) -> Vec<String> {
         let sentence = |node: &&Status| {
             let doing = match node.state {
+                State::Recovering if node.learner && !self.is_voter(node) => return None,
+                State::Recovering if node.learner => {
+                    "is on a new directory, and counts once the others have admitted it"
+                }
                 State::Recovering => "is recovering",
                 State::Repairing if has_failing_disk(node) => "has a disk that fails",
                 State::Repairing => "is repairing its damage",
@@ -255,9 +321,34 @@ impl Heard<'_> {
         self.0.iter().filter(|node| test(node)).map(|node| node.name.clone()).collect()
     }
 
+    /// As the leader has them, or else the node that is furthest on.
+    fn members(&self) -> &[MemberStatus] {
+        let newest = self.0.iter().max_by_key(|node| (node.takes_writes, node.commit_index));
+        newest.map_or(&[], |node| &node.members)
+    }
+
+    /// The leader knows that before the node does.
+    fn is_removed(&self, node: &Status) -> bool {
+        let has_left_out = |leader: &&Status| {
+            let is_listed = leader.members.iter().any(|member| member.address == node.address);
+            leader.takes_writes
+                && leader.cluster_id == node.cluster_id
+                && leader.term >= node.term
+                && !is_listed
+        };
+        node.removed || (node.misplaced.is_none() && self.0.iter().any(has_left_out))
+    }
+
+    fn is_voter(&self, node: &Status) -> bool {
+        self.members().iter().any(|member| member.address == node.address && member.kind == MemberKind::Voter)
+    }
+
+    fn absent_members(&self) -> impl Iterator<Item = &MemberStatus> {
+        self.members().iter().filter(|member| self.0.iter().all(|node| node.address != member.address))
+    }
+
     fn absent(&self) -> Vec<String> {
-        let present = self.names(|_| true);
-        self.0[0].member_names().into_iter().filter(|name| !present.contains(name)).collect()
+        self.absent_members().map(label).collect()
     }
 
     fn waiting_for(&self) -> Vec<String> {
@@ -270,19 +361,14 @@ fn has_failing_disk(node: &Status) -> bool {
     node.damage.iter().any(|damage| matches!(damage, Damage::Disk { .. }))
 }
 
-fn lost(loss: &Loss) -> Finding {
-    Finding::new(Condition::Lost, format!("It has stopped: {}.", loss.reason)).advise(match loss.cause {
-        LossCause::NoIntactCopy => Advice::FindOldDisks,
-        LossCause::OtherDirectories => Advice::FindOldDisks,
-        LossCause::TwoHistories => Advice::ChooseHistory,
-        LossCause::ForcedRecovery => Advice::FinishRecover,
-    })
+/// A member that has not started has no name.
+fn label(member: &MemberStatus) -> String {
+    if member.name.is_empty() { &member.address } else { &member.name }.clone()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use caulk_node::MemberStatus;
     use caulk_server::Url;
 
     /// A serving cluster that n1 leads, of which the first `answering` answer, after `change`.
@@ -290,9 +376,14 @@ mod tests {
         let members: Vec<_> = (1..=5).map(|n| format!("n{n}")).collect();
         let node = |name: &String| Status {
             name: name.clone(),
+            address: format!("at-{name}"),
             members: members
                 .iter()
-                .map(|name| MemberStatus { name: name.clone(), ..Default::default() })
+                .map(|name| MemberStatus {
+                    name: name.clone(),
+                    address: format!("at-{name}"),
+                    ..Default::default()
+                })
                 .collect(),
             state: State::Serving,
             cluster_id: 7,
@@ -359,6 +450,34 @@ mod tests {
         });
         assert_eq!((report.condition, report.takes_writes), (Condition::Waiting, false));
         assert!(report.action.unwrap().starts_with("Bring back n4 and n5,"));
+    }
+
+    #[test]
+    fn a_wait_offers_a_blank_node_before_a_recovery() {
+        let report =
+            report(4, |nodes| (nodes[0].takes_writes, nodes[2].waiting_for) = (false, vec!["n5".into()]));
+        let blank = Advice::StartBlank { addresses: vec!["at-n5".into()] };
+        assert_eq!(report.advice, [Advice::BringBack { members: vec!["n5".into()] }, blank, Advice::Recover]);
+    }
+
+    #[test]
+    fn a_learner_leaves_a_cluster_healthy_but_four_voters_are_warned_of() {
+        let report = report(5, |nodes| {
+            (nodes[0].members[4].kind, nodes[0].members[4].lag_bytes) = (MemberKind::Learner, Some(2000));
+            (nodes[4].state, nodes[4].learner) = (State::Recovering, true);
+        });
+        assert!(report.condition == Condition::Healthy && report.warnings.contains(&Warning::FourVoters));
+        assert!(report.summary.ends_with("n5 is a learner, 2.0 kB behind."), "{}", report.summary);
+    }
+
+    #[test]
+    fn a_removed_node_is_only_warned_of() {
+        let report = report(5, |nodes| {
+            nodes[0].members.pop();
+            (nodes[4].removed, nodes[4].waiting_for) = (true, vec!["n1".into()]);
+        });
+        assert_eq!(report.condition, Condition::Healthy);
+        assert!(report.warnings.contains(&Warning::Removed { nodes: vec!["n5".into()] }));
     }
 
     #[test]

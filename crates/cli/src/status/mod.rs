@@ -120,16 +120,18 @@ impl Asker {
     async fn other_members(&self, answers: &[Answer]) -> Vec<Url> {
         let heard =
             || answers.iter().filter_map(|answer| Some((&answer.endpoint, answer.status.as_ref().ok()?)));
-        let Some((guide, _)) = heard().find(|(_, status)| status.members.len() > answers.len()) else {
+        let listed = answers.len() - heard().filter(|(_, status)| status.removed).count();
+        let Some((guide, _)) = heard().find(|(_, status)| !status.removed && status.members.len() > listed)
+        else {
             return Vec::new();
         };
         let _permit = self.room.acquire().await;
         let members = self.dialer.client_urls(guide, self.timeout).await.unwrap_or_default();
-        let asked = |name: &str, url: &Url| {
-            heard().any(|(_, status)| status.name == name)
+        let asked = |address: &str, url: &Url| {
+            heard().any(|(_, status)| status.address == address)
                 || answers.iter().any(|answer| answer.endpoint == *url)
         };
-        members.into_iter().filter(|(name, url)| !asked(name, url)).map(|(_, url)| url).collect()
+        members.into_iter().filter(|(address, url)| !asked(address, url)).map(|(_, url)| url).collect()
     }
 }
 

@@ -109,7 +109,11 @@ fn row(node: &NodeReport) -> [String; 8] {
         status.name.clone(),
         node.endpoint.clone(),
         word(status.state),
-        word(status.role),
+        match () {
+            () if status.removed => "removed".into(),
+            () if status.learner => "learner".into(),
+            () => word(status.role),
+        },
         status.term.to_string(),
         status.commit_index.to_string(),
         format_size(status.log_bytes),

@@ -1,7 +1,7 @@
 //! Risks in how a cluster is set up. Nothing is wrong yet, so they change neither its condition nor the exit code.
 
 use super::list;
-use caulk_node::Status;
+use caulk_node::{MemberKind, MemberStatus, Status};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,20 +14,31 @@ const CROWDED_RACK: usize = 3;
 pub enum Warning {
     NoRackLabel { members: Vec<String> },
     CrowdedRack { rack: String, members: Vec<String> },
+    FourVoters,
+    Removed { nodes: Vec<String> },
 }
 
-/// `nodes` are those that answered.
-pub fn warnings(nodes: &[&Status]) -> Vec<Warning> {
+/// `nodes` are those that answered, apart from the `removed`. `members` are those that the cluster has on record.
+pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]) -> Vec<Warning> {
+    let voters = Vec::from_iter(members.iter().filter(|member| member.kind != MemberKind::Learner));
+    let votes = |node: &&&Status| voters.iter().any(|voter| voter.address == node.address);
     let mut racks: BTreeMap<_, Vec<String>> = BTreeMap::new();
     // A cluster of one has no outage that a label could help it through.
-    for node in nodes.iter().filter(|node| node.members.len() > 1) {
+    for node in nodes.iter().filter(votes).filter(|_| voters.len() > 1) {
         racks.entry(node.rack.clone()).or_default().push(node.name.clone());
     }
     let warning = |(rack, members): (Option<String>, Vec<String>)| match rack {
         None => Some(Warning::NoRackLabel { members }),
         Some(rack) => (members.len() >= CROWDED_RACK).then_some(Warning::CrowdedRack { rack, members }),
     };
-    racks.into_iter().filter_map(warning).collect()
+    let nodes = Vec::from_iter(removed.iter().map(|node| node.name.clone()));
+    let removed = (!nodes.is_empty()).then_some(Warning::Removed { nodes });
+    racks
+        .into_iter()
+        .filter_map(warning)
+        .chain((voters.len() == 4).then_some(Warning::FourVoters))
+        .chain(removed)
+        .collect()
 }
 
 impl fmt::Display for Warning {
@@ -39,6 +50,17 @@ impl fmt::Display for Warning {
                  some if its disks drop fsyncs.",
                 list(members)
             ),
+            Warning::FourVoters => write!(
+                f,
+                "There are four voters. They commit on three, and so are less safe than five with one away. Add a fifth."
+            ),
+            Warning::Removed { nodes } => {
+                write!(
+                    f,
+                    "{} answered, but the cluster has removed it. Stop it, and leave it out of the endpoints.",
+                    list(nodes)
+                )
+            }
             Warning::CrowdedRack { rack, members } => write!(
                 f,
                 "{} are all in rack {rack}, so its outage stops writes. Put at most two members in a rack.",

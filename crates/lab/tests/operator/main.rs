@@ -5,6 +5,7 @@ mod authority;
 mod commands;
 mod etcd_settings;
 mod init_if_blank;
+mod members;
 mod monitoring;
 mod old_certificates;
 mod scrubbing;

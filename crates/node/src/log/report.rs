@@ -85,17 +85,14 @@ fn kind_of(info: &MemberInfo, configuration: &Configuration) -> MemberKind {
     }
 }
 
-/// What to do about a node that has a member's name, and not its address.
-fn misplaced(status: &Status) -> Option<String> {
-    let Status { name, address, members, .. } = status;
-    let namesake = members.iter().find(|member| member.name == *name)?;
-    members.iter().all(|member| member.address != *address).then(|| {
-        format!(
-            "The cluster has {name} at {}, and no member at {address}. If that is a mistake, start it with the first. To \
-             move it, use `caulk replace`, or `caulk recover` if too few members are left for that.",
-            namesake.address
-        )
-    })
+/// Where the cluster has this node's name, if that is not where it runs. A learner that is to replace a member may
+/// rightly have its name, but then it has an address on record, and a directory of its own.
+fn expected_address(status: &Status) -> Option<String> {
+    let Status { name, address, members, directory, .. } = status;
+    let namesake = members.iter().find(|member| member.name == *name && member.address != *address)?;
+    let has_its_directory = namesake.directory == *directory;
+    (has_its_directory || members.iter().all(|member| member.address != *address))
+        .then(|| namesake.address.clone())
 }
 
 impl Open {
@@ -118,7 +115,6 @@ impl Open {
         status.counts = consensus.counts();
         status.removed = consensus.was_removed(roster.me());
         status.away = consensus.away().map(|member| roster.name(member));
-        status.misplaced = misplaced(status).filter(|_| !status.removed);
         status.proven = consensus.is_proven();
         status.permits = consensus.permits().into_iter().map(|trio| roster.names(trio)).collect();
         status.disk_full = !self.room.is_left() || consensus.is_full();
@@ -157,6 +153,8 @@ impl Open {
         };
         if status.removed {
             status.detail = "it has been removed from the cluster, and can be stopped".into();
+        } else if let Some(expected) = expected_address(status).filter(|_| status.loss.is_none()) {
+            status.report_misplaced(&expected);
         }
     }
 

@@ -18,4 +18,5 @@ mod tests;
 mod transport;
 
 pub(crate) use service::Service;
+pub use services::errors::is_change_error;
 pub(crate) use transport::Settings;

@@ -127,9 +127,13 @@ impl Links {
         } else if peers.values().any(|peer| peer.is_heard()) {
             // Some peers do talk to it, and the others may only be behind.
         } else if let Some(Refusal::NotAMember { name_is_at }) = refusals().max() {
-            let (detail, advice) =
-                not_a_member(name, address, name_is_at.map(|at| at.escape_debug().to_string()));
-            (status.detail, status.misplaced) = (detail, Some(advice));
+            if let Some(expected) = name_is_at {
+                return status.report_misplaced(&expected.escape_debug().to_string());
+            }
+            status.detail = format!("its peers have no member at {address}");
+            status.misplaced = Some(format!(
+                "If {name} is a new member, run `etcdctl member add {name} --peer-urls {address}`."
+            ));
         } else if peers.values().any(|peer| peer.unanswered_for() > TIMEOUT) {
             status.detail = format!("it reaches its peers, but their calls to {address} do not arrive");
             status.misplaced = Some(format!(
@@ -162,22 +166,5 @@ fn how_it_ended(error: &io::Error) -> Link {
         Link::Closed
     } else {
         Link::Lost
-    }
-}
-
-/// The detail and the advice for a node at an address that its peers do not have on record.
-fn not_a_member(name: &str, address: &str, name_is_at: Option<String>) -> (String, String) {
-    match name_is_at {
-        Some(other) => (
-            format!("it was started at {address}, but the cluster has {name} at {other}"),
-            format!(
-                "If {name}'s address is a mistake, start it with {other} as its peer URL. If it is to move, \
-                 `caulk replace` admits it, and without a leader `caulk recover` does."
-            ),
-        ),
-        None => (
-            format!("its peers have no member at {address}"),
-            format!("If {name} is a new member, run `etcdctl member add {name} --peer-urls {address}`."),
-        ),
     }
 }

@@ -205,8 +205,9 @@ impl Leader {
         let voters = cx.voters().all();
         match () {
             () if voters.contains(member) => Err(ChangeError::NotLearner),
-            () if voters.len() == MAX_VOTERS => Err(ChangeError::TooManyVoters),
+            // In this order, so that `caulk replace` can learn that the learner is ready before it makes room for it.
             () if !self.has_caught_up(member, cx) => Err(ChangeError::LearnerBehind),
+            () if voters.len() == MAX_VOTERS => Err(ChangeError::TooManyVoters),
             () => self.announcement(voters.with(member), cx),
         }
     }

@@ -30,6 +30,11 @@ pub fn status(error: Error) -> Status {
     etcd(code, error)
 }
 
+/// For a program that changes members: whether a node's answer is this refusal.
+pub fn is_change_error(answer: &Status, error: ChangeError) -> bool {
+    answer.message() == members(error).message()
+}
+
 pub fn members(error: ChangeError) -> Status {
     let refused = |text| etcd(Code::FailedPrecondition, text);
     match error {

@@ -1,0 +1,195 @@
+//! `caulk replace`: moves a member to a new machine, by adding the new one and removing the old.
+//!
+//! It remembers nothing. Each round lists the members and takes the step that is missing, so it can be interrupted and
+//! run again. The old member leaves only once the new one has caught up. With fewer than five voters the new one is
+//! even promoted first; with five there is no room for that, and the cluster has four for a few seconds.
+
+use crate::grpc::connect_to_any;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use caulk_node::{ChangeError, Role};
+use caulk_server::dial::{DialArgs, Dialer};
+use caulk_server::proto::etcdserverpb::{self as pb, cluster_client::ClusterClient};
+use caulk_server::units::{format_size, parse_duration};
+use caulk_server::{Url, is_change_error};
+use futures_util::future::join_all;
+use std::io::{Write, stdout};
+use std::time::{Duration, Instant};
+use tonic::Code;
+use tonic::transport::Channel;
+
+const PAUSE: Duration = Duration::from_millis(500);
+/// Longer than a node's own timeout for a request, so that this ends only a round whose node has gone silent.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Replace {
+    /// The member to replace: its name, or its peer URL
+    old: String,
+    /// The peer URL that the new machine will advertise
+    #[arg(long, value_name = "URL", alias = "peer-urls")]
+    peer_url: Url,
+    #[command(flatten)]
+    dial: DialArgs,
+    /// How long to wait for anything to happen, such as for the new machine to be started
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
+    timeout: Duration,
+}
+
+/// How a round ended, short of an error that another round would only repeat.
+enum Round {
+    Done,
+    /// A step was taken, as these words say.
+    Advanced(String),
+    Waiting(String),
+}
+
+impl Replace {
+    pub async fn run(mut self) -> Result<()> {
+        let dialer = self.dial.dialer()?;
+        // An endpoint that is mistyped should not be waited for.
+        connect_to_any(&dialer, &mut self.dial.endpoints).await?;
+        let (mut news, mut news_at) = (String::new(), Instant::now());
+        loop {
+            let round = tokio::time::timeout(ROUND_TIMEOUT, self.round(&dialer)).await;
+            let round = round.unwrap_or_else(|_| Err(tonic::Status::unavailable("no answer").into()));
+            let (latest, pause) = match round {
+                Ok(Round::Done) => break,
+                Ok(Round::Advanced(words)) => (words, Duration::ZERO),
+                Ok(Round::Waiting(words)) => (words, PAUSE),
+                Err(error) => (self.try_elsewhere(error)?, PAUSE),
+            };
+            if latest != news {
+                // A terminal that has gone away is no reason to stop half way.
+                _ = writeln!(stdout(), "{latest}");
+                (news, news_at) = (latest, Instant::now());
+            }
+            ensure!(
+                news_at.elapsed() < self.timeout,
+                "nothing has happened for {:?}. Run this again to go on, or remove the learner with `etcdctl member \
+                 remove` to give up",
+                self.timeout
+            );
+            tokio::time::sleep(pause).await;
+        }
+        let Replace { old, peer_url, .. } = self;
+        Ok(writeln!(
+            stdout(),
+            "Replaced. The member at {peer_url} votes, and the old {old} is no member: stop it."
+        )?)
+    }
+
+    async fn round(&mut self, dialer: &Dialer) -> Result<Round> {
+        let channel = connect_to_any(dialer, &mut self.dial.endpoints).await;
+        let mut cluster =
+            ClusterClient::new(channel.map_err(|error| tonic::Status::unavailable(error.to_string()))?);
+        let members =
+            cluster.member_list(pb::MemberListRequest { linearizable: true }).await?.into_inner().members;
+        let (old, new) = self.find(&members)?;
+        self.learn_endpoints(&members, old);
+        let Some(new) = new else {
+            let old = old.with_context(|| format!("there is no member {}; nothing was changed", self.old))?;
+            let add = pb::MemberAddRequest { peer_ur_ls: vec![self.peer_url.to_string()], is_learner: true };
+            cluster.member_add(add).await?;
+            return Ok(Round::Advanced(format!(
+                "Added a learner at {}, to take {}'s place.",
+                self.peer_url, old.name
+            )));
+        };
+        // Only the leader knows whether the learner has caught up, and it says so before it counts the voters.
+        match (cluster.member_promote(pb::MemberPromoteRequest { id: new.id }).await, old) {
+            (Ok(_), _) => Ok(Round::Advanced("The new member votes.".into())),
+            (Err(error), _) if is_change_error(&error, ChangeError::LearnerBehind) => {
+                Ok(Round::Waiting(match new.name.is_empty() {
+                    true => self.how_to_start(&members, old),
+                    false => self.progress(dialer).await,
+                }))
+            }
+            (Err(error), None) if is_change_error(&error, ChangeError::NotLearner) => Ok(Round::Done),
+            (Err(error), Some(old))
+                if [ChangeError::NotLearner, ChangeError::TooManyVoters]
+                    .iter()
+                    .any(|&it| is_change_error(&error, it)) =>
+            {
+                remove(cluster, old).await
+            }
+            (Err(error), _) => Err(error.into()),
+        }
+    }
+
+    /// The old member and the new one. They may have the same name.
+    fn find<'a>(
+        &self,
+        members: &'a [pb::Member],
+    ) -> Result<(Option<&'a pb::Member>, Option<&'a pb::Member>)> {
+        let is_at = |member: &pb::Member, url: &Url| member.peer_ur_ls == [url.to_string()];
+        let is_named = |member: &&pb::Member| {
+            member.name == self.old || self.old.parse().is_ok_and(|url| is_at(member, &url))
+        };
+        let new = members.iter().find(|member| is_at(member, &self.peer_url));
+        match members.iter().filter(is_named).filter(|&member| Some(member) != new).collect::<Vec<_>>()[..] {
+            [] => Ok((None, new)),
+            [old] if old.is_learner => bail!("{} is a learner, so just remove it, and add another", self.old),
+            [old] => Ok((Some(old), new)),
+            _ => bail!("several members are named {}; give the old one's peer URL instead", self.old),
+        }
+    }
+
+    /// The endpoints that were given may all be the old member's, which stops answering half way.
+    fn learn_endpoints(&mut self, members: &[pb::Member], old: Option<&pb::Member>) {
+        let endpoints = &mut self.dial.endpoints;
+        for url in members.iter().flat_map(|member| &member.client_ur_ls).flat_map(|url| url.parse()) {
+            if !endpoints.contains(&url) {
+                endpoints.push(url);
+            }
+        }
+        endpoints.sort_by_key(|url| old.is_some_and(|old| old.client_ur_ls.contains(&url.to_string())));
+    }
+
+    /// Returns what to say, if the error may pass or another member may do better.
+    fn try_elsewhere(&mut self, error: anyhow::Error) -> Result<String> {
+        let status: tonic::Status = error.downcast()?;
+        // tonic reports a broken connection as one of the last two.
+        if ![Code::Unavailable, Code::Unknown, Code::Cancelled].contains(&status.code()) {
+            return Err(anyhow!("{}", status.message()));
+        }
+        self.dial.endpoints.rotate_left(1);
+        Ok("The cluster does not answer; trying again.".into())
+    }
+
+    fn how_to_start(&self, members: &[pb::Member], old: Option<&pb::Member>) -> String {
+        let (name, url) = (old.map_or("NAME", |old| &old.name), self.peer_url.to_string());
+        // A name may occur only once, and the old member must still be listed: it may be the only one.
+        let others = members.iter().filter(|member| member.peer_ur_ls != [&*url]).map(|member| {
+            format!("{}={}", if member.name == name { "" } else { &member.name }, member.peer_ur_ls.join(""))
+        });
+        format!(
+            "Start the new machine on an empty directory, with the usual flags and these:\n    --name {name} \
+             --initial-advertise-peer-urls {url} --initial-cluster-state existing --initial-cluster {name}={url},{}",
+            Vec::from_iter(others).join(",")
+        )
+    }
+
+    async fn progress(&self, dialer: &Dialer) -> String {
+        let statuses = join_all(self.dial.endpoints.iter().map(|url| dialer.status(url, 2 * PAUSE))).await;
+        let members = statuses
+            .into_iter()
+            .flatten()
+            .filter(|node| node.role == Role::Leader)
+            .flat_map(|node| node.members);
+        let mut lags =
+            members.filter(|member| member.address == self.peer_url.to_string()).flat_map(|it| it.lag_bytes);
+        match lags.next() {
+            Some(bytes) => format!("The new member is catching up, and is {} behind.", format_size(bytes)),
+            None => "Waiting for the new member to catch up.".into(),
+        }
+    }
+}
+
+async fn remove(mut cluster: ClusterClient<Channel>, old: &pb::Member) -> Result<Round> {
+    cluster.member_remove(pb::MemberRemoveRequest { id: old.id }).await?;
+    Ok(Round::Advanced(format!(
+        "The new member has caught up. Removed {} at {}.",
+        old.name,
+        old.peer_ur_ls.join("")
+    )))
+}

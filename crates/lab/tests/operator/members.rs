@@ -1,0 +1,151 @@
+//! Changing the members as an operator does: with `etcdctl member`, and with `caulk replace`.
+
+use crate::{Running, command, endpoints, fails, outcome, post, succeeds, wait_for_words};
+use anyhow::{Context, Result, ensure};
+use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll};
+use std::fs::File;
+
+fn etcdctl(node: &Node, line: &str) -> Result<(bool, String)> {
+    let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
+    let mut etcdctl = std::process::Command::new(format!("{tools}/etcdctl"));
+    etcdctl.args(["--endpoints", &node.endpoint()]).args(line.split(' '));
+    outcome(etcdctl)
+}
+
+fn expect(node: &Node, line: &str, success: bool, words: &str) -> Result<String> {
+    let (succeeded, printed) = etcdctl(node, line)?;
+    ensure!(succeeded == success && printed.contains(words), "etcdctl {line}: {printed}");
+    Ok(printed)
+}
+
+fn peer_url(node: &Node) -> String {
+    format!("http://{}", node.peer_address)
+}
+
+fn id_of(cluster: &Cluster, node: usize) -> Result<String> {
+    let list = expect(&cluster[0], "member list", true, &peer_url(&cluster[node]))?;
+    let line = list.lines().find(|line| line.contains(&peer_url(&cluster[node]))).unwrap_or_default();
+    Ok(line.split(',').next().unwrap_or_default().into())
+}
+
+fn is_ready(node: &Node) -> bool {
+    ureq::get(format!("{}/readyz", node.endpoint())).call().is_ok()
+}
+
+/// Starts a machine with no other knowledge of the cluster than `flags`.
+fn start_with(node: &Node, flags: &str) -> Result<Running> {
+    let mut serve = command(&format!(
+        "serve --listen-client-urls {} --listen-peer-urls {} {flags}",
+        node.endpoint(),
+        peer_url(node)
+    ))?;
+    serve.arg("--data-dir").arg(&node.data_dir).arg("--run-dir").arg(&node.run_dir);
+    Ok(Running(serve.stderr(File::create(&node.log)?).spawn()?))
+}
+
+/// The flags that `etcdctl member add` prints as variables.
+fn printed_flags(printed: &str) -> String {
+    let settings = printed.lines().filter_map(|line| line.strip_prefix("ETCD_")?.split_once('='));
+    let flag = |(name, value): (&str, &str)| {
+        format!("--{}={} ", name.to_lowercase().replace('_', "-"), value.trim_matches('"'))
+    };
+    settings.map(flag).collect()
+}
+
+#[test]
+fn etcdctl_adds_promotes_and_removes_members() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let [voter, learner] = [cluster.add_machine()?, cluster.add_machine()?];
+    let first = &cluster[0];
+    let add = |node: usize, flag| {
+        format!("member add n{} --peer-urls {}{flag}", node + 1, peer_url(&cluster[node]))
+    };
+    let for_voter = expect(first, &add(voter, ""), true, "added to cluster")?;
+    expect(first, &add(voter, ""), false, "Peer URLs already exists")?;
+    // Unlike in etcd, a voter that has not started yet costs no quorum.
+    let for_learner = expect(first, &add(learner, " --learner"), true, "added to cluster")?;
+    let (first_id, voter_id, learner_id) =
+        (id_of(&cluster, 0)?, id_of(&cluster, voter)?, id_of(&cluster, learner)?);
+    expect(first, &format!("member promote {learner_id}"), false, "in sync with leader")?;
+    expect(first, &format!("member remove {first_id}"), false, "the last voter")?;
+    expect(first, "member remove 1234", false, "member not found")?;
+    ensure!(succeeds(&format!("status --endpoints {}", first.endpoint()))?.contains("has not started"));
+
+    let _running = [
+        start_with(&cluster[voter], &printed_flags(&for_voter))?,
+        start_with(&cluster[learner], &printed_flags(&for_learner))?,
+    ];
+    poll(PROMISED_RECOVERY, || is_ready(&cluster[voter]).then_some(())).context("it never came to vote")?;
+    poll(PROMISED_RECOVERY, || expect(&cluster[learner], "put a b", true, "OK").ok())
+        .context("a learner forwards")?;
+    ensure!(!is_ready(&cluster[learner]));
+    let promote = || expect(first, &format!("member promote {learner_id}"), true, "promoted").ok();
+    poll(PROMISED_RECOVERY, promote).context("it was never promoted")?;
+    expect(first, &format!("member promote {learner_id}"), false, "can only promote a learner")?;
+
+    let update = |url: String| format!("member update {voter_id} --peer-urls {url}");
+    expect(first, &update(peer_url(&cluster[voter])), true, "updated")?;
+    expect(first, &update("http://127.0.0.1:1".into()), false, "caulk replace")?;
+    expect(&cluster[learner], &format!("member remove {first_id}"), true, "removed")?;
+    wait_for_words(&first.log, "removed from the cluster")?;
+    expect(&cluster[voter], "get a", true, "b").map(drop)
+}
+
+#[test]
+fn a_removal_that_would_leave_no_quorum_is_refused_with_the_reason() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let leader = cluster.wait_for_leader()?;
+    let (dead, live) = ((leader + 1) % 3, id_of(&cluster, (leader + 2) % 3)?);
+    cluster.crash(&[dead]);
+    cluster.wait_for(&[leader], "a moment", PROMISED_RECOVERY, |status| status.takes_writes)?;
+    expect(&cluster[leader], &format!("member remove {live}"), false, "only 1 of the voters").map(drop)
+}
+
+/// The leader is replaced, through its own endpoint alone, by a run that is killed half way and then repeated.
+fn replace_the_leader_of(nodes: usize) -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes, ..Options::default() })?;
+    let (old, new) = (cluster.wait_for_leader()?, cluster.add_machine()?);
+    post(&cluster[old].endpoint(), "/v3/kv/put", r#"{"key": "YQ==", "value": "Yg=="}"#)?;
+    let rest = format!("--peer-url {} --endpoints {}", peer_url(&cluster[new]), cluster[old].endpoint());
+    fails(&format!("replace nobody {rest}"), "there is no member nobody")?;
+
+    let (replace, output) =
+        (format!("replace {} {rest}", cluster[old].name), cluster.dir().join("replace.log"));
+    let interrupted = Running(command(&replace)?.stdout(File::create(&output)?).spawn()?);
+    let printed = wait_for_words(&output, "--initial-cluster ")?;
+    drop(interrupted);
+    ensure!(cluster[old].status()?.counts, "the old member left before the new one had started");
+
+    let _running = start_with(&cluster[new], printed.lines().last().context("it printed no flags")?)?;
+    ensure!(succeeds(&replace)?.contains("Replaced."));
+    poll(PROMISED_RECOVERY, || is_ready(&cluster[new]).then_some(()))
+        .context("the new member is not ready")?;
+    let list = expect(&cluster[new], "member list", true, &peer_url(&cluster[new]))?;
+    ensure!(
+        list.lines().count() == nodes && !list.contains(&peer_url(&cluster[old])) && !list.contains("true"),
+        "{list}"
+    );
+    expect(&cluster[new], "get a", true, "b")?;
+    let status = || {
+        succeeds(&format!("status {}", endpoints(&cluster))).ok().filter(|text| text.contains("healthy: "))
+    };
+    ensure!(
+        poll(PROMISED_RECOVERY, status).context("it is not healthy")?.contains("the cluster has removed it")
+    );
+    Ok(())
+}
+
+#[test]
+fn replace_moves_one_of_five() -> Result<()> {
+    replace_the_leader_of(5)
+}
+
+#[test]
+fn replace_moves_one_of_three() -> Result<()> {
+    replace_the_leader_of(3)
+}
+
+#[test]
+fn replace_moves_a_lone_member() -> Result<()> {
+    replace_the_leader_of(1)
+}
