@@ -1,11 +1,11 @@
-//! R10: what a ruling keeps, in cases that are hard to reach with a script.
+//! R10: what a forced recovery keeps, in cases that are hard to reach with a script.
 
 use super::survey::whole;
-use super::{chain, e};
+use super::{chain, e, node};
 use crate::answer::Answer;
 use crate::{
-    AckBound, Chain, EntryId, EntryRange, Holdings, Index, LeaderId, MemberReport, PerMember, Term,
-    plan_recovery,
+    AckBound, Chain, EntryId, EntryRange, Holdings, Index, Introduction, LeaderId, MemberReport,
+    RecoveryPlan, Term, plan_recovery,
 };
 
 pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
@@ -23,15 +23,38 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
     })
 }
 
-/// Entry 2 is known to be committed. The next reign's log is lost, and is named only from some later point on.
+/// The reports are n1's, n2's and so on.
+pub fn plan<const N: usize>(reports: [Option<MemberReport>; N], era: LeaderId) -> RecoveryPlan {
+    plan_recovery(&Vec::from_iter((1..).map(node).zip(reports)), &[], era)
+}
+
+#[test]
+fn voters_are_matched_by_name_wherever_they_answer() {
+    let moved = |number| Introduction { address: format!("new{number}"), ..node(number) };
+    let present =
+        [(node(1), report(whole(4), chain(4))), (moved(2), None), (moved(3), None), (node(7), None)];
+    let plan = plan_recovery(&present, &[], LeaderId::default());
+    assert_eq!((plan.answered, plan.needed), (3, 3));
+    assert_eq!(
+        [plan.absent, plan.moved, plan.strangers].map(|names| names.join(" ")),
+        ["n4 n5", "n2 n3", "n7"]
+    );
+    let configuration = plan.forced_recovery.configuration;
+    assert!(
+        configuration.names(moved(2).member(), moved(2).directory)
+            && configuration.was_removed(node(2).member())
+    );
+}
+
+/// Entry 2 is known to be committed. The next leader's log is lost, and is named only from some later point on.
 #[test]
 fn a_branch_that_may_be_dead_is_not_kept_wherever_it_ends() {
     for named_from in 3..=6 {
         let start = EntryId { leader_id: LeaderId { term: Term(2), nonce: 0 }, ..e(named_from) };
-        let mut reports = PerMember::default();
-        reports.0[0] = report(Answer { commit: e(2), ..whole(4) }, chain(4));
-        reports.0[1] = report(Answer { commit: start, ..whole(0) }, Chain::at(start));
-        assert_eq!(plan_recovery(&reports, &[], LeaderId::default()).forced_recovery.chain.end(), e(2));
+        let mut reports = [None, None, None];
+        reports[0] = report(Answer { commit: e(2), ..whole(4) }, chain(4));
+        reports[1] = report(Answer { commit: start, ..whole(0) }, Chain::at(start));
+        assert_eq!(plan(reports, LeaderId::default()).forced_recovery.chain.end(), e(2));
     }
 }
 
@@ -43,12 +66,12 @@ fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
     dead.insert(EntryRange { after: e(2), last: entry(2, 3) });
     let acked_at_most = AckBound::of(entry(3, 5));
     let kept = |ruined_next, holdings: Holdings| {
-        let mut reports = PerMember::default();
-        reports.0[0] = report(Answer { holdings, ..whole(2) }, chain(2));
-        reports.0[1] = report(Answer { acked_at_most, ..whole(4) }, chain(2))
+        let mut reports = [None, None, None];
+        reports[0] = report(Answer { holdings, ..whole(2) }, chain(2));
+        reports[1] = report(Answer { acked_at_most, ..whole(4) }, chain(2))
             .map(|told| MemberReport { ruined_next, ..told });
-        let plan_recovery = plan_recovery(&reports, &[], LeaderId::default());
-        (plan_recovery.forced_recovery.chain.end(), plan_recovery.rival)
+        let plan = plan(reports, LeaderId::default());
+        (plan.forced_recovery.chain.end(), plan.rival)
     };
     assert_eq!(kept(None, dead.clone()), (entry(2, 3), Some((Index(3), Index(4)))));
     assert_eq!(kept(Some(EntryRange { after: e(4), last: entry(3, 5) }), dead), (e(4), None));
@@ -59,15 +82,12 @@ fn a_known_commit_shows_which_branch_is_alive() {
     let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
     let mut dead = whole(2).holdings;
     dead.insert(EntryRange { after: e(2), last: entry(2, 3) });
-    let mut reports = PerMember::default();
-    reports.0[0] = report(Answer { holdings: dead, commit: e(2), ..whole(2) }, chain(2));
-    reports.0[1] =
+    let mut reports = [None, None, None];
+    reports[0] = report(Answer { holdings: dead, commit: e(2), ..whole(2) }, chain(2));
+    reports[1] =
         report(Answer { acked_at_most: AckBound::of(entry(3, 5)), commit: e(4), ..whole(4) }, chain(4));
-    let plan_recovery = plan_recovery(&reports, &[], LeaderId::default());
-    assert_eq!(
-        (plan_recovery.forced_recovery.chain.end(), plan_recovery.supplanted, plan_recovery.rival),
-        (e(4), None, None)
-    );
+    let plan = plan(reports, LeaderId::default());
+    assert_eq!((plan.forced_recovery.chain.end(), plan.supplanted, plan.rival), (e(4), None, None));
 }
 
 /// Term 2 forked after entry 2 and went nowhere. One member knows that entry 4 is committed, another that entry 6 is.
@@ -78,14 +98,14 @@ fn a_known_commit_counts_though_a_later_one_is_lost() {
     let mut dead = whole(2).holdings;
     dead.insert(EntryRange { after: e(2), last: stray });
     let kept = |named: Chain| {
-        let mut reports = PerMember::default();
+        let mut reports = [None, None, None];
         let deposed =
             Answer { holdings: dead.clone(), acked_at_most: AckBound::of(stray), commit: e(2), ..whole(2) };
-        reports.0[0] = report(deposed, Chain::piece_together(e(0), dead.ranges().iter().copied()));
-        reports.0[1] = report(Answer { commit: e(4), ..whole(4) }, chain(4));
-        reports.0[2] = report(Answer { acked_at_most: AckBound::of(lost), commit: lost, ..whole(0) }, named);
-        let plan_recovery = plan_recovery(&reports, &[], LeaderId::default());
-        (plan_recovery.forced_recovery.chain.end(), plan_recovery.supplanted)
+        reports[0] = report(deposed, Chain::piece_together(e(0), dead.ranges().iter().copied()));
+        reports[1] = report(Answer { commit: e(4), ..whole(4) }, chain(4));
+        reports[2] = report(Answer { acked_at_most: AckBound::of(lost), commit: lost, ..whole(0) }, named);
+        let plan = plan(reports, LeaderId::default());
+        (plan.forced_recovery.chain.end(), plan.supplanted)
     };
     assert_eq!([kept(chain(2)), kept(Chain::at(lost))], [(e(4), None); 2]);
 }

@@ -1,22 +1,27 @@
 //! The pure parts against naive oracles, and the tables row by row. Whole clusters are the simulator's job.
 
 mod boot;
+mod configuration;
 mod forced;
 mod history;
 mod names;
 mod quorums;
+mod records;
 mod revision;
 mod survey;
 
-use crate::{Chain, Config, EntryId, EntryRange, Holdings, Index, LeaderId, Member, Members, Term};
+use crate::{
+    Chain, Config, Configuration, Configurations, DirectoryId, EntryId, EntryRange, Holdings, Index,
+    Introduction, LeaderId, LoggedConfiguration, Member, Members, Term,
+};
 use std::time::Duration;
 
 /// The settings of n1.
-fn config(size: usize) -> Config {
+fn config() -> Config {
     Config {
-        me: Member::new(0),
-        size,
-        address: "n1".into(),
+        own: node(1),
+        me: n(1),
+        seeds: Vec::new(),
         fsync_window: Duration::from_secs(2),
         strict_recovery: false,
         heartbeat_interval: Duration::from_millis(100),
@@ -28,12 +33,35 @@ fn config(size: usize) -> Config {
     }
 }
 
-/// Members by the numbers in their names.
-fn members(numbers: &[usize]) -> Members {
-    numbers.iter().map(|number| Member::new(number - 1)).collect()
+fn n(number: usize) -> Member {
+    node(number).member()
 }
 
-/// An entry of the one history that most stories need: a single reign, in term 1.
+/// A node on the directory that it was founded with.
+fn node(number: usize) -> Introduction {
+    let name = format!("n{number}");
+    Introduction { address: name.clone(), name, rack: None, directory: DirectoryId(number as u64) }
+}
+
+/// Members by the numbers in their names.
+fn members(numbers: &[usize]) -> Members {
+    numbers.iter().map(|&number| n(number)).collect()
+}
+
+/// The voters n1 to n`size`.
+fn founders(size: usize) -> Configuration {
+    Configuration::founding(&Vec::from_iter((1..=size).map(node))).unwrap()
+}
+
+fn logged(index: u64, configuration: Configuration) -> LoggedConfiguration {
+    LoggedConfiguration { at: e(index), configuration: configuration.into() }
+}
+
+fn founded(size: usize) -> Configurations {
+    Configurations::starting_with(logged(0, founders(size)))
+}
+
+/// An entry of the one history that most stories need: a single leader, in term 1.
 fn e(index: u64) -> EntryId {
     let leader_id = LeaderId { term: Term(index.min(1) as u32), nonce: 0 };
     EntryId { leader_id, index: Index(index), end: index * 100, ..EntryId::GENESIS }

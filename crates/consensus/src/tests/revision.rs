@@ -1,10 +1,10 @@
 //! R10: the revision never falls, whatever the disks have forgotten or the clock says.
 
-use super::forced::report;
+use super::forced::{plan, report};
 use super::survey::whole;
 use super::{chain, e};
 use crate::answer::Answer;
-use crate::{EntryId, ForcedRecovery, Index, PLAUSIBLE_CLOCK, PerMember, next_era, plan_recovery};
+use crate::{EntryId, ForcedRecovery, Index, PLAUSIBLE_CLOCK, next_era};
 
 const NOW: u64 = 1_800_000_000_000_000;
 const SECOND: u64 = 1_000_000;
@@ -15,9 +15,8 @@ fn recover(commit: EntryId, earlier: Option<&ForcedRecovery>, clock: u64) -> For
     let mut member = report(Answer { commit, ..whole(4) }, chain(4)).unwrap();
     member.term = member.term.max(commit.leader_id.term);
     member.forced_recovery = earlier.cloned();
-    let mut reports = PerMember::default();
-    reports.0[0] = Some(member);
-    plan_recovery(&reports, &[], next_era(&reports, clock)).forced_recovery
+    let era = next_era([&member], clock);
+    plan([Some(member)], era).forced_recovery
 }
 
 /// The entry that is written so many entries into an era.

@@ -1,13 +1,16 @@
 //! R5's table, row by row. The asker is n1.
 
-use super::{chain, config, e, holdings, members};
-use crate::Trios;
+use super::records::{away, permit_for};
+use super::{chain, config, e, founded, founders, holdings, logged, members, n, node};
 use crate::answer::Answer;
-use crate::hard_state::Permits;
-use crate::health::survey::{Verdict, decide, manifests_to_fetch};
+use crate::health::survey::{Answers, Verdict, decide, manifests_to_fetch};
 use crate::{
-    AckBound, Chain, Checkpoint, ChunkSet, Config, Grounds, Index, Loss, LossCause, PerMember, Stage,
+    AckBound, Chain, Checkpoint, ChunkSet, Config, Configuration, DirectoryId, Grounds, Index, Loss,
+    LossCause, Records, Stage,
 };
+
+/// Stands for the directory that the answering member was founded with.
+const NAMED: DirectoryId = DirectoryId(0);
 
 /// A node that lost power, holds these entries intact, and whose tail shows that it wrote no more.
 fn holding(intact: &[u64]) -> Answer {
@@ -17,7 +20,8 @@ fn holding(intact: &[u64]) -> Answer {
         is_repairing: false,
         written_at_least: e(0).term_index(),
         acked_at_most: AckBound::of(e(unbroken)),
-        permits: Trios::default(),
+        directory: NAMED,
+        records: Records::default(),
         holdings: holdings(intact),
         unchained: Default::default(),
         searched_to: u64::MAX,
@@ -26,7 +30,7 @@ fn holding(intact: &[u64]) -> Answer {
         trim: e(0),
         proposed_trim: e(0),
         commit: e(0),
-        seats: Vec::new(),
+        configurations: founded(5),
     }
 }
 
@@ -55,22 +59,47 @@ fn trimmed(bad_pieces: &[u32]) -> Answer {
     Answer { trim: e(2), checkpoints: vec![Checkpoint { at: e(2), stage }], ..holding(&[3, 4]) }
 }
 
-/// The members after those who answer are silent.
-fn verdict_with<const N: usize>(config: Config, permits: Trios, answered: [Answer; N]) -> Verdict {
-    let mut answers = PerMember::<Option<Answer>>::default();
-    answers.0.iter_mut().zip(answered).for_each(|(place, answer)| *place = Some(answer));
-    answers[config.me].iter_mut().for_each(|own| own.permits = permits);
-    decide(&config, &answers)
+/// The same, from a directory that is not the one on record.
+fn stranger(answer: Answer) -> Answer {
+    Answer { directory: DirectoryId(99), ..answer }
+}
+
+/// They are n1's, n2's and so on. The members after those are silent.
+fn answers<const N: usize>(answered: [Answer; N]) -> Answers {
+    let mut answers = Answers::default();
+    for (number, answer) in (1..).zip(answered) {
+        let directory = if answer.directory == NAMED { node(number).directory } else { answer.directory };
+        answers[n(number)] = Some(Answer { directory, ..answer });
+    }
+    answers
+}
+
+fn verdict_by<const N: usize>(config: Config, answered: [Answer; N]) -> Verdict {
+    let answers = answers(answered);
+    let directory = answers[config.me].as_ref().unwrap().directory;
+    decide(
+        &Config { own: crate::Introduction { directory, ..config.own }, ..config },
+        members(&[1]),
+        &answers,
+    )
 }
 
 fn verdict<const N: usize>(answered: [Answer; N]) -> Verdict {
-    verdict_with(config(5), Trios::default(), answered)
+    verdict_by(config(), answered)
 }
 
-fn permit_for(trio: &[usize]) -> Trios {
-    let mut permits = Permits::new(Trios::default());
-    assert!(permits.record(members(trio)));
-    permits.held()
+fn verdict_of<const N: usize>(size: usize, answered: [Answer; N]) -> Verdict {
+    verdict(answered.map(|answer| Answer { configurations: founded(size), ..answer }))
+}
+
+fn with(records: Records, answer: Answer) -> Answer {
+    Answer { records, ..answer }
+}
+
+/// It knows of `configuration`, in entry `index`.
+fn knowing(index: u64, configuration: &Configuration, mut answer: Answer) -> Answer {
+    answer.configurations.insert(logged(index, configuration.clone()));
+    answer
 }
 
 fn by_witnesses(last: u64, witnesses: &[usize]) -> Verdict {
@@ -86,58 +115,110 @@ fn lost(first: u64, last: Option<u64>, certain: bool, cause: LossCause) -> Verdi
 }
 
 #[test]
-fn row_1_three_serving_nodes_vouch_even_for_a_wiped_one() {
-    let answers = [wiped(), serving(2), serving(4), serving(3)];
-    assert_eq!(verdict_with(config(5), Trios::ALL, answers), by_witnesses(4, &[2, 3, 4]));
+fn row_1_strangers_cannot_be_admitted_by_a_minority() {
+    let answers = [stranger(wiped()), stranger(whole(2)), stranger(wiped()), serving(2), serving(2)];
+    assert_eq!(verdict(answers), lost(3, None, false, LossCause::OtherDirectories(members(&[1, 2, 3]))));
+}
+
+#[test]
+fn row_2_three_witnesses_vouch_even_for_a_node_with_every_permit() {
+    let answers = [with(Records::unreadable(), wiped()), serving(2), serving(4), serving(3)];
+    assert_eq!(verdict(answers), by_witnesses(4, &[2, 3, 4]));
 }
 
 #[test]
 fn row_2_two_survivors_vouch_for_a_node_with_no_permit_that_excludes_them() {
-    let answers = [whole(9), serving(3), serving(2)];
-    assert_eq!(verdict_with(config(5), permit_for(&[1, 2, 4]), answers), by_witnesses(3, &[2, 3]));
+    let answers = [with(permit_for(&[1, 2, 4]), whole(9)), serving(3), serving(2)];
+    assert_eq!(verdict(answers), by_witnesses(3, &[2, 3]));
 }
 
 #[test]
 fn row_2_is_barred_by_a_permit_for_the_other_three_or_by_strict_recovery() {
-    let (answers, waiting) = (|| [whole(1), serving(3), serving(2)], Verdict::Waiting(members(&[4, 5])));
-    assert_eq!(verdict_with(config(5), permit_for(&[1, 4, 5]), answers()), waiting);
-    let strict = Config { strict_recovery: true, ..config(5) };
-    assert_eq!(verdict_with(strict, Trios::default(), answers()), waiting);
+    let waiting = Verdict::Waiting(members(&[4, 5]));
+    assert_eq!(verdict([with(permit_for(&[1, 4, 5]), whole(1)), serving(3), serving(2)]), waiting);
+    let strict = Config { strict_recovery: true, ..config() };
+    assert_eq!(verdict_by(strict, [whole(1), serving(3), serving(2)]), waiting);
 }
 
 #[test]
-fn row_3_one_floor_above_the_best_chain_may_be_a_loss() {
-    let finished = Answer { written_at_least: e(3).term_index(), ..corrupt_after(2) };
+fn row_2_any_member_of_a_trio_can_rule_it_out_but_only_from_its_named_directory() {
+    let with_fourth =
+        |fourth| verdict([with(Records::unreadable(), whole(1)), serving(3), serving(2), fourth]);
+    assert_eq!(with_fourth(whole(1)), by_witnesses(3, &[2, 3]));
+    assert_eq!(with_fourth(stranger(whole(1))), Verdict::Waiting(members(&[5])));
+}
+
+#[test]
+fn row_2_one_witness_is_enough_if_a_member_was_away_and_two_answers_rule_out_the_rest() {
+    let without_5 = |last| with(away(5, e(2)), whole(last));
+    assert_eq!(verdict([without_5(1), serving(3), without_5(1)]), by_witnesses(3, &[2]));
+    assert_eq!(verdict([without_5(1), serving(3)]), Verdict::Waiting(members(&[3, 4, 5])));
+    assert_eq!(verdict([whole(1), serving(3), whole(1)]), Verdict::Waiting(members(&[4, 5])));
+    // They may have been counted with n5 up to entry 2, which this witness lacks.
+    assert_eq!(verdict([without_5(1), serving(1), without_5(1)]), Verdict::Waiting(members(&[4, 5])));
+}
+
+#[test]
+fn row_2_a_stranger_is_no_witness_and_takes_no_target() {
+    assert_eq!(verdict([whole(1), serving(2), stranger(serving(2))]), Verdict::Waiting(members(&[4, 5])));
     assert_eq!(
-        verdict([whole(2), whole(2), whole(2), whole(2), finished]),
-        lost(3, Some(3), false, LossCause::Floors(members(&[5])))
+        verdict([stranger(whole(1)), serving(2), serving(2), serving(2), whole(1)]),
+        Verdict::NotAdmitted
     );
 }
 
 #[test]
-fn row_3_a_known_commit_or_four_floors_make_the_loss_certain() {
+fn row_2_goes_by_the_configuration_in_the_target_and_satisfies_both_sets() {
+    // n5 is leaving. n2 and n3 would do for the four that stay, but the five may have committed on n1, n4 and n5.
+    let switched = founders(5).announce(members(&[1, 2, 3, 4])).unwrap().switch();
+    let answers = |configuration| {
+        [with(Records::unreadable(), whole(1)), knowing(2, configuration, serving(2)), serving(1)]
+    };
+    assert_eq!(verdict(answers(&switched)), Verdict::Waiting(members(&[4, 5])));
+    assert_eq!(verdict(answers(&switched.finish())), by_witnesses(2, &[2, 3]));
+}
+
+#[test]
+fn row_4_a_stranger_cannot_deny_having_acknowledged_more() {
+    assert_eq!(
+        verdict([corrupt_after(2), corrupt_after(2), stranger(whole(2)), whole(2), whole(2)]),
+        lost(3, None, false, LossCause::MayBeAcked(members(&[1, 2, 3])))
+    );
+}
+
+#[test]
+fn row_4_one_entry_written_above_the_best_chain_may_be_a_loss() {
+    let finished = Answer { written_at_least: e(3).term_index(), ..corrupt_after(2) };
+    assert_eq!(
+        verdict([whole(2), whole(2), whole(2), whole(2), finished]),
+        lost(3, Some(3), false, LossCause::Written(members(&[5])))
+    );
+}
+
+#[test]
+fn row_4_a_known_commit_or_four_writers_make_the_loss_certain() {
     let knows = Answer { commit: e(3), ..whole(2) };
     assert_eq!(
         verdict([knows, whole(2), whole(2), whole(2), whole(2)]),
-        lost(3, None, true, LossCause::Floors(members(&[1])))
+        lost(3, None, true, LossCause::Written(members(&[1])))
     );
     let holed = || Answer { written_at_least: e(5).term_index(), ..holding(&[1, 4, 5]) };
     assert_eq!(
         verdict([whole(1), holed(), holed(), holed(), holed()]),
-        lost(2, Some(3), true, LossCause::Floors(members(&[2, 3, 4, 5])))
+        lost(2, Some(3), true, LossCause::Written(members(&[2, 3, 4, 5])))
     );
 }
 
 #[test]
-fn row_3_three_heads_may_have_been_a_quorum() {
+fn row_4_three_who_may_have_acked_may_have_been_a_quorum() {
     assert_eq!(
         verdict([corrupt_after(2), wiped(), corrupt_after(2), whole(2), whole(2)]),
-        lost(3, None, false, LossCause::Heads(members(&[1, 2, 3])))
+        lost(3, None, false, LossCause::MayBeAcked(members(&[1, 2, 3])))
     );
 }
 
 #[test]
-fn row_3_trimmed_entries_are_lost_with_a_piece_that_nobody_has() {
+fn row_4_trimmed_entries_are_lost_with_a_chunk_that_nobody_has() {
     assert_eq!(
         verdict([trimmed(&[1]), trimmed(&[1, 2]), trimmed(&[1]), wiped(), trimmed(&[1])]),
         lost(1, Some(2), true, LossCause::Checkpoints)
@@ -146,7 +227,7 @@ fn row_3_trimmed_entries_are_lost_with_a_piece_that_nobody_has() {
 }
 
 #[test]
-fn row_3_waits_for_a_node_that_is_mending() {
+fn row_4_waits_for_a_node_that_is_repairing() {
     let is_repairing = Answer { is_repairing: true, ..whole(2) };
     assert_eq!(
         verdict([wiped(), wiped(), wiped(), is_repairing, serving(2)]),
@@ -155,24 +236,24 @@ fn row_3_waits_for_a_node_that_is_mending() {
 }
 
 #[test]
-fn row_4_two_heads_were_never_a_quorum() {
+fn row_5_two_who_may_have_acked_were_never_a_quorum() {
     assert_eq!(verdict([corrupt_after(2), wiped(), whole(2), whole(1), whole(2)]), by_everyone(chain(2)));
 }
 
 #[test]
-fn row_4_uses_copies_past_a_gap() {
+fn row_5_uses_copies_past_a_gap() {
     let answers = [holding(&[1]), holding(&[2, 5]), holding(&[3]), holding(&[4, 7]), holding(&[])];
     assert_eq!(verdict(answers), by_everyone(chain(5)));
 }
 
 #[test]
-fn row_4_waits_for_a_node_that_has_not_searched_as_far_as_the_best_chain() {
+fn row_5_waits_for_a_node_that_has_not_searched_as_far_as_the_best_chain() {
     let hasty = Answer { searched_to: e(2).end, ..whole(1) };
     assert_eq!(verdict([whole(2), hasty, whole(2), whole(2), whole(2)]), Verdict::Doubtful(members(&[2])));
 }
 
 #[test]
-fn row_4_takes_a_checkpoint_in_pieces_or_a_state_in_memory_for_the_trimmed_log() {
+fn row_5_takes_a_checkpoint_in_parts_or_a_state_in_memory_for_the_trimmed_log() {
     let target = by_everyone(chain(4).starting_at(e(2)));
     assert_eq!(verdict([trimmed(&[1]), trimmed(&[2]), trimmed(&[1, 2]), trimmed(&[0]), wiped()]), target);
     let loaded = Answer { loaded: true, ..trimmed(&[1]) };
@@ -180,70 +261,62 @@ fn row_4_takes_a_checkpoint_in_pieces_or_a_state_in_memory_for_the_trimmed_log()
 }
 
 #[test]
-fn row_4_hopes_for_the_chunks_of_a_node_that_lacks_only_the_manifest() {
+fn row_5_counts_on_the_chunks_of_a_node_that_lacks_only_the_manifest() {
     let answers = [[1], [1], [1], [1], [0]].map(|bad| trimmed(&bad));
     assert_eq!(verdict(answers), by_everyone(chain(4).starting_at(e(2))));
 }
 
 #[test]
 fn a_lost_manifest_is_fetched_from_those_who_have_it() {
-    let mut answers = PerMember::<Option<Answer>>::default();
-    let answered = [trimmed(&[0]), trimmed(&[1]), trimmed(&[0]), wiped(), trimmed(&[])];
-    answers.0.iter_mut().zip(answered).for_each(|(place, answer)| *place = Some(answer));
+    let answers = answers([trimmed(&[0]), trimmed(&[1]), trimmed(&[0]), wiped(), trimmed(&[])]);
     let offers = |me| Vec::from_iter(members(&[me]).iter().flat_map(|me| manifests_to_fetch(me, &answers)));
     assert_eq!(offers(1), Vec::from_iter(members(&[2, 5]).iter().map(|peer| (peer, e(2)))));
     assert_eq!((offers(2), offers(4)), (Vec::new(), Vec::new()));
 }
 
 #[test]
-fn row_4_needs_no_checkpoint_while_someone_has_the_trimmed_entries() {
+fn row_5_needs_no_checkpoint_while_someone_has_the_trimmed_entries() {
     let answers = [trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), trimmed(&[1]), whole(2)];
     assert_eq!(verdict(answers), by_everyone(chain(4)));
 }
 
 #[test]
-fn row_5_the_silent_node_may_have_the_only_copy() {
+fn row_3_the_silent_node_may_have_the_only_copy() {
     assert_eq!(verdict([whole(2), whole(2), whole(2), serving(2)]), Verdict::Waiting(members(&[5])));
 }
 
 #[test]
-fn of_three_members_both_peers_must_answer_and_two_heads_are_a_loss() {
-    let none = Trios::default();
-    assert_eq!(verdict_with(config(3), none, [whole(1), serving(2)]), Verdict::Waiting(members(&[3])));
-    assert_eq!(verdict_with(config(3), none, [wiped(), serving(2), serving(1)]), by_witnesses(2, &[2, 3]));
-    assert_eq!(verdict_with(config(3), none, [wiped(), whole(2), whole(1)]), by_everyone(chain(2)));
+fn of_three_members_both_peers_must_answer_and_two_ruined_tails_are_a_loss() {
+    assert_eq!(verdict_of(3, [whole(1), serving(2)]), Verdict::Waiting(members(&[3])));
+    assert_eq!(verdict_of(3, [wiped(), serving(2), serving(1)]), by_witnesses(2, &[2, 3]));
+    assert_eq!(verdict_of(3, [wiped(), whole(2), whole(1)]), by_everyone(chain(2)));
     assert_eq!(
-        verdict_with(config(3), none, [wiped(), wiped(), serving(2)]),
-        lost(3, None, false, LossCause::Heads(members(&[1, 2])))
+        verdict_of(3, [wiped(), wiped(), serving(2)]),
+        lost(3, None, false, LossCause::MayBeAcked(members(&[1, 2])))
     );
 }
 
 #[test]
 fn one_member_trusts_its_disk_but_not_a_corrupt_tail() {
-    let none = Trios::default();
-    assert_eq!(verdict_with(config(1), none, [whole(2)]), by_everyone(chain(2)));
-    assert_eq!(
-        verdict_with(config(1), none, [corrupt_after(2)]),
-        lost(3, None, false, LossCause::Heads(members(&[1])))
-    );
+    assert_eq!(verdict_of(1, [whole(2)]), by_everyone(chain(2)));
+    assert_eq!(verdict_of(1, [corrupt_after(2)]), lost(3, None, false, LossCause::MayBeAcked(members(&[1]))));
 }
 
 #[test]
-fn a_loss_waits_for_a_node_that_two_witnesses_can_vouch_for() {
-    let permits = permit_for(&[1, 4, 5]);
-    let bound = || Answer { permits, ..whole(2) };
-    let finished = |permits| Answer { written_at_least: e(3).term_index(), permits, ..corrupt_after(2) };
-    let with = |last| verdict_with(config(5), permits, [bound(), serving(2), serving(2), bound(), last]);
-    assert_eq!(with(finished(Trios::default())), Verdict::Doubtful(members(&[5])));
-    assert!(matches!(with(finished(permits)), Verdict::Lost(_)));
+fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_was_never_committed() {
+    let bound = |answer| with(permit_for(&[1, 4, 5]), answer);
+    let finished = || Answer { written_at_least: e(3).term_index(), ..corrupt_after(2) };
+    let with_last = |last| verdict([bound(whole(2)), serving(2), serving(2), bound(whole(2)), last]);
+    assert_eq!(with_last(finished()), by_witnesses(2, &[2, 3]));
+    assert!(matches!(with_last(bound(finished())), Verdict::Lost(_)));
 }
 
 #[test]
 fn a_proposed_trim_counts_only_past_a_gap_and_if_a_wiped_member_may_have_acted_on_it() {
     let gapped =
         || Answer { trim: e(0), proposed_trim: e(2), written_at_least: e(4).term_index(), ..trimmed(&[]) };
-    let with = |first, last| verdict_with(config(3), Trios::default(), [first, whole(0), last]);
-    let rebuilt = || Answer { permits: Trios::ALL, ..wiped() };
+    let with = |first, last| verdict_of(3, [first, whole(0), last]);
+    let rebuilt = || Answer { records: Records::unreadable(), ..wiped() };
     assert_eq!(with(gapped(), rebuilt()), by_everyone(chain(4).starting_at(e(2))));
     assert_eq!(with(Answer { proposed_trim: e(2), ..whole(4) }, rebuilt()), by_everyone(chain(4)));
     assert!(matches!(with(gapped(), Answer { commit: e(1), ..rebuilt() }), Verdict::Lost(_)));

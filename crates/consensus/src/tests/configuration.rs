@@ -1,0 +1,62 @@
+//! R11: the steps of a change, and which configuration is in force.
+
+use super::{chain, e, founded, founders, logged, members, n};
+use crate::{ChangeError, Configuration, EntryId, LeaderId, LoggedConfiguration, Members, Term};
+use proptest::prelude::*;
+use std::collections::BTreeSet;
+
+#[test]
+fn a_voter_leaves_in_three_steps_and_is_then_known_to_be_removed() {
+    let (five, four) = (members(&[1, 2, 3, 4, 5]), members(&[1, 2, 3, 4]));
+    let announced = founders(5).announce(four).unwrap();
+    assert_eq!(announced.voter_sets(), [five, four]);
+    assert_eq!(announced.switch().voter_sets(), [four, five]);
+    let finished = announced.switch().finish();
+    assert!(finished.voter_sets() == [four; 2] && finished.get(n(5)).is_none() && finished.was_removed(n(5)));
+    assert!(!finished.with_learner("n5".into(), false).unwrap().was_removed(n(5)));
+}
+
+#[test]
+fn a_change_that_is_given_up_leaves_all_as_it_was() {
+    let before = founders(3).with_learner("n4".into(), true).unwrap();
+    assert_eq!(before.announce(members(&[1, 2, 3, 4])).unwrap().finish(), before);
+}
+
+#[test]
+fn a_cluster_keeps_one_to_five_voters_at_different_addresses() {
+    let with_sixth = founders(5).with_learner("n6".into(), false).unwrap();
+    assert_eq!(with_sixth.announce(members(&[1, 2, 3, 4, 5, 6])), Err(ChangeError::TooManyVoters));
+    assert_eq!(founders(1).announce(Members::default()), Err(ChangeError::LastVoter));
+    assert_eq!(founders(1).with_learner("n1".into(), false), Err(ChangeError::Exists));
+}
+
+#[test]
+fn a_configuration_on_a_dead_branch_is_not_in_force() {
+    let dead = EntryId { leader_id: LeaderId { term: Term(2), nonce: 0 }, ..e(3) };
+    let mut known = founded(5);
+    known.insert(logged(2, founders(4)));
+    known.insert(LoggedConfiguration { at: dead, ..logged(3, founders(3)) });
+    let voters = |last| known.at_end_of(&chain(last)).unwrap().configuration.voters().len();
+    assert_eq!([1, 2, 4].map(voters), [5, 4, 4]);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn no_bytes_decode_to_a_configuration_that_breaks_the_rules(at: prop::sample::Index, byte: u8) {
+        let mut bytes = postcard::to_stdvec(&founders(5).announce(members(&[1, 2, 3, 4])).unwrap()).unwrap();
+        *at.get_mut(&mut bytes) = byte;
+        if let Ok(decoded) = postcard::from_bytes::<Configuration>(&bytes) {
+            assert!(decoded.voter_sets().iter().all(|voters| (1..=5).contains(&voters.len())));
+            assert!(decoded.voters().iter().all(|voter| decoded.get(voter).is_some()));
+        }
+    }
+
+    #[test]
+    fn members_are_a_set(numbers in prop::collection::vec(1..16usize, 0..30), gone in 1..16usize) {
+        let expected: BTreeSet<_> = numbers.iter().filter(|&&number| number != gone).map(|&number| n(number)).collect();
+        assert!(members(&numbers).without(n(gone)).iter().eq(expected.iter().copied()));
+        assert_eq!(members(&numbers).without(n(gone)), expected.into_iter().collect());
+    }
+}

@@ -1,0 +1,95 @@
+//! R3 and R13: how long a permit or an away record binds, and when it may be used.
+
+use super::{e, members, n};
+use crate::hard_state::RecordKeeper;
+use crate::{EntryId, Members, Records, Time};
+use std::iter::{empty, once};
+
+fn at(seconds: u64) -> Time {
+    Time::from_secs(seconds)
+}
+
+pub fn permit_for(trio: &[usize]) -> Records {
+    let mut keeper = RecordKeeper::new(Records::default());
+    assert!(keeper.record_permit(members(trio)));
+    keeper.to_saved()
+}
+
+/// The records of a node that had promised up to `promised` when the member went on record as away.
+pub fn away(number: usize, promised: EntryId) -> Records {
+    let mut keeper = RecordKeeper::new(Records::default());
+    for _ in 0..2 {
+        assert!(keeper.follow_attendance(members(&[number]), Some(n(number)), promised.term_index(), at(0)));
+        keeper.on_synced(at(0));
+    }
+    keeper.to_saved()
+}
+
+#[test]
+fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
+    let (mut keeper, trio) = (RecordKeeper::new(Records::default()), members(&[1, 2, 3]));
+    assert!(keeper.record_permit(trio));
+    assert!(!keeper.is_aged(trio, Time::MAX));
+    keeper.on_synced(at(2));
+    keeper.on_synced(at(5));
+    assert!(!keeper.is_aged(trio, at(1)) && keeper.is_aged(trio, at(2)));
+
+    assert!(keeper.release(e(1).term_index(), &[], at(5)));
+    assert!(keeper.record_permit(trio));
+    assert!(!keeper.is_aged(trio, Time::MAX));
+}
+
+#[test]
+fn permits_are_kept_until_four_nodes_hold_all_that_is_owed_and_then_rule_out_only_what_comes_later() {
+    let (mut keeper, trio) = (RecordKeeper::new(Records::unreadable()), members(&[1, 2, 3]));
+    keeper.owe(e(5).term_index());
+    assert!(!keeper.release(e(4).term_index(), &[], at(0)));
+    assert!(keeper.release(e(5).term_index(), &[], at(0)));
+    assert_eq!([4, 5].map(|target| keeper.to_saved().rule_out(trio, e(target).term_index())), [false, true]);
+}
+
+#[test]
+fn a_dropped_permit_may_come_back_until_the_drop_has_aged() {
+    let (mut keeper, trio) = (RecordKeeper::new(Records::unreadable()), members(&[1, 2, 3]));
+    assert!(keeper.release(e(1).term_index(), &[], at(0)));
+    assert!(keeper.may_show_permit(trio, Time::MAX));
+    keeper.on_synced(at(2));
+    assert_eq!([1, 2].map(|now| keeper.may_show_permit(trio, at(now))), [true, false]);
+}
+
+#[test]
+fn a_boot_uses_a_standing_permit_at_once_only_if_it_had_aged() {
+    let (mut keeper, trio) = (RecordKeeper::new(Records::default()), members(&[1, 4, 5]));
+    let is_usable_at_boot = |keeper: &RecordKeeper| RecordKeeper::new(keeper.to_saved()).is_aged(trio, at(0));
+    assert!(keeper.keep_standing(once(trio), at(0)));
+    keeper.on_synced(at(2));
+    assert!(!keeper.keep_standing(once(trio), at(1)) && !is_usable_at_boot(&keeper));
+    assert!(keeper.keep_standing(once(trio), at(2)) && is_usable_at_boot(&keeper));
+    assert!(!keeper.release(e(1).term_index(), &[trio], at(9)));
+}
+
+#[test]
+fn a_permit_that_no_longer_stands_is_dropped_only_when_no_copy_can_call_it_aged() {
+    let (mut keeper, trio) = (RecordKeeper::new(permit_for(&[1, 4, 5])), members(&[1, 4, 5]));
+    keeper.on_synced(at(0));
+    assert!(keeper.keep_standing(once(trio), at(0)));
+    let listed = keeper.to_saved();
+    assert!(keeper.keep_standing(empty(), at(1)));
+    assert!(!listed.may_stand_for(&keeper.to_saved()));
+    keeper.on_synced(at(3));
+    assert_eq!([2, 3].map(|now| keeper.release(e(1).term_index(), &[], at(now))), [false, true]);
+}
+
+#[test]
+fn a_member_that_is_back_counts_only_once_that_has_aged_afresh_after_a_boot() {
+    let mut keeper = RecordKeeper::new(away(5, e(1)));
+    let hears_all = |keeper: &mut RecordKeeper, now| {
+        _ = keeper.follow_attendance(Members::default(), None, e(1).term_index(), at(now));
+        keeper.without()
+    };
+    assert_eq!(hears_all(&mut keeper, 0), Some(n(5)));
+    assert!(keeper.to_saved().away().is_none() && !away(5, e(1)).may_stand_for(&keeper.to_saved()));
+    keeper.on_synced(at(2));
+    assert_eq!(hears_all(&mut RecordKeeper::new(keeper.to_saved()), 9), Some(n(5)));
+    assert_eq!([1, 2].map(|now| hears_all(&mut keeper, now)), [Some(n(5)), None]);
+}
