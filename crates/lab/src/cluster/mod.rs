@@ -5,6 +5,7 @@
 
 mod address;
 mod children;
+mod network;
 mod node;
 pub mod tls;
 
@@ -14,11 +15,11 @@ pub use children::{ProcessGroup, caulk, program};
 pub use node::{Node, Program, empty, status_at};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};
-use crate::proxy::Proxy;
 use anyhow::{Context, Result, bail, ensure};
 use caulk_node::{Role, State, Status};
-use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use network::Network;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -47,6 +48,8 @@ pub struct Options {
     pub racks: &'static [&'static str],
     /// Puts a proxy on each directed link between nodes, so that it can be cut or slowed.
     pub links: bool,
+    /// How many machines that are added later will have such links too.
+    pub spare_machines: usize,
     /// Where the cluster's own directory is made.
     pub parent: PathBuf,
     /// One for each node, if nodes share machines with other clusters. If empty, each is its own machine.
@@ -61,6 +64,7 @@ impl Default for Options {
             args: Vec::new(),
             racks: &[],
             links: false,
+            spare_machines: 0,
             parent: std::env::temp_dir(),
             run_dirs: Vec::new(),
         }
@@ -70,10 +74,9 @@ impl Default for Options {
 /// Dropping it kills its nodes and removes its files. They stay after a panic or [`Cluster::keep`].
 pub struct Cluster {
     nodes: Vec<Node>,
-    /// Each with the state that its link has while both ends have power.
-    proxies: BTreeMap<(usize, usize), (Proxy, Mutex<Link>)>,
-    /// Nodes that have crashed silently, and have not been started since.
-    powered_off: BTreeSet<usize>,
+    network: Network,
+    /// Client addresses for machines that are added later.
+    spares: VecDeque<SocketAddr>,
     subnet: Subnet,
     dir: TempDir,
     /// Holds the run directories. On a disk, the memo would slow every write.
@@ -85,17 +88,16 @@ impl Cluster {
     pub fn new(options: &Options) -> Result<Cluster> {
         std::fs::create_dir_all(&options.parent)?;
         let dir = tempfile::Builder::new().prefix("caulk-").tempdir_in(&options.parent)?;
-        let mut cluster = Cluster {
-            nodes: Vec::new(),
-            proxies: BTreeMap::new(),
-            powered_off: BTreeSet::new(),
-            subnet: Subnet::claim()?,
-            dir,
-            memory: memory_dir()?,
-        };
+        let mut subnet = Subnet::claim()?;
+        let hosts = (0..options.nodes + options.spare_machines).map(|_| subnet.next_host());
+        let spares: VecDeque<_> = hosts.collect::<Result<_>>()?;
+        let linked: Vec<_> =
+            spares.iter().filter(|_| options.links).map(|&host| node::peer_address(host)).collect();
+        let network = Network::between(&linked, subnet.own_ip())?;
+        let mut cluster = Cluster { nodes: Vec::new(), network, spares, subnet, dir, memory: memory_dir()? };
         for i in 0..options.nodes {
             let name = format!("n{}", i + 1);
-            let mut node = Node::new(&name, &cluster.dir().join(&name), cluster.subnet.next_host()?)?;
+            let mut node = cluster.new_machine(&name, |_| name.clone())?;
             node.program = options.program.clone();
             node.args = options.args.clone();
             node.args.extend(options.racks.get(i).map(|rack| format!("--rack={rack}")));
@@ -103,24 +105,31 @@ impl Cluster {
                 options.run_dirs.get(i).cloned().unwrap_or_else(|| cluster.memory.path().join(&name));
             cluster.nodes.push(node);
         }
-        for from in cluster.all() {
-            for to in cluster.all() {
-                let mut address = cluster[to].peer_address;
-                if options.links && from != to {
-                    let proxy = Proxy::start(
-                        (cluster.subnet.own_ip(), 0).into(),
-                        address,
-                        None,
-                        BACKGROUND.handle(),
-                    )?;
-                    address = proxy.address();
-                    cluster.proxies.insert((from, to), (proxy, Mutex::new(Link::Open)));
-                }
-                let name = cluster[to].name.clone();
-                cluster[from].peers.insert(name, address);
-            }
+        let (peers, takes_routes) = (cluster.peers(), options.program.has_flag("--peer-route")?);
+        for node in &mut cluster.nodes {
+            node.peers = peers.clone();
+            // A build from before that flag dials whatever its --initial-cluster says.
+            let routes = if takes_routes { BTreeMap::new() } else { std::mem::take(&mut node.routes) };
+            node.peers.values_mut().for_each(|peer| *peer = *routes.get(peer).unwrap_or(peer));
         }
         Ok(cluster)
+    }
+
+    /// A blank machine at an address that no other has had. `home` names its directory, given that address.
+    fn new_machine(&mut self, name: &str, home: impl Fn(SocketAddr) -> String) -> Result<Node> {
+        let host = self.spares.pop_front().map_or_else(|| self.subnet.next_host(), Ok)?;
+        let mut node = Node::new(name, &self.dir().join(home(host)), host)?;
+        node.routes = self.network.routes(node.peer_address);
+        Ok(node)
+    }
+
+    /// Every node's peer address, by name.
+    pub fn peers(&self) -> BTreeMap<String, SocketAddr> {
+        self.nodes.iter().map(|node| (node.name.clone(), node.peer_address)).collect()
+    }
+
+    fn peer_addresses(&self, nodes: &[usize]) -> Vec<SocketAddr> {
+        nodes.iter().map(|&i| self[i].peer_address).collect()
     }
 
     /// A new cluster that runs and takes writes.
@@ -175,9 +184,7 @@ impl Cluster {
     }
 
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
-        if self.powered_off.extract_if(.., |node| nodes.contains(node)).count() > 0 {
-            self.update_proxies();
-        }
+        self.network.set_power(&self.peer_addresses(nodes), true);
         nodes.iter().try_for_each(|&i| self[i].start())
     }
 
@@ -189,9 +196,7 @@ impl Cluster {
 
     /// The same, but their peers see no connection close and no call refused, until [`Cluster::start`].
     pub fn crash_silently(&mut self, nodes: &[usize]) {
-        assert!(!self.proxies.is_empty(), "the cluster must be made with links");
-        self.powered_off.extend(nodes);
-        self.update_proxies();
+        self.network.set_power(&self.peer_addresses(nodes), false);
         self.crash(nodes);
     }
 
@@ -216,33 +221,22 @@ impl Cluster {
     }
 
     /// Puts a blank machine with new addresses in a member's place, not yet started, and returns the old
-    /// one as it is. The new one's links have no proxies.
+    /// one as it is.
     pub fn replace(&mut self, i: usize) -> Result<Node> {
-        let host = self.subnet.next_host()?;
+        let name = self[i].name.clone();
+        let mut new = self.new_machine(&name, |host| format!("{name}-{}", host.ip()))?;
         let old = &self[i];
-        let mut new = Node::new(&old.name, &self.dir().join(format!("{}-{}", old.name, host.ip())), host)?;
         new.program = old.program.clone();
         new.args = old.args.clone();
-        new.peers = self.nodes.iter().map(|node| (node.name.clone(), node.peer_address)).collect();
+        new.peers = self.peers();
         new.peers.insert(new.name.clone(), new.peer_address);
         Ok(std::mem::replace(&mut self[i], new))
     }
 
     /// Governs the connections that the nodes `from` make to the nodes `to`. Needs [`Options::links`].
     pub fn set_links(&self, from: &[usize], to: &[usize], link: Link) {
-        for &from in from {
-            for &to in to.iter().filter(|&&to| to != from) {
-                *self.proxies.get(&(from, to)).expect("the cluster was made with links").1.lock() = link;
-            }
-        }
-        self.update_proxies();
-    }
-
-    fn update_proxies(&self) {
-        for ((from, to), (proxy, link)) in &self.proxies {
-            let has_power = !self.powered_off.contains(from) && !self.powered_off.contains(to);
-            proxy.set(if has_power { *link.lock() } else { Link::PoweredOff });
-        }
+        let (from, to) = (self.peer_addresses(from), self.peer_addresses(to));
+        self.network.set(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))), link);
     }
 
     /// Governs the links both ways between these nodes and all the others.
@@ -258,8 +252,7 @@ impl Cluster {
     }
 
     pub fn heal(&self) {
-        self.proxies.values().for_each(|(_, link)| *link.lock() = Link::Open);
-        self.update_proxies();
+        self.network.heal();
     }
 
     /// The node that leads and takes writes, in the highest term if two believe that they do.

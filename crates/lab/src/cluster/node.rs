@@ -42,6 +42,16 @@ pub enum Program {
     Etcd(PathBuf),
 }
 
+impl Program {
+    /// Whether `caulk serve` has this flag. Another build may be too old for it.
+    pub fn has_flag(&self, flag: &str) -> Result<bool> {
+        let Program::CaulkAt(path) = self else { return Ok(true) };
+        let help = Command::new(path).args(["serve", "--help"]).output();
+        let help = help.with_context(|| format!("cannot run {}", path.display()))?;
+        Ok(String::from_utf8_lossy(&help.stdout).split_whitespace().any(|word| word == flag))
+    }
+}
+
 /// Dropping it kills its process. Changes to its fields take effect at the next start.
 pub struct Node {
     pub name: String,
@@ -64,6 +74,8 @@ pub struct Node {
     pub peer_address: SocketAddr,
     /// Its `--initial-cluster`.
     pub peers: BTreeMap<String, SocketAddr>,
+    /// Its `--peer-route`: the proxy through which it reaches each peer address.
+    pub routes: BTreeMap<SocketAddr, SocketAddr>,
     process: Option<Child>,
     paused: bool,
 }
@@ -84,8 +96,9 @@ impl Node {
             log: home.with_added_extension("log"),
             scheme: "http",
             client_address,
-            peer_address: SocketAddr::new(client_address.ip(), client_address.port() + 1),
+            peer_address: peer_address(client_address),
             peers: BTreeMap::new(),
+            routes: BTreeMap::new(),
             process: None,
             paused: false,
         })
@@ -121,6 +134,12 @@ impl Node {
         if matches!(self.program, Program::Lab | Program::LabAt(_)) {
             command.arg("--side-dir").arg(&self.side_dir);
         }
+        let scheme = self.scheme;
+        command.args(
+            self.routes
+                .iter()
+                .map(|(peer, proxy)| format!("--peer-route={scheme}://{peer}={scheme}://{proxy}")),
+        );
         command.args(&self.args);
         Ok(command)
     }
@@ -318,6 +337,10 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.crash();
     }
+}
+
+pub(super) fn peer_address(client_address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(client_address.ip(), client_address.port() + 1)
 }
 
 /// `GET /status`.

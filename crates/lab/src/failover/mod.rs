@@ -11,7 +11,7 @@ mod testbed;
 
 use crate::cluster::Program;
 use crate::load::Threads;
-use anyhow::{Context, Result};
+use anyhow::Result;
 use caulk_server::units::parse_duration;
 use clap::ValueEnum;
 use parking_lot::Mutex;
@@ -19,7 +19,6 @@ use partition::Partition;
 use report::Report;
 use scenario::{Case, Scenario};
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 /// Measure the gap in writes when nodes or links fail under load, beside its limits. Use a quiet machine
@@ -63,7 +62,7 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> Result<Report> {
     caulk_server::process::raise_file_limit();
-    if !args.no_labels && !args.knows_racks()? {
+    if !args.no_labels && !args.program().has_flag("--rack")? {
         eprintln!("this build has no --rack, so every scenario runs without labels");
         args.no_labels = true;
     }
@@ -105,12 +104,5 @@ impl Args {
     /// The same build, over the faulty disk.
     fn lab_program(&self) -> Program {
         self.caulk.as_ref().map_or(Program::Lab, |caulk| Program::LabAt(caulk.with_file_name("caulk-lab")))
-    }
-
-    fn knows_racks(&self) -> Result<bool> {
-        let Some(caulk) = &self.caulk else { return Ok(true) };
-        let help = Command::new(caulk).args(["serve", "--help"]).output();
-        let help = help.with_context(|| format!("cannot run {}", caulk.display()))?;
-        Ok(String::from_utf8_lossy(&help.stdout).contains("--rack "))
     }
 }

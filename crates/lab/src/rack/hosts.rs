@@ -2,7 +2,7 @@
 
 use super::damage::{Damager, ruin_recent};
 use super::layout::Layout;
-use super::network::{Network, peer_address};
+use super::network::{Network, proxy_between};
 use super::plan::{MEMBERS, NODES_PER_MACHINE, Plan};
 use super::record::{Metadata, NodeRecord, Stalled, Traffic};
 use crate::cap::{Cap, Rates};
@@ -67,8 +67,10 @@ fn new_node(plan: &Plan, layout: &Layout, dir: &Path, cluster: usize, member: us
         format!("--allow-plain-text={}", !ports.client().ip().is_loopback()),
     ];
     node.args.extend(plan.label(cluster, member).map(|rack| format!("--rack={rack}")));
-    node.peers =
-        (0..MEMBERS).map(|other| (name(other), peer_address(plan, layout, cluster, member, other))).collect();
+    let address = |other| layout.ports(cluster, other).peer();
+    node.peers = (0..MEMBERS).map(|other| (name(other), address(other))).collect();
+    let route = |other| Some((address(other), proxy_between(plan, layout, cluster, member, other)?));
+    node.routes = (0..MEMBERS).filter_map(route).collect();
     Ok(node)
 }
 

@@ -53,12 +53,18 @@ fn has_proxies(plan: &Plan, cluster: usize, member: usize) -> bool {
     plan.needs_proxies() && plan.in_rack(cluster).contains(&member)
 }
 
-/// The address that `from` is given for `to`.
-pub fn peer_address(plan: &Plan, layout: &Layout, cluster: usize, from: usize, to: usize) -> SocketAddr {
+/// The proxy that `from` connects to in order to reach `to`, if there is one.
+pub fn proxy_between(
+    plan: &Plan,
+    layout: &Layout,
+    cluster: usize,
+    from: usize,
+    to: usize,
+) -> Option<SocketAddr> {
     match [from, to].map(|member| has_proxies(plan, cluster, member)) {
-        [true, _] if from != to => layout.ports(cluster, from).proxy_to(to),
-        [false, true] => layout.ports(cluster, to).proxy_from_outside(),
-        _ => layout.ports(cluster, to).peer(),
+        [true, _] if from != to => Some(layout.ports(cluster, from).proxy_to(to)),
+        [false, true] => Some(layout.ports(cluster, to).proxy_from_outside()),
+        _ => None,
     }
 }
 

@@ -60,6 +60,7 @@ impl Story {
             program: Program::Lab,
             args,
             links: true,
+            spare_machines: 5,
             ..Options::default()
         })?;
         let story = Story { clients: Clients::idle(&cluster, REST)?, cluster, _turn, ended_well: false };

@@ -85,8 +85,8 @@ async fn ask(links: &Links, member: Member, founding: &Founding) -> io::Result<A
     }
     let url = links.peer(member).address.borrow().clone();
     net::within(PATIENCE, async {
-        let (mut stream, _) =
-            links.handshaker.call(net::connect(&url).await?, &url, member, Lane::Founding).await?;
+        let stream = net::connect(links.handshaker.roster.route(&url)).await?;
+        let (mut stream, _) = links.handshaker.call(stream, &url, member, Lane::Founding).await?;
         send(&mut stream, founding).await?;
         receive(&mut stream).await
     })

@@ -154,7 +154,7 @@ async fn dial(links: &Links, to: Member, lane: Lane) -> io::Result<Box<dyn Strea
     let stream = loop {
         tokio::select! {
             biased;
-            stream = net::within(PATIENCE, net::connect(&url)) => break stream?,
+            stream = net::within(PATIENCE, net::connect(links.handshaker.roster.route(&url))) => break stream?,
             () = outbound.hurry.notified() => {}
         }
     };

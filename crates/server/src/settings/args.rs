@@ -68,6 +68,9 @@ pub struct AddressArgs {
     /// All 1, 3 or 5 members, and where to dial them [default: this one alone]
     #[arg(long, value_name = "NAME=URL", value_delimiter = ',', value_parser = parse_member)]
     pub initial_cluster: Vec<(String, Url)>,
+    /// Reach the peer at the first URL by connecting to the second, such as a tunnel. TLS still checks the first
+    #[arg(long, value_name = "URL=URL", value_delimiter = ',', value_parser = parse_route)]
+    pub peer_route: Vec<(Url, Url)>,
     /// Members whose tokens differ refuse each other
     #[arg(long, value_name = "TOKEN", default_value = "etcd-cluster")]
     pub initial_cluster_token: String,
@@ -266,6 +269,11 @@ pub(crate) fn parse_member(text: &str) -> Result<(String, Url), String> {
         Some((name, url)) if !name.trim().is_empty() => Ok((name.trim().into(), url.parse()?)),
         _ => Err("expected NAME=URL, such as n1=http://127.0.0.1:2380".into()),
     }
+}
+
+fn parse_route(text: &str) -> Result<(Url, Url), String> {
+    let (peer, through) = text.split_once('=').ok_or("expected URL=URL")?;
+    Ok((peer.parse()?, through.parse()?))
 }
 
 /// etcd has two levels above `error`, for which we have no lines of their own.

@@ -32,12 +32,19 @@ pub(crate) struct Roster {
     pub me: Member,
     pub address: Url,
     pub client_urls: Vec<String>,
+    /// `--peer-route`.
+    pub routes: Vec<(Url, Url)>,
     pub token: String,
     pub fsync_window: Duration,
     pub init_if_blank: bool,
 }
 
 impl Roster {
+    /// Where to connect in order to reach the peer at `url`.
+    pub fn route<'a>(&'a self, url: &'a Url) -> &'a Url {
+        self.routes.iter().find(|(peer, _)| peer == url).map_or(url, |(_, through)| through)
+    }
+
     pub fn names(&self) -> Vec<String> {
         self.members.iter().map(|(name, _)| name.clone()).collect()
     }
@@ -122,6 +129,7 @@ impl ServeArgs {
             me: Member::new(me),
             address: advertised.unwrap_or(&members[me].1).clone(),
             client_urls: client_urls.iter().map(Url::to_string).collect(),
+            routes: addresses.peer_route.clone(),
             token: addresses.initial_cluster_token.clone(),
             fsync_window: self.storage.fsync_window,
             init_if_blank: addresses.init_if_blank
