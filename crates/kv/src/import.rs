@@ -20,9 +20,14 @@ impl Store {
 
     /// Adds a lease, with its whole time to live before it. If it is known already, it keeps its keys.
     pub fn import_lease(&mut self, lease: LeaseId, ttl_seconds: i64) {
-        let keys = self.leases.get(lease).map(|known| known.keys.clone()).unwrap_or_default();
-        self.leases.grant(lease, ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS), self.clock);
-        self.leases.by_id.get_mut(&lease).expect("it was just granted").keys = keys;
+        let ttl_seconds = ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS);
+        match self.leases.by_id.get_mut(&lease) {
+            Some(known) => {
+                known.ttl_seconds = ttl_seconds;
+                self.leases.renew(lease, self.clock);
+            }
+            None => self.leases.grant(lease, ttl_seconds, self.clock),
+        }
     }
 
     /// Drops a lease that has ended at the source. It must have no keys.
@@ -68,4 +73,17 @@ impl Store {
         self.set(Record::new(Header { created, modified, version, lease, offset: 0 }, &kv.key, &kv.value));
         Ok(())
     }
+}
+
+#[test]
+fn a_lease_that_is_imported_again_keeps_its_keys() {
+    let (mut store, lease) = (Store::default(), LeaseId(7));
+    let (create_revision, mod_revision) = (Revision(2), Revision(2));
+    store.import_lease(lease, 10);
+    let kv = KeyValue { key: "a".into(), create_revision, mod_revision, version: 1, lease, value: "".into() };
+    store.import_key(&kv).unwrap();
+    store.import_lease(lease, 20);
+    assert_eq!((store.lease_ttls().next(), store.empty_leases().next()), (Some((lease, 20)), None));
+    assert_eq!(store.import_deletion(b"a"), Some(lease));
+    assert_eq!(store.empty_leases().next(), Some(lease));
 }

@@ -73,7 +73,9 @@ impl Findings for Report {
 impl std::fmt::Display for Report {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Report { copy_s, writes_per_s, writers_stopped_s, import_s, restore_s, start_s, .. } = self;
-        writeln!(f, "The copy took {copy_s:.1} s, while etcd took {writes_per_s:.0} writes a second.")?;
+        if *copy_s > 0.0 {
+            writeln!(f, "The copy took {copy_s:.1} s, while etcd took {writes_per_s:.0} writes a second.")?;
+        }
         writeln!(
             f,
             "Writers were stopped for {writers_stopped_s:.2} s: {import_s:.2} s to finish the import, \
