@@ -1,6 +1,7 @@
 //! One bad client cannot hurt the others: while it attacks, a well-behaved client at another address gets no error,
 //! no election takes place, no process exits, and no node's memory grows by more than 512 MB.
 
+mod host;
 mod requests;
 
 use anyhow::{Result, ensure};

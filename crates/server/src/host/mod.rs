@@ -3,6 +3,7 @@
 mod budget;
 mod jobs;
 mod metered;
+mod private_dir;
 pub mod process;
 mod run_dir;
 mod schedule;

@@ -1,18 +1,23 @@
 //! `--run-dir`: the memory that outlasts a process, but not a power loss. Memos live here (R6).
 
+use super::private_dir::PrivateDir;
 use anyhow::{Context, Result, ensure};
 use caulk_node::storage::Memory;
+use parking_lot::Mutex;
 use std::fmt::Display;
-use std::fs::{self, DirBuilder, File};
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 #[derive(Clone)]
 pub(crate) struct RunDir {
     path: PathBuf,
+    /// Replaced if someone removes the directory.
+    directory: Arc<Mutex<PrivateDir>>,
     /// Everything here is bound to it, so that a folder that does survive a reboot misleads no one.
     pub boot: u64,
 }
@@ -23,15 +28,9 @@ impl RunDir {
         let default = PathBuf::from(format!("/dev/shm/caulk-{user}"));
         let chosen = path.unwrap_or(&default);
         let unusable = || format!("cannot use --run-dir {}", chosen.display());
-        create(chosen).with_context(unusable)?;
-        if path.is_none() {
-            // Anyone can make a name in /dev/shm, and a forged memo could make a node break its promises.
-            let found = fs::symlink_metadata(chosen).with_context(unusable)?;
-            let private = found.is_dir() && found.uid() == user && found.mode() & 0o022 == 0;
-            ensure!(private, "{} is open to other users; choose a --run-dir", chosen.display());
-        }
+        let directory = Arc::new(Mutex::new(PrivateDir::open(chosen).with_context(unusable)?));
         let boot = fs::read("/proc/sys/kernel/random/boot_id").context("cannot read the boot id")?;
-        Ok(RunDir { path: chosen.canonicalize().with_context(unusable)?, boot: xxh3_64(&boot) })
+        Ok(RunDir { path: chosen.canonicalize().with_context(unusable)?, directory, boot: xxh3_64(&boot) })
     }
 
     /// The memo of the node whose data directory this is, however the path is spelled.
@@ -63,15 +62,15 @@ impl RunDir {
 
     /// Opens a file, making it, and the folder too, if need be.
     pub fn file(&self, name: &str) -> io::Result<File> {
-        let path = self.path.join(name);
-        let open =
-            || File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path);
-        open().or_else(|_| create(&self.path).and_then(|()| open()))
+        let mut directory = self.directory.lock();
+        match directory.write(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                *directory = PrivateDir::open(&self.path)?;
+                directory.write(name)
+            }
+            result => result,
+        }
     }
-}
-
-fn create(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 /// The boot id, then whatever the node stored.
@@ -98,7 +97,8 @@ impl Memo {
     }
 
     fn read(&self, name: &str) -> Option<Vec<u8>> {
-        let bytes = fs::read(self.run_dir.path.join(name)).ok()?;
+        let mut bytes = Vec::new();
+        self.run_dir.directory.lock().read(name).ok()?.read_to_end(&mut bytes).ok()?;
         Some(bytes.strip_prefix(&self.run_dir.boot.to_le_bytes())?.into())
     }
 
@@ -135,7 +135,7 @@ impl Memory for Memo {
 
     fn delete(&mut self) -> io::Result<()> {
         self.file = None;
-        match fs::remove_file(self.run_dir.path.join(&self.name)) {
+        match self.run_dir.directory.lock().remove(&self.name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
