@@ -49,6 +49,10 @@ tests:
       - { series: 'caulk_state{state="serving", cluster="passes"}', values: 1x20 0x9 }
       - { series: 'caulk_disk_full{cluster="lasts"}', values: 1x30 }
       - { series: 'caulk_disk_full{cluster="passes"}', values: 0x29 1 }
+      - { series: 'caulk_overloaded{cluster="lasts"}', values: 1x30 }
+      - { series: 'caulk_overloaded{cluster="passes"}', values: 0x27 1x2 }
+      - { series: 'caulk_certificate_expiry_timestamp_seconds{cluster="lasts"}', values: 1000000x30 }
+      - { series: 'caulk_certificate_expiry_timestamp_seconds{cluster="passes"}', values: 1000000x10 9000000x19 }
       - { series: 'etcd_server_leader_changes_seen_total{cluster="lasts"}', values: 0+1x30 }
       - { series: 'etcd_server_leader_changes_seen_total{cluster="passes"}', values: 0x20 2x9 }
       - { series: 'etcd_server_proposals_failed_total{cluster="lasts"}', values: 0+600x30 }
@@ -68,6 +72,8 @@ tests:
           - { labels: '{alertname="CaulkLeaderChanges", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkRequestsFail", cluster="lasts"}', value: 1 }
           - { labels: '{alertname="CaulkSlowDisk", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkOverloaded", cluster="lasts"}', value: 1 }
+          - { labels: '{alertname="CaulkCertificateExpires", cluster="lasts"}', value: 1 }
   - name: a first pass of the scrubber may take hours, but not six
     interval: 1m
     input_series:

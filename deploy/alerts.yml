@@ -99,3 +99,17 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster }} fails more than five requests a second."
           action: "Look for overload, or for members that are not serving."
+      - alert: CaulkOverloaded
+        expr: caulk_overloaded == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} keeps turning clients away on {{ $labels.instance }}."
+          action: "`caulk status` names the cause and the client's address."
+      - alert: CaulkCertificateExpires
+        expr: min by (cluster, subject) (caulk_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster {{ $labels.cluster }} has a certificate, {{ $labels.subject }}, with under two weeks left."
+          action: "Replace its files. The next connection uses them, with no restart."

@@ -1,6 +1,8 @@
 //! Fuzz targets for the bytes that reach the server from a socket or a backup. Each asks only that nothing
 //! panics. `fuzz/` runs these under libFuzzer.
 
+use crate::admission::ConnectionLimits;
+use crate::api::listener::Listener;
 use crate::backup::{self, MAGIC};
 use crate::peer::Handshaker;
 use crate::settings::Roster;
@@ -10,12 +12,44 @@ use clap::{Args, FromArgMatches};
 use futures_util::FutureExt;
 use http_body_util::{BodyExt, Full};
 use std::pin::pin;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+use tokio::io::AsyncWriteExt;
 
-static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
+static ARGS: LazyLock<ServeArgs> = LazyLock::new(|| {
     let matches = ServeArgs::augment_args(clap::Command::new("serve")).get_matches_from(["serve"]);
-    ServeArgs::from_arg_matches(&matches).expect("defaults parse").roster().expect("defaults agree")
+    ServeArgs::from_arg_matches(&matches).expect("defaults parse")
 });
+static ROSTER: LazyLock<Roster> = LazyLock::new(|| ARGS.roster().expect("defaults agree"));
+
+/// A whole connection to the client port: HTTP itself, the headers that are checked, the probes and `/admin/`. The
+/// first byte chooses how it begins, so that the rest reaches those.
+pub fn connection(input: &[u8]) {
+    let Some((&start, rest)) = input.split_first() else { return };
+    let post = |route| {
+        format!(
+            "POST /admin/{route} HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n",
+            rest.len()
+        )
+    };
+    let (before, after) = match start % 7 {
+        0 => (String::new(), ""),
+        1 => ("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".into(), ""),
+        2 => ("GET /readyz".into(), " HTTP/1.1\r\n\r\n"),
+        3 => ("GET /version HTTP/1.1\r\nHost: ".into(), "\r\n\r\n"),
+        4 => ("POST /v3/kv/range HTTP/1.1\r\nContent-Length: 0\r\n".into(), "\r\n\r\n"),
+        5 => (post("founding"), ""),
+        _ => (post("recover"), ""),
+    };
+    let limits = ConnectionLimits::within(1024, 1).expect("that is enough");
+    let listener =
+        Arc::new(Listener::new(&ARGS, api::Settings::default(), limits, None, Handle::new(&ROSTER)));
+    let sent = [before.as_bytes(), rest, after.as_bytes()].concat();
+    until_it_waits(async {
+        let (mut client, server) = tokio::io::duplex(sent.len().max(1 << 16));
+        client.write_all(&sent).await.expect("there is room");
+        listener.serve_stream(server).await;
+    });
+}
 
 /// A request to the client port. The first byte chooses the call, and the second gRPC or JSON.
 pub fn port(input: &[u8]) {
@@ -71,6 +105,6 @@ fn random_inputs_cause_no_panic() {
         // Small numbers make likely tags and lengths.
         let mut input: Vec<u8> = (0..rng.random_range(2..24)).map(|_| rng.random_range(0..32)).collect();
         input[0] = rng.random();
-        [port, link, backup].iter().for_each(|target| target(&input));
+        [connection, port, link, backup].iter().for_each(|target| target(&input));
     }
 }

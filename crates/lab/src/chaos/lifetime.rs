@@ -1,7 +1,7 @@
 //! One cluster from start to end: its founding, round after round, the check of its record, and a catastrophe.
 
 use super::trial::{Failure, Round, Trial, pick};
-use super::{Report, rounds};
+use super::{Report, hostility, rounds};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use crate::disk::Rng;
@@ -18,6 +18,7 @@ pub fn run(seed: u64, dir: &Path, end: Instant, report: &Mutex<Report>) -> Resul
     let window = Duration::from_millis(pick(&mut rng, &[0, 300, 300, 300, 2000, 2000]));
     let cluster = Cluster::found(&options(&mut rng, window, dir))?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
+    let _attacks = hostility::attack(&cluster, seed);
     let (backups, round) = Default::default();
     let mut trial = Trial { cluster, rng, window, backups, round, clients, report };
     let result = trial.play_until(end);

@@ -4,6 +4,7 @@
 //! its place. A seed fixes a cluster's settings and its faults, though not their timing against the load.
 
 mod faults;
+mod hostility;
 mod lifetime;
 mod refusal;
 mod rounds;

@@ -2,7 +2,8 @@
 
 use crate::{Running, command, endpoints, fails, post, wait_for_words};
 use anyhow::{Context, Result, ensure};
-use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll};
+use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, Program, poll, tls};
+use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm};
 use caulk_node::State;
 use serde_json::Value;
@@ -109,6 +110,45 @@ fn each_decision_of_a_recovery_is_logged_once_with_its_evidence() -> Result<()> 
     let log = fs::read_to_string(&cluster[0].log)?;
     ensure!(
         log.contains("n2, n3 are serving and hold every commit") || log.contains("every member answered")
+    );
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_hangs_is_logged_and_so_is_the_request_that_waited_for_it() -> Result<()> {
+    let cluster = Cluster::found(&Options { nodes: 1, program: Program::Lab, ..Options::default() })?;
+    let (node, endpoint) = (&cluster[0], cluster[0].endpoint());
+    node.steer(Faults { stalled: true, ..Faults::default() })?;
+    // The disk notices its orders after a moment, so it takes more than one write to be sure of meeting them.
+    let writer = std::thread::spawn(move || {
+        for _ in 0..50 {
+            let _ = post(&endpoint, "/v3/kv/put", r#"{"key": "YQ=="}"#);
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    });
+    wait_for_words(&node.log, "s for its disk.")?;
+    ensure!(node.status()?.overloads.is_empty(), "the disk is to blame, and not the load");
+    node.steer(Faults::default())?;
+    wait_for_words(&node.log, "slow disk: one step of the node waited")?;
+    wait_for_words(&node.log, "slow request: etcdserverpb.KV/Put from 127.0.0.1:")?;
+    writer.join().ok().context("the writer panicked")
+}
+
+#[test]
+fn the_metrics_say_when_each_certificate_expires() -> Result<()> {
+    let mut cluster = Cluster::new(&Options { nodes: 1, ..Options::default() })?;
+    tls::secure(&mut cluster)?;
+    let url = format!("http://{}:{}", cluster[0].peer_address.ip(), cluster[0].peer_address.port() + 1);
+    cluster[0].args.push(format!("--listen-metrics-urls={url}"));
+    cluster.start(&[0])?;
+    wait_for_words(&cluster[0].log, "has its data in")?;
+    let page = ureq::get(format!("{url}/metrics")).call()?.body_mut().read_to_string()?;
+    let ends: Vec<_> = page.lines().filter(|line| line.starts_with("caulk_certificate_expiry")).collect();
+    // Both ports use the same two files, which last until the year 4096.
+    ensure!(ends.len() == 2 && ends.iter().all(|line| line.ends_with(" 67090118400")), "{ends:?}");
+    ensure!(
+        ends[0].contains(r#"/cert.pem",subject="CN=root"}"#) && ends[1].contains("/trusted-ca.pem"),
+        "{ends:?}"
     );
     Ok(())
 }

@@ -173,6 +173,25 @@ impl Listener {
             }
             None => (Box::new(stream), None),
         };
+        let connection = self.connection(from, tls.is_some(), common_name, routes);
+        self.serve_http(stream, connection, slot).await
+    }
+
+    /// Serves a plain-text connection that is no socket.
+    #[cfg(any(test, fuzzing))]
+    pub async fn serve_stream(self: &Arc<Self>, stream: impl Stream + 'static) {
+        let (from, routes) = (SocketAddr::from(([127, 0, 0, 1], 1)), Routes::Everything);
+        let slot = self.ports[routes as usize].connections.admit(from).await.expect("there is no other");
+        let _ = self.serve_http(Box::new(stream), self.connection(from, false, None, routes), &slot).await;
+    }
+
+    fn connection(
+        &self,
+        from: SocketAddr,
+        tls: bool,
+        common_name: Option<String>,
+        routes: Routes,
+    ) -> Arc<Connection> {
         let is_administrator = common_name.as_ref().is_some_and(|name| self.administrators.contains(name));
         let user = common_name.clone().filter(|_| self.client_cert_auth).map(Into::into);
         let mut caller = self.anonymous.clone();
@@ -185,9 +204,8 @@ impl Listener {
             client.clone(),
             caller,
         );
-        let admin_access = self.admin_access(from, tls.is_some(), is_administrator);
-        let connection = Connection { routes, tls: tls.is_some(), admin_access, client, service };
-        self.serve_http(stream, Arc::new(connection), slot).await
+        let admin_access = self.admin_access(from, tls, is_administrator);
+        Arc::new(Connection { routes, tls, admin_access, client, service })
     }
 
     fn admin_access(&self, from: SocketAddr, tls: bool, is_administrator: bool) -> AdminAccess {

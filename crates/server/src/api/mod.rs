@@ -9,6 +9,8 @@ mod browsers;
 pub(crate) mod calls;
 mod deadlines;
 pub(crate) mod listener;
+#[cfg(test)]
+mod listener_tests;
 mod metrics;
 mod probes;
 mod service;

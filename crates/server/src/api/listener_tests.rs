@@ -1,0 +1,99 @@
+//! The stages of a connection, over real sockets and with short deadlines. The node behind them never answers.
+
+use super::Settings;
+use super::deadlines::Deadlines;
+use super::listener::{Listener, Routes};
+use crate::admission::ConnectionLimits;
+use crate::net::{self, Port};
+use crate::{Handle, Url};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const SHORT: Duration = Duration::from_millis(200);
+const NEVER: Duration = Duration::from_secs(3600);
+const LENIENT: Deadlines = Deadlines { greeting: SHORT, period: NEVER, idle_periods: 1 };
+
+fn listen(flags: &str, deadlines: Deadlines) -> Url {
+    let args = crate::settings::tests::parse(flags);
+    let (limits, handle) =
+        (ConnectionLimits::within(1024, 10).unwrap(), Handle::new(&args.roster().unwrap()));
+    let mut listener =
+        Listener::new(&args, Settings { body_timeout: SHORT, ..Settings::default() }, limits, None, handle);
+    listener.deadlines = deadlines;
+    let port = Port::bind(&Url::loopback(0), false).unwrap();
+    let url = port.url();
+    tokio::spawn(Arc::new(listener).listen(port, Routes::Everything));
+    url
+}
+
+async fn in_time<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(30), work).await.expect("the node kept the connection open")
+}
+
+/// All that comes back before the node closes the connection.
+async fn exchange(url: &Url, request: &str) -> String {
+    let (mut socket, mut answer) = (net::connect(url).await.unwrap(), String::new());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let _ = in_time(socket.read_to_string(&mut answer)).await;
+    answer
+}
+
+#[tokio::test]
+async fn a_connection_that_never_finishes_its_first_head_is_closed() {
+    let url = listen("", LENIENT);
+    for sent in ["", "PRI * HT", "GET /version HTTP/1.1\r\nHost: a"] {
+        assert_eq!(exchange(&url, sent).await, "", "{sent}");
+    }
+    let huge = format!("GET /version HTTP/1.1\r\nX: {}", "x".repeat(17_000));
+    assert!(!exchange(&url, &huge).await.contains("200"));
+}
+
+#[tokio::test]
+async fn a_body_that_never_ends_is_refused() {
+    let url = listen("", LENIENT);
+    for path in ["kv/put", "watch"] {
+        let request = format!("POST /v3/{path} HTTP/1.1\r\nContent-Length: 9\r\nConnection: close\r\n\r\n{{");
+        assert!(exchange(&url, &request).await.starts_with("HTTP/1.1 408"), "{path}");
+    }
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_closed_and_one_with_a_quiet_stream_is_not() {
+    let url = listen("", Deadlines { period: SHORT, ..LENIENT });
+    let mut watching = net::connect(&url).await.unwrap();
+    watching.write_all(b"POST /v3/watch HTTP/1.1\r\nContent-Length: 99\r\n\r\n\n").await.unwrap();
+    for _ in 0..3 {
+        assert!(exchange(&url, "GET /version HTTP/1.1\r\n\r\nGET /vers").await.starts_with("HTTP/1.1 200"));
+    }
+    assert!(tokio::time::timeout(SHORT, watching.read_u8()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_connection_that_never_reads_is_closed() {
+    let url = listen("", Deadlines { greeting: SHORT, period: SHORT, idle_periods: u32::MAX });
+    let mut http2 = hyper::client::conn::http2::Builder::new(TokioExecutor::new());
+    let socket = TokioIo::new(net::connect(&url).await.unwrap());
+    let (mut sender, connection) = http2.initial_stream_window_size(1).handshake(socket).await.unwrap();
+    let connection = tokio::spawn(connection);
+    let request = http::Request::get(format!("{url}/metrics")).body(Full::<Bytes>::default()).unwrap();
+    let unread = sender.send_request(request).await.unwrap();
+    let _ = in_time(connection).await;
+    assert!(unread.into_body().collect().await.is_err());
+}
+
+#[tokio::test]
+async fn a_listed_page_is_told_that_it_may_call_and_read() {
+    let url = listen("--cors https://ui.example", LENIENT);
+    for line in ["OPTIONS /v3/kv/put", "GET /version"] {
+        let request = format!("{line} HTTP/1.1\r\nOrigin: https://ui.example\r\nConnection: close\r\n\r\n");
+        let answer = exchange(&url, &request).await;
+        assert!(
+            answer.starts_with("HTTP/1.1 200") && answer.contains("allow-origin: https://ui.example"),
+            "{answer}"
+        );
+    }
+}
