@@ -64,6 +64,8 @@ The entries assume that you know Raft and etcd, and these four things.
 - [A B+tree of our own](tree.md)
 - [One table of calls, and gRPC framing of our own](client-port.md)
 - [Bounding answers that nobody reads](unread-answers.md)
+- [Sharing a node fairly between its clients](fair-shares.md)
+- [Keeping out web pages and other local users](browsers-and-local-users.md)
 - [Clients take turns on the node's thread](turns-for-clients.md)
 - [The log's messages overtake forwarded requests](log-before-forwarded-traffic.md)
 

@@ -31,3 +31,6 @@ enough stuck connections take the whole pool, after which only small answers pas
 
 The shared pool. An answer that is dropped may be a write's, so the error cannot be "too many requests", which clients
 take for "not executed".
+
+The share was later given to an address and not to a connection, since twelve connections took the whole pool:
+[sharing a node fairly](fair-shares.md).
