@@ -6,6 +6,7 @@
 //! - `files` divides the limit on open files between storage, peers, probes and clients.
 //! - `connections` shares each of those allowances between sources.
 //! - `pools` does the same for the memory that requests and answers take.
+//! - `time_slicer` does the same for the node's thread.
 //! - `refusals` tells the operator who was turned away, and why.
 //!
 //! docs/operating/threat-model.md lists the limits, and journal/fair-shares.md the alternatives.
@@ -15,9 +16,11 @@ mod files;
 mod pools;
 mod refusals;
 mod source;
+mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
 pub(crate) use files::ConnectionLimits;
 pub(crate) use pools::{Account, Claim, Pools, Resource};
 pub(crate) use refusals::Refusals;
 pub(crate) use source::Source;
+pub(crate) use time_slicer::TimeSlicer;

@@ -7,6 +7,7 @@
 //! A dozen of them would still leave nothing. So **a source may always have a quarter of an equal share**, even of a
 //! pool that is full. With `n` sources, that overdraws it by at most a quarter of ln `n`.
 
+use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
 use caulk_node::OverloadCause;
 use parking_lot::Mutex;
@@ -70,6 +71,7 @@ impl Resource {
 pub(crate) struct Pools {
     pools: [Pool; Resource::COUNT],
     accounts: Mutex<HashMap<Source, Weak<Account>>>,
+    slicers: TimeSlicers,
     refusals: Arc<Refusals>,
 }
 
@@ -87,6 +89,8 @@ pub(crate) struct Account {
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
     in_node: Arc<Semaphore>,
+    /// All that is done for the source is spawned through this.
+    pub slicer: TimeSlicer,
 }
 
 /// An amount of one resource, which is given back when this is dropped.
@@ -98,15 +102,20 @@ pub(crate) struct Claim {
 
 impl Pools {
     pub fn new(refusals: Arc<Refusals>) -> Arc<Pools> {
-        Arc::new(Pools { pools: Default::default(), accounts: Mutex::default(), refusals })
+        Arc::new(Pools {
+            pools: Default::default(),
+            accounts: Mutex::default(),
+            slicers: TimeSlicers::default(),
+            refusals,
+        })
     }
 
     pub fn account(self: &Arc<Self>, source: Source) -> Arc<Account> {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released) = Default::default();
-            let in_node = Arc::new(Semaphore::new(IN_NODE_BYTES));
-            let account = Arc::new(Account { source, pools: self.clone(), held, released, in_node });
+            let (in_node, slicer) = (Arc::new(Semaphore::new(IN_NODE_BYTES)), self.slicers.for_new_source());
+            let account = Arc::new(Account { source, pools: self.clone(), held, released, in_node, slicer });
             accounts.insert(source, Arc::downgrade(&account));
             account
         })

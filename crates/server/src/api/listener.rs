@@ -6,10 +6,9 @@ use super::services::{Caller, ClientCertificate};
 use super::transport::{Body, Call, Client, STREAM_WINDOW_BYTES, grpc, text};
 use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
-use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot};
+use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot, TimeSlicer};
 use crate::handle::Handle;
 use crate::net::{self, Port, Stream};
-use crate::runtime::time_slicer::TimeSlicer;
 use crate::settings::ServeArgs;
 use crate::tls::Tls;
 use hyper::body::Incoming;
@@ -46,7 +45,6 @@ pub(crate) struct Listener {
     handle: Handle,
     settings: Arc<Settings>,
     calls: Arc<[Call]>,
-    slicer: TimeSlicer,
     /// By [`Routes`]. They share nothing, so that clients cannot crowd out probes, nor strangers clients.
     ports: [PortLimits; 2],
     tls: Option<Arc<Tls>>,
@@ -64,7 +62,25 @@ pub(crate) struct Listener {
 struct PortLimits {
     connections: Arc<Allowance>,
     pools: Arc<Pools>,
-    http: auto::Builder<TimeSlicer>,
+    /// On one HTTP/2 connection: the calls that may be open, and the bytes that may be sent ahead of their reading.
+    streams: u32,
+    window_bytes: u32,
+}
+
+impl PortLimits {
+    fn http(&self, slicer: TimeSlicer) -> auto::Builder<TimeSlicer> {
+        let mut http = auto::Builder::new(slicer);
+        http.http1().max_buf_size(MAX_HEAD_BYTES);
+        http.http2()
+            .max_concurrent_streams(self.streams)
+            // A client whose deadlines all pass at once cancels that many streams, and means no harm.
+            .max_pending_accept_reset_streams(self.streams as usize)
+            .max_header_list_size(MAX_HEAD_BYTES as u32)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
+            .initial_connection_window_size(self.window_bytes)
+            .auto_date_header(false);
+        http
+    }
 }
 
 /// What all the requests of one connection share.
@@ -84,20 +100,11 @@ impl Listener {
         tls: Option<Arc<Tls>>,
         handle: Handle,
     ) -> Listener {
-        let (slicer, refusals) = (TimeSlicer::default(), handle.refusals());
-        let port = |name, connections, grace, streams: u32, window: u32| {
-            let mut http = auto::Builder::new(slicer.clone());
-            http.http1().max_buf_size(MAX_HEAD_BYTES);
-            http.http2()
-                .max_concurrent_streams(streams)
-                // A client whose deadlines all pass at once cancels that many streams, and means no harm.
-                .max_pending_accept_reset_streams(streams as usize)
-                .max_header_list_size(MAX_HEAD_BYTES as u32)
-                .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
-                .initial_connection_window_size(window)
-                .auto_date_header(false);
-            let connections = Allowance::new(name, connections, grace, refusals.clone());
-            PortLimits { connections, pools: Pools::new(refusals.clone()), http }
+        let port = |name, connections, grace, streams, window_bytes| PortLimits {
+            connections: Allowance::new(name, connections, grace, handle.refusals().clone()),
+            pools: Pools::new(handle.refusals().clone()),
+            streams,
+            window_bytes,
         };
         let ports = [
             port(
@@ -113,7 +120,6 @@ impl Listener {
             handle,
             settings: Arc::new(settings),
             calls: calls::all().into(),
-            slicer,
             ports,
             tls,
             browsers: BrowserPolicy::new(args),
@@ -130,7 +136,10 @@ impl Listener {
         let tls = self.tls.clone().filter(|_| port.tls);
         let accepting = port.accept(&self.ports[routes as usize].connections, |stream, from, slot| {
             let (listener, tls) = (self.clone(), tls.clone());
-            self.slicer.spawn(async move {
+            let account = self.ports[routes as usize].pools.account(from.into());
+            account.slicer.clone().spawn(async move {
+                // It counts as a source from now on, and its handshake takes from the same slices as its requests.
+                let _account = account;
                 if let Some(Err(error)) = slot.until_evicted(listener.serve(stream, from, tls, routes, &slot)).await
                     // Load balancers connect and leave all the time.
                     && error.kind() != io::ErrorKind::UnexpectedEof
@@ -235,7 +244,8 @@ impl Listener {
             async move { Ok::<_, Infallible>(listener.answer(&connection, request).await) }
         });
         let stream = TokioIo::new(Counted(stream, activity.clone()));
-        let mut http = pin!(self.ports[connection.routes as usize].http.serve_connection(stream, service));
+        let builder = self.ports[connection.routes as usize].http(connection.client.account.slicer.clone());
+        let mut http = pin!(builder.serve_connection(stream, service));
         let mut missed = pin!(self.deadlines.missed(&activity, &connection.client));
         let mut asked_to_leave = false;
         loop {

@@ -1,9 +1,8 @@
 //! The threads of a node's process, and how they talk to each other.
 //!
 //! A node is a state machine with no threads of its own. `driver` steps it on the node's thread, and between steps
-//! runs the peer links and the clients' tasks there too. `standby` serves the clients while a step blocks, and
-//! `time_slicer` keeps their tasks from delaying the node. Those tasks reach the node through a [`Handle`](crate::Handle).
+//! runs the peer links and the clients' tasks there too. `standby` serves the clients while a step blocks.
+//! Those tasks reach the node through a [`Handle`](crate::Handle).
 
 pub(crate) mod driver;
 pub(crate) mod standby;
-pub(crate) mod time_slicer;

@@ -92,7 +92,7 @@ pub(super) fn read_ahead(
     mut requests: BoxStream<'static, Answer<Bytes>>,
 ) -> BoxStream<'static, Answer<Bytes>> {
     let (queue, mut queued) = mpsc::unbounded_channel();
-    tokio::spawn(async move {
+    account.slicer.clone().spawn(async move {
         let window = Arc::new(Semaphore::new(STREAM_WINDOW_BYTES));
         let read = async {
             while let Some(request) = requests.next().await.transpose()? {

@@ -1,0 +1,174 @@
+//! Shares the node's thread between sources, and between them and the node.
+//!
+//! Tokio runs tasks in the order in which they were woken, and looks at the sockets after a *number* of them. So one
+//! source's thousands of tasks would run before another's one, and a few hundred costly ones would keep the node from its
+//! peers for seconds. Instead, each source's tasks run for a slice of time, and then wait until the sockets have been
+//! looked at and everybody else has run.
+
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+const SLICE_NANOS: u64 = 2_000_000;
+/// While there are other sources, each run counts this many times. A request takes several turns, and in each it may
+/// wait for a slice of every other source.
+const SHARED_WEIGHT: u64 = 4;
+/// A source that is alone is not charged for a shorter run. Tokio's own limit does for those, and waiting has a cost.
+const ORDINARY_NANOS: u64 = 100_000;
+/// More would not fit in a slice, and to wake thousands only to make them wait again is costly too.
+const WOKEN_PER_SLICE: usize = 128;
+
+/// Makes a [`TimeSlicer`] for each source, and so knows whether there are several.
+#[derive(Default)]
+pub(super) struct TimeSlicers(Arc<()>);
+
+/// Spawns the tasks of one source.
+#[derive(Clone)]
+pub(crate) struct TimeSlicer(Arc<TimeSlice>);
+
+struct TimeSlice {
+    /// Held by each source's slice, and by their maker.
+    sources: Arc<()>,
+    spent_nanos: AtomicU64,
+    waiting: Mutex<Waiting>,
+}
+
+/// Tasks in the order in which they came, so that none starves. One that is woken again may be here twice.
+#[derive(Default)]
+struct Waiting {
+    /// They were woken for a slice that ended before they ran, and keep their places.
+    again: Vec<Waker>,
+    rest: VecDeque<Waker>,
+    /// A task is running that begins new slices until none waits.
+    is_attended: bool,
+}
+
+impl TimeSlicers {
+    pub fn for_new_source(&self) -> TimeSlicer {
+        let (spent_nanos, waiting) = Default::default();
+        TimeSlicer(Arc::new(TimeSlice { sources: self.0.clone(), spent_nanos, waiting }))
+    }
+}
+
+impl TimeSlicer {
+    pub fn spawn(&self, task: impl Future + Send + 'static) {
+        // Boxed, or the wrapping future would hold it twice.
+        let (slice, mut task, mut has_waited) = (self.0.clone(), Box::pin(task), false);
+        tokio::spawn(poll_fn(move |context| {
+            has_waited = slice.is_over() && slice.wait(context.waker(), has_waited);
+            if has_waited {
+                return Poll::Pending;
+            }
+            let began = Instant::now();
+            let poll = task.as_mut().poll(context);
+            slice.charge(began.elapsed());
+            poll.map(drop)
+        }));
+    }
+}
+
+impl TimeSlice {
+    fn is_over(&self) -> bool {
+        self.spent_nanos.load(Relaxed) >= SLICE_NANOS
+    }
+
+    fn charge(&self, run: Duration) {
+        let (nanos, is_alone) = (run.as_nanos() as u64, Arc::strong_count(&self.sources) <= 2);
+        if !is_alone {
+            self.spent_nanos.fetch_add(SHARED_WEIGHT * nanos, Relaxed);
+        } else if nanos > ORDINARY_NANOS {
+            self.spent_nanos.fetch_add(nanos, Relaxed);
+        }
+    }
+
+    /// Returns false if the next slice has just begun.
+    fn wait(self: &Arc<TimeSlice>, waker: &Waker, has_waited: bool) -> bool {
+        let mut waiting = self.waiting.lock();
+        if !self.is_over() {
+            return false;
+        }
+        if !std::mem::replace(&mut waiting.is_attended, true) {
+            tokio::spawn(self.clone().begin_slices());
+        }
+        if has_waited {
+            waiting.again.push(waker.clone())
+        } else {
+            waiting.rest.push_back(waker.clone())
+        }
+        true
+    }
+
+    async fn begin_slices(self: Arc<TimeSlice>) {
+        loop {
+            // Tokio resumes a task that yields only after it has looked at the sockets.
+            tokio::task::yield_now().await;
+            let Waiting { again, rest, is_attended } = &mut *self.waiting.lock();
+            self.spent_nanos.store(0, Relaxed);
+            let more = WOKEN_PER_SLICE.saturating_sub(again.len()).min(rest.len());
+            again.drain(..).chain(rest.drain(..more)).for_each(Waker::wake);
+            *is_attended = !rest.is_empty();
+            if !*is_attended {
+                return;
+            }
+        }
+    }
+}
+
+impl<F: Future + Send + 'static> hyper::rt::Executor<F> for TimeSlicer {
+    fn execute(&self, task: F) {
+        self.spawn(task);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::net::UnixDatagram;
+    use tokio::sync::mpsc;
+
+    #[tokio::test]
+    async fn one_sources_task_does_not_wait_for_the_thousands_of_another() {
+        let slicers = TimeSlicers::default();
+        let (flood, other) = (slicers.for_new_source(), slicers.for_new_source());
+        let (finish, mut finished) = mpsc::unbounded_channel();
+        for (slicer, is_flood) in std::iter::repeat_n((&flood, true), 1000).chain([(&other, false)]) {
+            let finish = finish.clone();
+            slicer.spawn(async move {
+                std::thread::sleep(Duration::from_micros(20));
+                finish.send(is_flood)
+            });
+        }
+        drop(finish);
+        let mut order = Vec::new();
+        while finished.recv_many(&mut order, usize::MAX).await > 0 {}
+        assert!(order.len() == 1001 && order[..500].contains(&false));
+    }
+
+    #[tokio::test]
+    async fn a_socket_is_heard_between_costly_tasks_and_they_keep_their_order() {
+        let (slicer, (near, far)) =
+            (TimeSlicers::default().for_new_source(), std::os::unix::net::UnixDatagram::pair().unwrap());
+        near.set_nonblocking(true).unwrap();
+        let (near, far) = (UnixDatagram::from_std(near).unwrap(), Arc::new(far));
+        let (finish, mut finished) = mpsc::unbounded_channel();
+        for number in 0..20 {
+            let (far, finish) = (far.clone(), finish.clone());
+            slicer.spawn(async move {
+                if number == 5 {
+                    far.send(b"an acknowledgement").unwrap();
+                }
+                std::thread::sleep(Duration::from_nanos(SLICE_NANOS));
+                finish.send(number)
+            });
+        }
+        near.readable().await.unwrap();
+        assert_eq!(finished.len(), 6);
+        for number in 0..20 {
+            assert_eq!(finished.recv().await, Some(number));
+        }
+    }
+}
