@@ -1,5 +1,6 @@
 //! A gRPC connection to whichever endpoint answers.
 
+use crate::session::Session;
 use anyhow::{Result, anyhow, bail};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer};
@@ -35,7 +36,7 @@ async fn connect(dialer: Dialer, url: Url) -> Result<Channel> {
 
 /// For copying a whole cluster, which may be an etcd. If the connection breaks, the next call dials whichever
 /// endpoint answers then.
-pub async fn connect_for_bulk(dial: &DialArgs) -> Result<Channel> {
+pub async fn connect_for_bulk(dial: &DialArgs) -> Result<Session> {
     let (dialer, urls) = (dial.dialer_offering(&["h2"])?, dial.endpoints.clone());
     let endpoint = Endpoint::try_from(format!("http://{}", urls[0].authority()))?
         // etcd hangs up on a client that pings more often than every five seconds.
@@ -59,5 +60,6 @@ pub async fn connect_for_bulk(dial: &DialArgs) -> Result<Channel> {
         }
     });
     let connected = endpoint.connect_with_connector(connector).await;
-    connected.map_err(|error| anyhow!("{}", anyhow::Error::from(error).root_cause()))
+    let channel = connected.map_err(|error| anyhow!("{}", anyhow::Error::from(error).root_cause()))?;
+    Ok(Session::new(channel, dial.user.clone()))
 }

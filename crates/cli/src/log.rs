@@ -3,15 +3,15 @@
 //! A receipt is written `index:hash`. A record is printed on one line after its receipt, with control
 //! characters and stray bytes escaped, or else exactly as it came.
 
+use crate::session::Session;
 use anyhow::{Context, Result, anyhow};
 use caulk_server::Url;
-use caulk_server::dial::{DialArgs, Dialer};
+use caulk_server::dial::{DialArgs, Dialer, Login};
 use caulk_server::proto::log::{self as pb, check_response::Verdict, log_client::LogClient};
 use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, stdin};
-use tonic::transport::Channel;
 use tonic::{Code, Status};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -63,13 +63,13 @@ struct Reader {
     raw: bool,
 }
 
-type Client = LogClient<Channel>;
+type Client = LogClient<Session>;
 
 impl Log {
     pub async fn run(self) -> Result<ExitCode> {
         let Log { dial: args, action } = self;
         let (dialer, mut endpoints) = (args.dialer()?, args.endpoints);
-        let mut client = connect_to_any(&dialer, &mut endpoints).await?;
+        let mut client = connect_to_any(&dialer, &mut endpoints, &args.user).await?;
         match action {
             Action::Append { record, raw, after } => append(&mut client, record, raw, after).await?,
             Action::Read { mut reader, limit } => reader.read(&mut client, limit.unwrap_or(u64::MAX)).await?,
@@ -78,7 +78,7 @@ impl Log {
                 eprintln!("{}: {interruption}; trying again", endpoints[0]);
                 tokio::time::sleep(RETRY_PAUSE).await;
                 endpoints.rotate_left(1);
-                client = connect_to_any(&dialer, &mut endpoints).await.unwrap_or(client);
+                client = connect_to_any(&dialer, &mut endpoints, &args.user).await.unwrap_or(client);
             },
             Action::Check { receipt } => return check(&mut client, receipt).await,
         }
@@ -164,9 +164,9 @@ impl Reader {
 }
 
 /// Leaves the endpoint that answered at the front.
-async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url]) -> Result<Client> {
+async fn connect_to_any(dialer: &Dialer, endpoints: &mut [Url], user: &Option<Login>) -> Result<Client> {
     let channel = crate::grpc::connect_to_any(dialer, endpoints).await?;
-    Ok(LogClient::new(channel).max_decoding_message_size(usize::MAX))
+    Ok(LogClient::new(Session::new(channel, user.clone())).max_decoding_message_size(usize::MAX))
 }
 
 /// The node or the connection failed, which says nothing about the request.

@@ -8,6 +8,7 @@ mod inspect;
 mod log;
 mod migrate;
 mod recover;
+mod session;
 mod status;
 
 use anyhow::{Context, Result};

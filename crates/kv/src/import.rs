@@ -1,6 +1,6 @@
 //! Builds a store from data that comes from somewhere else: another cluster's backup, or etcd.
 
-use crate::api::{KeyValue, Keys, LeaseId, Revision};
+use crate::api::{AuthError, AuthUpdate, KeyValue, Keys, LeaseId, Revision};
 use crate::codec::Malformed;
 use crate::leases::{MAX_TTL_SECONDS, MIN_TTL_SECONDS};
 use crate::record::{Header, Record};
@@ -54,6 +54,14 @@ impl Store {
     pub fn import_deletion(&mut self, key: &[u8]) -> Option<LeaseId> {
         let deleted = self.set(Record::new(Header::default(), key, &[]))?;
         Some(deleted.header().lease).filter(|lease| lease.0 != 0)
+    }
+
+    /// Makes a change to the users and roles, by the same rules as for a client's.
+    pub fn import_auth(&mut self, update: &AuthUpdate) -> Result<(), AuthError> {
+        if let Some(change) = self.auth.plan(update, self.clock)? {
+            Arc::make_mut(&mut self.auth).apply(&change);
+        }
+        Ok(())
     }
 
     /// Whether the lease exists.

@@ -6,7 +6,7 @@ use crate::load::{self, Checks, Keys, Load, Mix, Pace, Plan, State, Threads, Win
 use crate::usage::Usage;
 use anyhow::Result;
 use caulk_server::Url;
-use caulk_server::dial::DialArgs;
+use caulk_server::dial::{DialArgs, Login};
 use serde::Serialize;
 use std::fmt;
 use std::path::PathBuf;
@@ -29,6 +29,12 @@ pub struct Args {
     /// The key of --cert
     #[arg(long, requires = "cert")]
     key: Option<PathBuf>,
+    /// The user to act as, who must be able to read and write under /bench/
+    #[arg(long, value_name = "NAME:PASSWORD")]
+    user: Option<Login>,
+    /// The user who compacts, which needs the root role [default: --user]
+    #[arg(long, value_name = "NAME:PASSWORD", requires = "user")]
+    compact_as: Option<Login>,
     /// Writes a second, sent whether or not earlier ones were answered. Without it the loop is closed
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -82,7 +88,10 @@ impl fmt::Display for Report {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<Report> {
     let Args { endpoints, cacert, cert, key, .. } = args;
-    let endpoints = Endpoint::all(&DialArgs { endpoints, cacert, cert, key })?;
+    let mut endpoints = Endpoint::all(&DialArgs { endpoints, cacert, cert, key, user: None })?;
+    if let Some(user) = &args.user {
+        endpoints = load::log_in(&endpoints, user, args.compact_as.as_ref().unwrap_or(user)).await?;
+    }
     let mut shape = args.mix.shape(args.state);
     shape.keys = args.keys.unwrap_or(shape.keys);
     let keys = Arc::new(Keys::new(shape));

@@ -1,11 +1,13 @@
 //! How a program reaches nodes' client ports.
 
 use crate::net::{self, Stream};
-use crate::settings::Url;
+use crate::password::hash_password;
+use crate::settings::{AuthArgs, Url};
 use crate::tls::{Files, Tls};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use caulk_node::Status;
+use caulk_node::kv::PasswordHash;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
@@ -32,6 +34,38 @@ pub struct DialArgs {
     /// The key of --cert
     #[arg(long, global = true, env = "CAULK_KEY", value_name = "FILE", requires = "cert")]
     pub key: Option<PathBuf>,
+    /// The user to act as, where authentication is on. Others can see a command line, so prefer the variable
+    #[arg(long, global = true, env = "CAULK_USER", value_name = "NAME:PASSWORD", hide_env_values = true)]
+    pub user: Option<Login>,
+}
+
+/// A user's name and password.
+#[derive(Clone)]
+pub struct Login {
+    pub name: String,
+    pub password: String,
+}
+
+impl Login {
+    /// At the default cost. It blocks for as long as that takes.
+    pub fn password_hash(&self) -> PasswordHash {
+        hash_password(&self.password, AuthArgs::default().bcrypt_cost)
+    }
+}
+
+impl std::str::FromStr for Login {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Login, Self::Err> {
+        let (name, password) = text.split_once(':').ok_or("expected NAME:PASSWORD")?;
+        Ok(Login { name: name.into(), password: password.into() })
+    }
+}
+
+impl std::fmt::Debug for Login {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{}:***", self.name)
+    }
 }
 
 impl DialArgs {

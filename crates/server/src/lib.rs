@@ -24,6 +24,7 @@ mod host;
 mod logging;
 pub mod metrics;
 mod net;
+mod password;
 mod peer;
 pub mod proto;
 mod reissue;

@@ -7,10 +7,11 @@ use super::mirror::Mirror;
 use super::pages::Pages;
 use super::progress::Progress;
 use super::remote::{CONCURRENCY, Remote, every_key, explain, retry};
+use super::users::Users;
 use anyhow::{Context, Result, ensure};
 use caulk_node::kv::{KeyValue, LeaseId, Revision, Store};
 use caulk_server::Url;
-use caulk_server::dial::DialArgs;
+use caulk_server::dial::{DialArgs, Login};
 use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request::RequestPut};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::cell::RefCell;
@@ -39,6 +40,9 @@ pub struct Export {
     /// The key of --to-cert
     #[arg(long, value_name = "FILE", requires = "to_cert")]
     to_key: Option<PathBuf>,
+    /// The user to act as in etcd [default: --user]
+    #[arg(long, env = "CAULK_TO_USER", value_name = "NAME:PASSWORD", hide_env_values = true)]
+    to_user: Option<Login>,
     #[command(flatten)]
     dial: DialArgs,
 }
@@ -74,6 +78,12 @@ impl Export {
             "the cluster was written to during the export, and etcd lacks those writes. Stop the writers, {advice}"
         );
         writeln!(stdout(), "Exported and verified {}.", crate::contents(&store))?;
+        if !Users::read(mirror.source()).await.is_ok_and(|users| users.is_empty()) {
+            writeln!(
+                stdout(),
+                "Users and roles were not exported. Add them to etcd before clients can reach it."
+            )?;
+        }
         Ok(writeln!(stdout(), "{}", revision_advice(start, store.revision()))?)
     }
 
@@ -83,6 +93,7 @@ impl Export {
         dial.cacert = self.to_cacert.clone().or(dial.cacert);
         dial.cert = self.to_cert.clone().or(dial.cert);
         dial.key = self.to_key.clone().or(dial.key);
+        dial.user = self.to_user.clone().or(dial.user);
         dial
     }
 }

@@ -5,6 +5,7 @@
 
 use super::mirror::Mirror;
 use super::remote::Remote;
+use super::users::Users;
 use anyhow::{Context, Result};
 use caulk_node::kv::Store;
 use caulk_server::backup;
@@ -34,7 +35,14 @@ impl Import {
     pub async fn run(self) -> Result<()> {
         // At once, since an uncaught SIGUSR1 would end the process.
         let cutover = self.follow.then(|| signal(SignalKind::user_defined1())).transpose()?;
-        let copy = async { Mirror::copy(Remote::connect(&self.dial).await?).await };
+        let copy = async {
+            let etcd = Remote::connect(&self.dial).await?;
+            // They are read again at the end. This is so that the operator hears early of what will be missing.
+            if let Some(notice) = Users::read(&etcd).await?.notice(self.dial.user.as_ref()) {
+                writeln!(stdout(), "{notice}")?;
+            }
+            Mirror::copy(etcd).await
+        };
         let mut mirror = copy.await.context("the import failed, and nothing was written")?;
         let (store, is_behind) = match cutover {
             Some(signal) => (self.follow(&mut mirror, Cutover::new(signal)).await?, false),
@@ -70,7 +78,8 @@ impl Import {
     async fn write(&self, mirror: &mut Mirror) -> Result<(Store, bool)> {
         let attempt = async {
             loop {
-                let store = mirror.snapshot().await?;
+                let mut store = mirror.snapshot().await?;
+                Users::read(mirror.source()).await?.add_to(&mut store, self.dial.user.as_ref())?;
                 let (copy, file) = (store.clone(), self.file.clone());
                 let saving = tokio::task::spawn_blocking(move || backup::save(&copy, &file));
                 let confirmed = mirror.confirm(&store).await;

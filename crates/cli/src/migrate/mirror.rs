@@ -103,6 +103,10 @@ impl Mirror {
         Ok(store)
     }
 
+    pub fn source(&self) -> &Remote {
+        &self.source
+    }
+
     /// Checks the last `snapshot` for what a watch cannot show: that no key is missing, and that no empty lease was
     /// granted again for another time. If one was, this corrects the mirror and returns false.
     pub async fn confirm(&mut self, snapshot: &Store) -> Result<bool> {

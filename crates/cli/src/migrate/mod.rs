@@ -10,6 +10,7 @@ mod mirror;
 mod pages;
 mod progress;
 mod remote;
+mod users;
 
 pub use export::Export;
 pub use import::Import;

@@ -1,14 +1,15 @@
 //! A cluster that speaks etcd's API, for work that takes minutes and must outlast the restart of a member.
 
+use crate::session::Session;
 use anyhow::{Context, Result, anyhow};
 use caulk_node::kv::{Keys, LeaseId, Revision};
 use caulk_server::dial::DialArgs;
 use caulk_server::proto::etcdserverpb::{
-    self as pb, kv_client::KvClient, lease_client::LeaseClient, watch_client::WatchClient,
+    self as pb, auth_client::AuthClient, kv_client::KvClient, lease_client::LeaseClient,
+    watch_client::WatchClient,
 };
 use futures_util::{Stream, StreamExt, stream};
 use std::time::{Duration, Instant};
-use tonic::transport::Channel;
 use tonic::{Code, Response, Status, Streaming};
 
 /// Calls that may be under way at once, for work that needs one call for each lease.
@@ -18,18 +19,22 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
-pub struct Remote(Channel);
+pub struct Remote(Session);
 
 impl Remote {
     pub async fn connect(dial: &DialArgs) -> Result<Remote> {
         crate::grpc::connect_for_bulk(dial).await.map(Remote)
     }
 
-    pub fn kv(&self) -> KvClient<Channel> {
+    pub fn kv(&self) -> KvClient<Session> {
         KvClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
     }
 
-    pub fn leases(&self) -> LeaseClient<Channel> {
+    pub fn auth(&self) -> AuthClient<Session> {
+        AuthClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
+    }
+
+    pub fn leases(&self) -> LeaseClient<Session> {
         LeaseClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
     }
 
@@ -105,9 +110,11 @@ pub async fn pause() {
     tokio::time::sleep(RETRY_PAUSE).await;
 }
 
-/// A broken connection has no code of its own, but it is the only kind of error that has a cause.
+/// A broken connection has no code of its own, but it is the only kind of error that has a cause. A token that
+/// has ended is replaced at the next try.
 pub fn is_passing(error: &Status) -> bool {
-    error.code() == Code::Unavailable || std::error::Error::source(error).is_some()
+    [Code::Unavailable, Code::Unauthenticated].contains(&error.code())
+        || std::error::Error::source(error).is_some()
 }
 
 pub fn explain(error: Status) -> anyhow::Error {

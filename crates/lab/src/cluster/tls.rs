@@ -38,6 +38,7 @@ pub fn secure(cluster: &mut Cluster) -> Result<()> {
 pub fn dial_args(cluster: &Cluster) -> Result<DialArgs> {
     let file = |name| Some(cluster.dir().join(format!("{name}.pem"))).filter(|path| path.exists());
     Ok(DialArgs {
+        user: None,
         cacert: file("trusted-ca"),
         cert: file("cert"),
         key: file("key"),

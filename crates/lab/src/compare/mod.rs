@@ -29,6 +29,10 @@ pub struct Args {
     /// Another build of `caulk`, to measure in turn with the other two
     #[arg(long, value_name = "PROGRAM")]
     baseline: Option<PathBuf>,
+    /// Turn authentication on in caulk and etcd, and run as a user who may use only the load's keys. The baseline
+    /// stays without, so naming this same caulk as --baseline measures what authentication costs
+    #[arg(long)]
+    with_user: bool,
     /// Of each scenario on each system
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,

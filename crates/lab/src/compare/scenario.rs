@@ -133,10 +133,13 @@ impl Scenario {
         args: &Args,
         threads: &Threads,
     ) -> Result<Run> {
-        let endpoints = Endpoint::all(&tls::dial_args(cluster)?)?;
+        let mut endpoints = Endpoint::all(&tls::dial_args(cluster)?)?;
         let keys = Arc::new(Keys::new(self.mix().shape(State::Usual)));
         if self == Scenario::Steady && system != System::Etcd {
             load::fill_log(&endpoints, args.log_size).await?;
+        }
+        if args.with_user && system != System::Baseline {
+            endpoints = load::require_user(&endpoints).await?;
         }
         load::populate(&endpoints, &keys).await?;
 

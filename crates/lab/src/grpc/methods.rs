@@ -30,6 +30,12 @@ methods! {
     "/etcdserverpb.Lease/LeaseTimeToLive": etcd::LeaseTimeToLiveRequest => etcd::LeaseTimeToLiveResponse;
     "/etcdserverpb.Maintenance/Status": etcd::StatusRequest => etcd::StatusResponse;
     "/etcdserverpb.Maintenance/MoveLeader": etcd::MoveLeaderRequest => etcd::MoveLeaderResponse;
+    "/etcdserverpb.Auth/AuthEnable": etcd::AuthEnableRequest => etcd::AuthEnableResponse;
+    "/etcdserverpb.Auth/Authenticate": etcd::AuthenticateRequest => etcd::AuthenticateResponse;
+    "/etcdserverpb.Auth/UserAdd": etcd::AuthUserAddRequest => etcd::AuthUserAddResponse;
+    "/etcdserverpb.Auth/UserGrantRole": etcd::AuthUserGrantRoleRequest => etcd::AuthUserGrantRoleResponse;
+    "/etcdserverpb.Auth/RoleAdd": etcd::AuthRoleAddRequest => etcd::AuthRoleAddResponse;
+    "/etcdserverpb.Auth/RoleGrantPermission": etcd::AuthRoleGrantPermissionRequest => etcd::AuthRoleGrantPermissionResponse;
     "/v3lockpb.Lock/Lock": lock::LockRequest => lock::LockResponse;
     "/v3lockpb.Lock/Unlock": lock::UnlockRequest => lock::UnlockResponse;
     "/caulk.v1.Log/Append": log::AppendRequest => log::AppendResponse;

@@ -40,21 +40,32 @@ pub struct Endpoint {
     url: Url,
     authority: Authority,
     dialer: Dialer,
+    /// For most calls, and for compactions.
+    tokens: Option<[HeaderValue; 2]>,
 }
 
 /// How to reach `urls` with no certificates.
 pub fn plain(urls: &[String]) -> Result<DialArgs> {
     let endpoints = urls.iter().map(|url| url.parse().map_err(anyhow::Error::msg)).collect::<Result<_>>()?;
-    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None })
+    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None, user: None })
 }
 
 impl Endpoint {
     pub fn all(args: &DialArgs) -> Result<Vec<Endpoint>> {
         let dialer = args.dialer_offering(&["h2"])?;
         let endpoint = |url: &Url| {
-            Ok(Endpoint { url: url.clone(), authority: url.authority().parse()?, dialer: dialer.clone() })
+            Ok(Endpoint {
+                url: url.clone(),
+                authority: url.authority().parse()?,
+                dialer: dialer.clone(),
+                tokens: None,
+            })
         };
         args.endpoints.iter().map(endpoint).collect()
+    }
+
+    pub fn with_tokens(&self, tokens: [HeaderValue; 2]) -> Endpoint {
+        Endpoint { tokens: Some(tokens), ..self.clone() }
     }
 }
 
@@ -268,7 +279,11 @@ fn head(endpoint: &Endpoint, method: &'static str) -> http::Request<()> {
         .scheme(if endpoint.url.tls { Scheme::HTTPS } else { Scheme::HTTP })
         .authority(endpoint.authority.clone())
         .path_and_query(PathAndQuery::from_static(method));
-    http::Request::post(uri.build().expect("every part is given"))
+    let mut request = http::Request::post(uri.build().expect("every part is given"));
+    if let Some(tokens) = &endpoint.tokens {
+        request = request.header("token", tokens[usize::from(method.ends_with("/Compact"))].clone());
+    }
+    request
         .header(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"))
         .header(header::TE, HeaderValue::from_static("trailers"))
         .body(())

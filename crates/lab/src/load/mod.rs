@@ -10,6 +10,7 @@ mod keys;
 mod meter;
 mod mix;
 mod threads;
+mod users;
 mod watch;
 
 pub use bulk::{fill_log, first_read, gather, leader, plant, populate, reachable};
@@ -18,6 +19,7 @@ pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};
 pub use mix::{Mix, State, Workload};
 pub use threads::Threads;
+pub use users::{log_in, require_user};
 
 use crate::grpc::{Endpoint, Pool};
 use calls::Client;

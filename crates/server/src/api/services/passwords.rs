@@ -4,8 +4,8 @@
 //! threads apart from the node's, and callers past a bound are turned away.
 
 use super::{Answer, errors};
+use crate::password::hash_password;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use bytes::Bytes;
 use caulk_node::Error;
 use caulk_node::kv::PasswordHash;
 use std::sync::Arc;
@@ -75,12 +75,6 @@ impl Hasher {
         });
         Ok(done.await.expect("a panic ends the process"))
     }
-}
-
-/// Blocks for as long as the hash takes.
-pub fn hash_password(password: &str, cost: u32) -> PasswordHash {
-    let hash = bcrypt::hash_with_salt(password, cost, rand::random()).expect("the cost has been checked");
-    PasswordHash(Bytes::from(hash.format_for_version(bcrypt::Version::TwoA)))
 }
 
 #[cfg(test)]
