@@ -1,7 +1,8 @@
 #!/bin/bash
 # Patroni keeps PostgreSQL's primary through a rack outage of caulk, and fails over when the primary dies.
+# It logs in with a user and password.
 #
-# Run by hand, as a user other than root, with `caulk`, `patroni` and PostgreSQL's programs on the PATH.
+# Run by hand, as a user other than root, with `caulk`, `curl`, `patroni` and PostgreSQL's programs on the PATH.
 # docs/operating/compatibility.md has the commands.
 set -euo pipefail
 
@@ -30,7 +31,7 @@ start_patroni() {
 scope: demo
 name: pg$1
 restapi: {listen: "127.0.0.1:$((base + 20 + $1))", connect_address: "127.0.0.1:$((base + 20 + $1))"}
-etcd3: {hosts: "$hosts"}
+etcd3: {hosts: "$hosts", username: patroni, password: demo}
 bootstrap:
   dcs: {ttl: 20, loop_wait: 2, retry_timeout: 9}
   initdb: [auth: trust]
@@ -55,6 +56,18 @@ within_a_minute() {
 
 for i in "${nodes[@]}"; do start_caulk "$i"; done
 caulk init --endpoints "http://${hosts//,/,http://}"
+# Patroni's user may use its own prefix, and nothing else.
+base64_of() { printf %s "$1" | base64; }
+auth() { curl -sSf -o /dev/null --noproxy '*' "http://$(client 1)/v3/auth/$1" -d "$2"; }
+for user in root patroni; do
+    auth user/add "{\"name\": \"$user\", \"password\": \"demo\"}"
+    auth role/add "{\"name\": \"$user\"}"
+    auth user/grant "{\"user\": \"$user\", \"role\": \"$user\"}"
+done
+keys="\"key\": \"$(base64_of /service/demo/)\", \"range_end\": \"$(base64_of /service/demo0)\""
+auth role/grant "{\"name\": \"patroni\", \"perm\": {\"permType\": \"READWRITE\", $keys}}"
+auth enable {}
+
 start_patroni 1
 within_a_minute sql 1 "create table t (x int); insert into t values (1)"
 start_patroni 2

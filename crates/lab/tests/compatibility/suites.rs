@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const AETCD: &str = "aetcd-1.0.0";
-const AETCD_EXCLUDED: [(&str, &str); 7] = [
-    ("test_auth.py::test_auth", "caulk has no users or roles"),
+const AETCD_EXCLUDED: [(&str, &str); 6] = [
     ("test_cluster.py::test_member_list", "expects three members named pifpaf"),
     ("test_maintenance.py::test_create_alarm_all_members", "raises an alarm by hand"),
     ("test_maintenance.py::test_create_alarm_specific_member", "raises an alarm by hand"),
@@ -22,7 +21,15 @@ const AETCD_EXCLUDED: [(&str, &str); 7] = [
 fn aetcd_over_grpc() {
     let cluster = cluster();
     let mut pytest = pytest(&cluster);
-    pytest.current_dir(aetcd_source(cluster.dir())).args(["tests/integration", "--with-cluster"]);
+    let source = aetcd_source(cluster.dir());
+    pytest.current_dir(&source).args(["tests/integration", "--with-cluster"]);
+    // The test of authentication dials the client's default address, which need not be free here.
+    let (host, port) = (cluster[0].client_address.ip(), cluster[0].client_address.port());
+    let plugin = format!(
+        "import aetcd\nf = aetcd.Client.__init__\nf.__defaults__ = ('{host}', {port}) + f.__defaults__[2:]\n"
+    );
+    fs::write(source.join("default_address.py"), plugin).unwrap();
+    pytest.args(["-p", "default_address"]);
     for (test, _reason) in AETCD_EXCLUDED {
         pytest.arg(format!("--deselect=tests/integration/{test}"));
     }
@@ -36,7 +43,7 @@ fn aetcd_over_grpc() {
     pytest.env("PATH", std::env::join_paths([cluster.dir(), &installed_folder()]).unwrap());
 
     let printed = succeed(pytest.env("TEST_ETCD_HTTP_URL", cluster[followers[3]].endpoint()), "");
-    assert_summary(&printed, "56 passed, 7 deselected");
+    assert_summary(&printed, "57 passed, 6 deselected");
 }
 
 #[test]

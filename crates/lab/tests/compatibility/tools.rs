@@ -9,6 +9,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 
 /// For anything that should happen at once. It only keeps a failure from hanging.
@@ -118,6 +120,25 @@ pub async fn connect(endpoint: String) -> Channel {
     Endpoint::try_from(endpoint).unwrap().connect().await.unwrap()
 }
 
+/// What a gRPC client shows on each call, if anything.
+#[derive(Clone, Default)]
+pub struct Token(pub Option<String>);
+
+impl Token {
+    pub fn on(&self, channel: &Channel) -> InterceptedService<Channel, Token> {
+        InterceptedService::new(channel.clone(), self.clone())
+    }
+}
+
+impl Interceptor for Token {
+    fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, tonic::Status> {
+        if let Some(token) = &self.0 {
+            request.metadata_mut().insert("token", token.parse().unwrap());
+        }
+        Ok(request)
+    }
+}
+
 pub fn http() -> ureq::Agent {
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     config.timeout_global(Some(PATIENCE)).build().into()
@@ -125,7 +146,15 @@ pub fn http() -> ureq::Agent {
 
 /// A call to the JSON gateway: its HTTP status, and the first line of its answer.
 pub fn post(endpoint: &str, path: &str, body: &str) -> (u16, Value) {
-    let response = http().post(format!("{endpoint}/v3/{path}")).send(body).unwrap();
+    post_as(None, endpoint, path, body)
+}
+
+pub fn post_as(token: Option<&str>, endpoint: &str, path: &str, body: &str) -> (u16, Value) {
+    let mut request = http().post(format!("{endpoint}/v3/{path}"));
+    if let Some(token) = token {
+        request = request.header("authorization", token);
+    }
+    let response = request.send(body).unwrap();
     let status = response.status().as_u16();
     let line = BufReader::new(response.into_body().into_reader()).lines().next().unwrap().unwrap();
     (status, serde_json::from_str(&line).unwrap())

@@ -223,3 +223,45 @@ fn the_monitoring_port_offers_nothing_else() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_certificate_names_a_user_and_users_survive_a_forced_recovery() -> Result<()> {
+    let mut secured = Secured::start_all("--admin-cert-allowed-cn=operator")?;
+    let [operator, root, app, stranger] =
+        ["operator", "root", "app", "stranger"].map(|name| secured.client(name));
+    let (operator, root, app, stranger) = (operator?, root?, app?, stranger?);
+    succeeds(&format!("init {operator}"))?;
+    let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
+    let expect = |client: &str, words: &str, answer: &str| {
+        let mut etcdctl = std::process::Command::new(format!("{tools}/etcdctl"));
+        etcdctl.args(client.split_whitespace()).args(words.split(' '));
+        let (_, printed) = outcome(etcdctl)?;
+        ensure!(printed.contains(answer), "etcdctl {words}: {printed}");
+        Ok(())
+    };
+    expect(&root, "user add root:secret", "created")?;
+    expect(&root, "user add app --no-password", "created")?;
+    expect(&root, "role add app", "created")?;
+    expect(&root, "role grant-permission app readwrite mine", "updated")?;
+    expect(&root, "user grant-role app app", "granted")?;
+    expect(&root, "auth enable", "Enabled")?;
+    let check_permissions = || {
+        expect(&app, "put mine 1", "OK")?;
+        expect(&app, "put other 1", "permission denied")?;
+        expect(&app, "--user root:secret put other 1", "OK")?;
+        expect(&stranger, "get mine", "permission denied")?;
+        // The administrator's certificate is for running the cluster, and opens no key.
+        expect(&operator, "get mine", "permission denied")?;
+        expect(&app, "defrag", "permission denied")?;
+        expect(&operator, "defrag", "Finished")
+    };
+    check_permissions()?;
+
+    secured.running.clear();
+    secured.cluster.power_loss(&[0, 1, 2])?;
+    (0..2).try_for_each(|node| secured.start(node, None, "--admin-cert-allowed-cn=operator"))?;
+    (0..2).try_for_each(|node| wait_for_words(&secured.cluster[node].log, "waiting for n3,").map(drop))?;
+    fails(&format!("recover {root} --accept-loss"), "administrator's certificate")?;
+    succeeds(&format!("recover {operator} --accept-loss"))?;
+    check_permissions()
+}

@@ -67,9 +67,9 @@ fn the_gateways_give_the_same_json() {
 }
 
 /// These must be there, as strings, but their values are each cluster's own.
-fn anonymise(answer: &mut Value) {
+pub fn anonymise(answer: &mut Value) {
     for (name, value) in answer.as_object_mut().into_iter().flatten() {
-        if ["cluster_id", "member_id", "raft_term"].contains(&name.as_str()) && value.is_string() {
+        if ["cluster_id", "member_id", "raft_term", "token"].contains(&name.as_str()) && value.is_string() {
             *value = "some".into();
         }
         anonymise(value);

@@ -1,5 +1,6 @@
 //! The same requests, valid or not, to five caulk nodes and to a real etcd. The answers must be equal.
 
+mod auth;
 mod gateway;
 mod requests;
 mod side;

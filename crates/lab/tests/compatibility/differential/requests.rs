@@ -1,6 +1,7 @@
 //! Random requests over so few keys and leases that they keep meeting each other.
 
 use bytes::Bytes;
+use caulk_server::proto::authpb;
 use caulk_server::proto::etcdserverpb::{self as pb, compare::TargetUnion, request_op};
 use fastrand::Rng;
 
@@ -22,6 +23,10 @@ pub enum Request {
     KeepAlive(pb::LeaseKeepAliveRequest),
     TimeToLive(pb::LeaseTimeToLiveRequest),
     Leases,
+    GrantPermission(pb::AuthRoleGrantPermissionRequest),
+    RevokePermission(pb::AuthRoleRevokePermissionRequest),
+    GrantRole(pb::AuthUserGrantRoleRequest),
+    RevokeRole(pb::AuthUserRevokeRoleRequest),
 }
 
 pub struct Requests {
@@ -67,6 +72,23 @@ impl Requests {
             self.compacted = self.compacted.max(revision);
         }
         Request::Compact(pb::CompactionRequest { revision, physical: true })
+    }
+
+    /// A change to what `users` may do, each of whom has a role of the same name.
+    pub fn change_of_permissions(&mut self, users: &[&str]) -> Request {
+        let (user, role) = (self.pick(users).to_owned(), self.pick(users).to_owned());
+        // Later releases of etcd refuse to grant a range that holds no key, as caulk does.
+        let (key, end) = (Bytes::from(self.pick(&KEYS)), self.end());
+        let range_end = if end == "\0" || key < end { end } else { Bytes::new() };
+        match self.rng.u8(..100) {
+            0..25 => {
+                let perm = Some(authpb::Permission { perm_type: self.rng.i32(0..3), key, range_end });
+                Request::GrantPermission(pb::AuthRoleGrantPermissionRequest { name: role, perm })
+            }
+            25..85 => Request::RevokePermission(pb::AuthRoleRevokePermissionRequest { role, key, range_end }),
+            85..95 => Request::GrantRole(pb::AuthUserGrantRoleRequest { user, role }),
+            _ => Request::RevokeRole(pb::AuthUserRevokeRoleRequest { name: user, role }),
+        }
     }
 
     pub fn watch(&mut self) -> pb::WatchCreateRequest {

@@ -1,10 +1,10 @@
 //! One of the two systems, with its answers stripped of what may differ: ids, terms, clocks and batching.
 
 use super::requests::Request;
-use crate::tools::connect;
+use crate::tools::{Token, connect};
 use caulk_server::proto::etcdserverpb::{
-    self as pb, kv_client::KvClient, lease_client::LeaseClient, watch_client::WatchClient,
-    watch_request::RequestUnion,
+    self as pb, auth_client::AuthClient, kv_client::KvClient, lease_client::LeaseClient,
+    watch_client::WatchClient, watch_request::RequestUnion,
 };
 use futures_util::stream;
 use parking_lot::Mutex;
@@ -19,11 +19,17 @@ pub struct Side {
     nodes: Vec<Channel>,
     /// In the latest answer.
     pub revision: i64,
+    /// Sent with every call.
+    pub token: Token,
 }
 
 impl Side {
     pub async fn connect(endpoints: Vec<String>) -> Side {
-        Side { nodes: futures_util::future::join_all(endpoints.into_iter().map(connect)).await, revision: 1 }
+        Side {
+            nodes: futures_util::future::join_all(endpoints.into_iter().map(connect)).await,
+            revision: 1,
+            token: Token::default(),
+        }
     }
 
     pub async fn send(&mut self, request: Request) -> Result<String, (Code, String)> {
@@ -32,8 +38,9 @@ impl Side {
     }
 
     async fn call(&mut self, request: Request) -> Result<String, Status> {
-        let mut kv = KvClient::new(self.nodes[0].clone());
-        let mut lease = LeaseClient::new(self.nodes[0].clone());
+        let mut kv = KvClient::new(self.token.on(&self.nodes[0]));
+        let mut lease = LeaseClient::new(self.token.on(&self.nodes[0]));
+        let mut auth = AuthClient::new(self.token.on(&self.nodes[0]));
         macro_rules! shown {
             ($response:expr) => {{
                 let mut response = $response;
@@ -49,6 +56,14 @@ impl Side {
             Request::Compact(request) => shown!(kv.compact(request).await?.into_inner()),
             Request::Grant(request) => shown!(lease.lease_grant(request).await?.into_inner()),
             Request::Revoke(request) => shown!(lease.lease_revoke(request).await?.into_inner()),
+            Request::GrantPermission(request) => {
+                shown!(auth.role_grant_permission(request).await?.into_inner())
+            }
+            Request::RevokePermission(request) => {
+                shown!(auth.role_revoke_permission(request).await?.into_inner())
+            }
+            Request::GrantRole(request) => shown!(auth.user_grant_role(request).await?.into_inner()),
+            Request::RevokeRole(request) => shown!(auth.user_revoke_role(request).await?.into_inner()),
             Request::KeepAlive(request) => {
                 let mut responses = lease.lease_keep_alive(stream::iter([request])).await?.into_inner();
                 shown!(responses.message().await?.expect("every renewal is answered"))
@@ -71,10 +86,12 @@ impl Side {
     pub async fn watch(&mut self, watches: &[pb::WatchCreateRequest]) -> News {
         // "From now on" means this node's now, so let it catch up first.
         self.nodes.rotate_left(1);
-        self.call(Request::Range(pb::RangeRequest { key: "k".into(), ..Default::default() })).await.unwrap();
+        let read =
+            self.call(Request::Range(pb::RangeRequest { key: "k".into(), ..Default::default() })).await;
+        assert!(!read.is_err_and(|error| error.code() != Code::PermissionDenied));
         let create = |watch| pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(watch)) };
         let requests: Vec<_> = watches.iter().cloned().map(create).collect();
-        let mut client = WatchClient::new(self.nodes[0].clone());
+        let mut client = WatchClient::new(self.token.on(&self.nodes[0]));
         let mut responses = client.watch(stream::iter(requests)).await.unwrap().into_inner();
         let heard = Arc::new(Mutex::new(Heard::new()));
         let mut answered = 0;

@@ -1,0 +1,234 @@
+//! Random users run random commands while their permissions change. A naive model, which tries every key one by
+//! one, must give the same verdict as the store that executes and as the one that applies.
+
+use crate::cluster::{Cluster, load};
+use crate::commands::{keys, put};
+use crate::model::contains;
+use crate::random::Run;
+use bytes::Bytes;
+use caulk_kv::*;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const NAMES: [&str; 3] = ["ann", "bob", "eve"];
+const TTL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Naive {
+    roles_of: BTreeMap<Name, BTreeSet<Name>>,
+    permissions_of: BTreeMap<Name, Vec<Permission>>,
+}
+
+impl Naive {
+    /// For an update that the store has accepted.
+    fn apply(&mut self, update: AuthUpdate) {
+        match update {
+            AuthUpdate::AddUser { user, .. } => _ = self.roles_of.insert(user, [].into()),
+            AuthUpdate::DeleteUser(user) => _ = self.roles_of.remove(&user),
+            AuthUpdate::GrantRole { user, role } => _ = self.roles_of.get_mut(&user).unwrap().insert(role),
+            AuthUpdate::RevokeRole { user, role } => {
+                assert!(self.roles_of.get_mut(&user).unwrap().remove(&role))
+            }
+            AuthUpdate::AddRole(role) => _ = self.permissions_of.insert(role, Vec::new()),
+            AuthUpdate::DeleteRole(role) => {
+                self.permissions_of.remove(&role);
+                self.roles_of.values_mut().for_each(|roles| _ = roles.remove(&role));
+            }
+            AuthUpdate::GrantPermission { role, permission } => {
+                self.apply(AuthUpdate::RevokePermission {
+                    role: role.clone(),
+                    keys: permission.keys.clone(),
+                });
+                self.permissions_of.get_mut(&role).unwrap().push(permission);
+            }
+            AuthUpdate::RevokePermission { role, keys } => {
+                self.permissions_of.get_mut(&role).unwrap().retain(|held| held.keys != keys);
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// What is allowed can change only at the edge of a permission, so the first key and the edges stand for all.
+    fn allows(&self, user: &str, access: Access, wanted: &Keys) -> bool {
+        let held = self.roles_of[user].iter().flat_map(|role| &self.permissions_of[role]);
+        let held: Vec<_> = held.filter(|held| [access, Access::ReadWrite].contains(&held.access)).collect();
+        let edges =
+            held.iter().flat_map(|held| [held.keys.end.clone(), [&held.keys.key[..], &[0]].concat().into()]);
+        let mut tried = edges.filter(|key: &Bytes| contains(wanted, key)).chain([wanted.key.clone()]);
+        tried.all(|key| held.iter().any(|held| contains(&held.keys, &key)))
+    }
+}
+
+/// Every permission that a command takes, or `None` if it takes the root role.
+fn needs(command: &Command, store: &Store) -> Option<Vec<(Access, Keys)>> {
+    let Outcome::Range { kvs, .. } = read_all(store) else { unreachable!() };
+    let one = |key: &Bytes| Keys { key: key.clone(), end: Bytes::new() };
+    let leased = |access, test: &dyn Fn(LeaseId) -> bool| -> Vec<_> {
+        kvs.iter().filter(|kv| kv.lease.0 != 0 && test(kv.lease)).map(|kv| (access, one(&kv.key))).collect()
+    };
+    let mut ops = match command {
+        Command::Op(op) => vec![op],
+        Command::Revoke(id) | Command::Renew(id) => {
+            return Some(leased(Access::Write, &|lease| lease == *id));
+        }
+        Command::TimeToLive { lease: id, keys } => {
+            return Some(leased(Access::Read, &|lease| *keys && lease == *id));
+        }
+        Command::Leases => return Some(leased(Access::Read, &|_| true)),
+        Command::Grant { .. } => Vec::new(),
+        _ => return None,
+    };
+    let mut needed = Vec::new();
+    while let Some(op) = ops.pop() {
+        match op {
+            Op::Range(range) => needed.push((Access::Read, range.keys.clone())),
+            Op::Put(put) => {
+                needed.push((Access::Write, one(&put.key)));
+                needed.extend(put.prev_kv.then(|| (Access::Read, one(&put.key))));
+                needed.extend(leased(Access::Write, &|lease| lease == put.lease));
+            }
+            Op::Delete(delete) => {
+                needed.push((Access::Write, delete.keys.clone()));
+                needed.extend(delete.prev_kv.then(|| (Access::Read, delete.keys.clone())));
+            }
+            Op::Txn(txn) => {
+                needed.extend(txn.compares.iter().map(|compare| (Access::Read, compare.keys.clone())));
+                ops.extend(txn.success.iter().chain(&txn.failure));
+            }
+        }
+    }
+    Some(needed)
+}
+
+fn read_all(store: &Store) -> Outcome {
+    store.read(&Command::Op(Op::Range(Range { keys: Keys::all(), ..Range::default() })), &[]).unwrap().outcome
+}
+
+fn update(cluster: &mut Cluster, update: AuthUpdate) -> Result<(), Error> {
+    cluster.run(&Command::AuthUpdate(update)).map(drop)
+}
+
+fn hash(text: &'static str) -> PasswordHash {
+    PasswordHash(text.into())
+}
+
+fn enable(cluster: &mut Cluster) {
+    update(cluster, AuthUpdate::AddUser { user: ROOT.into(), password: Some(hash("first")) }).unwrap();
+    update(cluster, AuthUpdate::GrantRole { user: ROOT.into(), role: ROOT.into() }).unwrap();
+    update(cluster, AuthUpdate::Enable).unwrap();
+}
+
+fn random_update(run: &mut Run, naive: &Naive) -> AuthUpdate {
+    let (keys, rng) = (run.random.keys(), &mut run.random.rng);
+    let [user, role] = [(); 2].map(|()| Name::from(NAMES[rng.usize(..3)]));
+    let access = [Access::Read, Access::Write, Access::ReadWrite][rng.usize(..3)];
+    match rng.u8(..100) {
+        0 => AuthUpdate::DeleteUser(user),
+        1 => AuthUpdate::DeleteRole(role),
+        2..10 => AuthUpdate::AddUser { user, password: None },
+        10..18 => AuthUpdate::AddRole(role),
+        18..32 => AuthUpdate::GrantRole { user, role },
+        32..36 => AuthUpdate::RevokeRole { user, role },
+        36..80 => AuthUpdate::GrantPermission { role, permission: Permission { access, keys } },
+        _ => {
+            let held = naive.permissions_of.get(&role).and_then(|held| rng.choice(held));
+            AuthUpdate::RevokePermission { keys: held.map_or(keys, |held| held.keys.clone()), role }
+        }
+    }
+}
+
+#[test]
+fn every_verdict_agrees_with_a_model_that_tries_key_by_key() {
+    let mut verdicts = [0; 2];
+    for seed in 0..40 {
+        let (mut run, mut naive) = (Run::new(seed), Naive::default());
+        enable(&mut run.cluster);
+        for step in 0..1000 {
+            // Root's own commands fill the store and its leases, and reload it from checkpoints.
+            run.step();
+            let change = random_update(&mut run, &naive);
+            if update(&mut run.cluster, change.clone()).is_ok() {
+                naive.apply(change);
+            }
+            let (command, user) = (run.random.command(), NAMES[step % 3]);
+            if command.validate(128).is_err() {
+                continue;
+            }
+            let Cluster { leader, follower, .. } = &run.cluster;
+            let allowed = naive.roles_of.contains_key(user)
+                && needs(&command, leader).is_some_and(|needs| {
+                    needs.iter().all(|(access, keys)| naive.allows(user, *access, keys))
+                });
+            for store in [leader, follower] {
+                let verdict = store.authorize(&Credential::Certificate(user.into()), &command);
+                assert_eq!(verdict.is_ok(), allowed, "seed {seed}, {user}: {command:#?}");
+                assert_eq!(store.authorize(&Credential::Anonymous, &command), Err(AuthError::UserEmpty));
+            }
+            verdicts[usize::from(allowed)] += 1;
+        }
+        assert!(run.cluster.leader.chunks(64).eq(run.cluster.follower.chunks(64)));
+    }
+    assert!(verdicts.iter().all(|&count| count > 5000), "{verdicts:?}");
+}
+
+fn issue(cluster: &mut Cluster, number: u8, verified: &'static str) -> Result<Credential, Error> {
+    let token = TokenDigest([number; 16]);
+    update(cluster, AuthUpdate::IssueToken { token, user: ROOT.into(), verified: hash(verified), ttl: TTL })?;
+    Ok(Credential::Token(token))
+}
+
+fn is_valid(cluster: &Cluster, token: &Credential) -> bool {
+    load(cluster.follower.chunks(64)).unwrap().grants(token).require_root().is_ok()
+}
+
+#[test]
+fn a_token_ends_by_the_lease_clock_unless_it_is_renewed() {
+    let mut cluster = Cluster::new();
+    enable(&mut cluster);
+    let [renewed, idle] = [1, 2].map(|number| issue(&mut cluster, number, "first").unwrap());
+    cluster.tick(9);
+    let renew = |number| AuthUpdate::RenewToken { token: TokenDigest([number; 16]), ttl: TTL };
+    update(&mut cluster, renew(1)).unwrap();
+    assert!(is_valid(&cluster, &idle));
+    cluster.tick(1);
+    assert!(is_valid(&cluster, &renewed) && !is_valid(&cluster, &idle));
+    assert_eq!(update(&mut cluster, renew(2)), Err(AuthError::InvalidToken.into()));
+    assert_eq!(cluster.follower.next_deadline(), Some(Duration::from_secs(19)));
+}
+
+#[test]
+fn a_new_password_ends_the_old_tokens_and_those_still_being_issued() {
+    let mut cluster = Cluster::new();
+    enable(&mut cluster);
+    let old = issue(&mut cluster, 1, "first").unwrap();
+    update(&mut cluster, AuthUpdate::ChangePassword { user: ROOT.into(), password: hash("second") }).unwrap();
+    assert!(!is_valid(&cluster, &old));
+    assert_eq!(issue(&mut cluster, 2, "first"), Err(AuthError::AuthenticationFailed.into()));
+}
+
+#[test]
+fn only_the_node_issues_tokens_or_sees_a_hash_even_with_authentication_off() {
+    let (token, user) = (TokenDigest([1; 16]), Name::from(ROOT));
+    for command in [
+        Command::AuthQuery(AuthQuery::PasswordHash(user.clone())),
+        Command::AuthUpdate(AuthUpdate::IssueToken { token, user, verified: hash("first"), ttl: TTL }),
+    ] {
+        assert_eq!(
+            Store::default().authorize(&Credential::Anonymous, &command),
+            Err(AuthError::PermissionDenied)
+        );
+    }
+}
+
+#[test]
+fn a_watcher_sees_nothing_of_a_state_that_forbids_it() {
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(1000));
+    watchers.advance(&cluster.follower, &cluster.recent);
+    watchers.handle_request(0, WatchRequest::Create(Watch { keys: keys("a", ""), ..Watch::default() }));
+    enable(&mut cluster);
+    cluster.op(put("a", "secret")).unwrap();
+    watchers.advance(&cluster.follower, &cluster.recent);
+    let news: Vec<_> = std::iter::from_fn(|| watchers.poll()).map(|each| each.response.news).collect();
+    let id = WatchId(0);
+    assert_eq!(news, [WatchNews::Created(id), WatchNews::Denied(Some(id), AuthError::UserEmpty)]);
+}
