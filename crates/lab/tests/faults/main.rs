@@ -7,6 +7,7 @@
 mod bad_input;
 mod damaged_outages;
 mod forgetting;
+mod leader_loss;
 mod loss;
 mod moved_disks;
 mod outages;
