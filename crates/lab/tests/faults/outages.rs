@@ -1,8 +1,11 @@
 //! Nodes stop and come back, and their disks are honest.
 
 use crate::story::Story;
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use caulk_lab::cluster::BACKGROUND;
 use caulk_node::State;
+use caulk_server::proto::etcdserverpb::kv_client::KvClient;
+use caulk_server::proto::etcdserverpb::{PutRequest, RangeRequest};
 
 fn three_lose_power_and_return(returning: usize) -> Result<()> {
     let mut story = Story::begin()?;
@@ -92,6 +95,33 @@ fn a_paused_leader_is_replaced_and_serves_nothing_stale() -> Result<()> {
     story.expect_writes("the pause")?;
     story[leader].resume();
     story.write_segments(1)?;
+    story.finish()
+}
+
+#[test]
+fn a_cut_off_member_serves_an_old_value_only_to_a_read_that_allows_it() -> Result<()> {
+    let story = Story::begin_idle(5, &[])?;
+    let [leader, alone, ..] = story.cast::<5>()?;
+    let connect = |node: usize| BACKGROUND.block_on(KvClient::connect(story[node].endpoint()));
+    let (mut writer, mut reader) = (connect(leader)?, connect(alone)?);
+    let mut put = |value: &'static str| {
+        BACKGROUND.block_on(writer.put(PutRequest {
+            key: "k".into(),
+            value: value.into(),
+            ..Default::default()
+        }))
+    };
+    let mut get = |serializable| {
+        let range = reader.range(RangeRequest { key: "k".into(), serializable, ..Default::default() });
+        BACKGROUND.block_on(range).map(|response| response.into_inner().kvs.pop().unwrap_or_default().value)
+    };
+    put("old")?;
+    ensure!(get(false)? == "old");
+    story.cut_off(&[alone]);
+    put("new")?;
+    let stale = get(false);
+    ensure!(stale.is_err(), "a linearizable read got {stale:?}");
+    ensure!(get(true)? == "old");
     story.finish()
 }
 

@@ -18,6 +18,8 @@ pub struct Watcher {
     keys: Keys,
     /// The first revision that it has not seen. Zero until a watch "from now on" is created.
     next: Revision,
+    /// What its node had shown a client when the watch was asked for. "Now" is no earlier than that.
+    floor: Revision,
     prev_kv: bool,
     /// How long a message takes to leave the node.
     slowness: Duration,
@@ -33,7 +35,8 @@ impl Clients {
             }
             let next = if self.rng.bool() { self.draw_old_revision() } else { Revision(0) };
             let (keys, slowness) = (self.draw_keys(), self.load.pause * self.rng.pick(&[0, 0, 1]));
-            self.watchers.push(Watcher { stream: None, keys, next, prev_kv: self.rng.bool(), slowness });
+            let (floor, prev_kv) = (Revision(0), self.rng.bool());
+            self.watchers.push(Watcher { stream: None, keys, next, floor, prev_kv, slowness });
         }
         for watcher in &mut self.watchers {
             match (watcher.stream, self.rng.one_of(awake)) {
@@ -51,7 +54,7 @@ impl Clients {
                         progress_notify: true,
                         ..Watch::default()
                     };
-                    watcher.stream = Some((member, stream));
+                    (watcher.stream, watcher.floor) = (Some((member, stream)), self.shown[member]);
                     inputs.push((member, Input::Watch(stream, WatchRequest::Create(watch))));
                 }
                 _ => {}
@@ -79,7 +82,14 @@ impl Clients {
             watcher.next
         );
         let next = match news {
-            WatchNews::Created(_) if watcher.next.0 == 0 => Revision(revision.0 + 1),
+            WatchNews::Created(_) if watcher.next.0 == 0 => {
+                require!(
+                    revision >= watcher.floor,
+                    "{stream:?} begins at {revision:?}, after {:?} was shown",
+                    watcher.floor
+                );
+                Revision(revision.0 + 1)
+            }
             WatchNews::Created(_) => watcher.next,
             WatchNews::Events { events, .. } => {
                 let last = self.check_events(watcher, &events)?;

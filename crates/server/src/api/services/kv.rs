@@ -186,3 +186,31 @@ pub(super) fn key_value(kv: kv::KeyValue) -> mvccpb::KeyValue {
 fn convert_all<A, B>(items: Vec<A>, convert: fn(A) -> Answer<B>) -> Answer<Vec<B>> {
     items.into_iter().map(convert).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transaction_is_serializable_only_if_it_reads_and_every_read_asks_for_that() {
+        let range = |serializable| {
+            let range = pb::RangeRequest { serializable, ..Default::default() };
+            pb::RequestOp { request: Some(request_op::Request::RequestRange(range)) }
+        };
+        let txn =
+            |success, failure| is_serializable(&pb::TxnRequest { compare: Vec::new(), success, failure });
+        assert!(txn(vec![range(true)], vec![range(true)]));
+        assert!(!txn(vec![range(true)], vec![range(false)]));
+        assert!(!txn(vec![], vec![]));
+    }
+
+    /// The numbers are those of etcd's `rpc.proto`.
+    #[test]
+    fn a_compare_keeps_its_relation() {
+        let relation =
+            |result| compare(pb::Compare { result, ..Default::default() }).ok().map(|it| it.relation);
+        let expected = [Relation::Equal, Relation::Greater, Relation::Less, Relation::NotEqual];
+        assert_eq!([0, 1, 2, 3].map(relation), expected.map(Some));
+        assert_eq!(relation(4), None);
+    }
+}
