@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output};
 use std::{fmt, fs};
 
 #[derive(clap::Args)]
@@ -23,6 +23,9 @@ pub struct Args {
     /// Give up on a bug after this many simulated crashes
     #[arg(long, default_value_t = 5_000_000)]
     crashes: u64,
+    /// Give up on a bug after this long, since it may make its suite hang
+    #[arg(long, default_value_t = 60)]
+    minutes: u64,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// For the simulator [default: one for each core]
@@ -202,13 +205,13 @@ impl Workshop<'_> {
     fn simulate(&self, climate: Option<&str>, seeds: u64) -> Result<Report> {
         self.build(&["caulk-sim"])?;
         let mut sim = Command::new(self.target.join("release/caulk-sim"));
-        sim.args(["--json", "--fail-fast"]).stderr(Stdio::null());
+        sim.args(["--json", "--fail-fast"]);
         sim.args([format!("--first-seed={}", self.args.first_seed), format!("--seeds={seeds}")]);
         // The control runs every seed that caught a bug, however many crashes they hold without it.
         sim.args((seeds == u64::MAX).then(|| format!("--crashes={}", self.args.crashes)));
         sim.args(climate.map(|climate| format!("--climate={climate}")));
         sim.args(self.args.threads.map(|threads| format!("--threads={threads}")));
-        let output = String::from_utf8(sim.output()?.stdout)?;
+        let output = String::from_utf8(self.output_in_time(&sim)?.stdout)?;
         serde_json::from_str(output.lines().last().unwrap_or_default())
             .context("the simulator made no report")
     }
@@ -221,7 +224,7 @@ impl Workshop<'_> {
             self.build(&["caulk", "caulk-lab"])?;
             test.env("CAULK_TEST_BIN", self.target.join("release"));
         }
-        let output = test.args([filter, "--", "--format=pretty"]).output()?;
+        let output = self.output_in_time(test.args([filter, "--", "--format=pretty"]))?;
         let printed = String::from_utf8_lossy(&output.stdout);
         let ending_in = |verdict| {
             printed
@@ -235,6 +238,22 @@ impl Workshop<'_> {
             String::from_utf8_lossy(&output.stderr)
         );
         Ok(Run { failure, ..Run::default() })
+    }
+
+    /// `timeout` ends the command's children too.
+    fn output_in_time(&self, command: &Command) -> Result<Output> {
+        const TIMED_OUT: i32 = 124;
+        let mut limited = Command::new("timeout");
+        limited.arg(format!("{}m", self.args.minutes)).arg(command.get_program()).args(command.get_args());
+        for (name, value) in command.get_envs() {
+            _ = match value {
+                Some(value) => limited.env(name, value),
+                None => limited.env_remove(name),
+            };
+        }
+        let output = limited.current_dir(&self.tree).output().context("cannot run timeout")?;
+        ensure!(output.status.code() != Some(TIMED_OUT), "it did not end within --minutes");
+        Ok(output)
     }
 
     fn build(&self, packages: &[&str]) -> Result<()> {
