@@ -70,6 +70,12 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Clients take turns on the node's thread](turns-for-clients.md)
 - [The log's messages overtake forwarded requests](log-before-forwarded-traffic.md)
 
+## Replacing etcd
+
+- [Moving from an etcd that is in use](moving-from-etcd.md)
+- [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
+- [When to tell a client that there is no leader](require-leader.md)
+
 ## Speed and cost
 
 - [The baseline is c72f318](baseline.md)
@@ -110,6 +116,3 @@ These are diaries, not decisions.
 
 ## Newest
 
-- [Moving from an etcd that is in use](moving-from-etcd.md)
-- [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
-- [When to tell a client that there is no leader](require-leader.md)
