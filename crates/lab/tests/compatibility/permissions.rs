@@ -309,3 +309,15 @@ async fn a_new_token_works_at_once_on_every_node_even_for_a_serializable_read_or
         }
     }
 }
+
+#[tokio::test]
+async fn not_by_streaming_a_range() {
+    let site = Site::new().await;
+    let mut kv = KvClient::new(site.ann.clone());
+    let mut first_page = async |end: &'static str| {
+        let request = pb::RangeRequest { range_end: end.into(), ..get("ann/") };
+        next(&mut kv.range_stream(request).await?.into_inner()).await
+    };
+    first_page("ann0").await.unwrap();
+    denied(first_page("\0").await);
+}
