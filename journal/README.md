@@ -62,6 +62,8 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Entries record effects, and history lives in the log](history.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [A write outlives its leader](writes-in-flight.md)
+- [A token is a random number, and the log says whose it is](tokens.md)
+- [A request is checked against the state that it runs on](where-permissions-are-checked.md)
 - [A B+tree of our own](tree.md)
 - [One table of calls, and gRPC framing of our own](client-port.md)
 - [Bounding answers that nobody reads](unread-answers.md)
