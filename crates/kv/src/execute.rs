@@ -123,9 +123,38 @@ struct Execution<'a> {
     /// Its keys change at once, so that later steps see them; the rest changes in `finish`.
     store: &'a mut Store,
     effects: Effects,
+    replaced: Replaced,
+}
+
+/// What the changes of one command replaced.
+#[derive(Default)]
+struct Replaced {
+    /// One for each change, in case they must be undone.
+    versions: Vec<Option<Record>>,
+    /// The size of those that the entry must carry, and the visits that have been charged for copying them there.
     inline_bytes: u64,
-    /// What each of the changes replaced, in case they must be undone.
-    replaced: Vec<Option<Record>>,
+    charged_visits: usize,
+}
+
+impl Replaced {
+    /// Returns how the entry tells of `old`. A version above `horizon` is still in the log.
+    fn note(&mut self, old: Option<Record>, horizon: Revision) -> PrevVersion {
+        let prev = match &old {
+            None => PrevVersion::None,
+            Some(old) if old.revision() > horizon => PrevVersion::At(old.header().offset),
+            Some(old) => {
+                self.inline_bytes += old.bytes();
+                PrevVersion::Inline(old.clone())
+            }
+        };
+        self.versions.push(old);
+        prev
+    }
+
+    fn charge(&mut self, meter: &mut Meter) -> Result<(), Error> {
+        let visits = self.inline_bytes.min(MAX_INLINE_BYTES) as usize / BYTES_PER_VISIT;
+        meter.charge(Resource::Visits, visits - std::mem::replace(&mut self.charged_visits, visits))
+    }
 }
 
 impl<'a> Execution<'a> {
@@ -139,11 +168,11 @@ impl<'a> Execution<'a> {
             action: Action::None,
             changes: Vec::new(),
         };
-        Execution { store, effects, inline_bytes: 0, replaced: Vec::new() }
+        Execution { store, effects, replaced: Replaced::default() }
     }
 
     fn finish(mut self) -> Effects {
-        if self.inline_bytes > MAX_INLINE_BYTES {
+        if self.replaced.inline_bytes > MAX_INLINE_BYTES {
             self.effects.changes.iter_mut().for_each(|(_, prev)| *prev = PrevVersion::Forgotten);
         }
         self.store.conclude(&self.effects);
@@ -162,7 +191,9 @@ impl<'a> Execution<'a> {
             result = Err(Error::NoSpace);
         }
         if result.is_err() {
-            for ((record, _), old) in self.effects.changes.drain(..).zip(self.replaced.drain(..)).rev() {
+            for ((record, _), old) in
+                self.effects.changes.drain(..).zip(self.replaced.versions.drain(..)).rev()
+            {
                 self.store.set(old.unwrap_or_else(|| Record::new(Header::default(), record.key(), &[])));
             }
         }
@@ -236,40 +267,30 @@ impl<'a> Execution<'a> {
     fn delete_range(&mut self, delete: &Delete, meter: &mut Meter) -> Result<Outcome, Error> {
         let ranks = delete.keys.ranks(&self.store.keys);
         meter.charge(Resource::Changes, ranks.len())?;
-        let (mut doomed, mut previous) = (Vec::new(), Vec::new());
-        for record in self.store.keys.slice(ranks) {
+        let mut previous = Vec::new();
+        for record in self.store.keys.slice(ranks.clone()) {
             meter.charge(Resource::DeletedKeyBytes, record.key().len())?;
             if delete.prev_kv {
                 previous.push(show(record, meter)?);
             }
-            doomed.push(record.clone());
         }
-        doomed.iter().try_for_each(|record| self.delete(record.key(), meter))?;
-        Ok(Outcome::Delete { deleted: doomed.len() as i64, previous })
-    }
-
-    fn delete(&mut self, key: &[u8], meter: &mut Meter) -> Result<(), Error> {
-        self.change(Record::new(self.header(), key, &[]), meter)
+        let (header, horizon, deleted) = (self.header(), self.store.trim_units.horizon(), ranks.len() as i64);
+        let Execution { store, effects, replaced, .. } = self;
+        effects.changes.reserve(ranks.len());
+        replaced.versions.reserve(ranks.len());
+        store.delete_ranks(ranks, |old| {
+            effects.revision = header.modified;
+            effects.changes.push((Record::new(header, old.key(), &[]), replaced.note(Some(old), horizon)));
+        });
+        self.replaced.charge(meter)?;
+        Ok(Outcome::Delete { deleted, previous })
     }
 
     fn change(&mut self, record: Record, meter: &mut Meter) -> Result<(), Error> {
-        let (old, inlined) = (self.store.set(record.clone()), self.inline_bytes);
-        self.replaced.push(old.clone());
-        let prev = match old {
-            None => PrevVersion::None,
-            Some(old) if old.revision() > self.store.trim_units.horizon() => {
-                PrevVersion::At(old.header().offset)
-            }
-            Some(old) => {
-                self.inline_bytes += old.bytes();
-                PrevVersion::Inline(old)
-            }
-        };
+        let prev = self.replaced.note(self.store.set(record.clone()), self.store.trim_units.horizon());
         self.effects.revision = record.revision();
         self.effects.changes.push((record, prev));
-        // An old version that goes into the entry is still to be copied there.
-        let visits = |inline_bytes: u64| inline_bytes.min(MAX_INLINE_BYTES) as usize / BYTES_PER_VISIT;
-        meter.charge(Resource::Visits, visits(self.inline_bytes) - visits(inlined))
+        self.replaced.charge(meter)
     }
 
     fn update_auth(&mut self, update: &AuthUpdate) -> Result<Outcome, Error> {
@@ -311,7 +332,10 @@ impl<'a> Execution<'a> {
         meter.charge(Resource::Changes, lease.keys.len())?;
         meter.charge(Resource::DeletedKeyBytes, lease.key_bytes)?;
         self.all_or_nothing(meter, |execution, meter| {
-            lease.keys.iter().try_for_each(|key| execution.delete(key, meter))?;
+            lease
+                .keys
+                .iter()
+                .try_for_each(|key| execution.change(Record::new(execution.header(), key, &[]), meter))?;
             execution.effects.action = Action::Revoke(id);
             Ok(Outcome::Revoked)
         })

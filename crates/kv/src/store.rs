@@ -11,6 +11,8 @@ use crate::trim_units::{TrimUnit, TrimUnits};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// Few enough that their records stay in the processor's cache.
+const DELETED_AT_A_TIME: usize = 1024;
 /// What a lease takes up in memory, in the two trees of leases and with its own empty tree of keys.
 const LEASE_MEMORY_BYTES: u64 = 320;
 
@@ -198,11 +200,28 @@ impl Store {
             self.record_memory_bytes += record.memory_bytes();
             self.keys.insert(record.clone())
         };
-        self.record_bytes -= previous.as_ref().map_or(0, Record::bytes);
-        self.record_memory_bytes -= previous.as_ref().map_or(0, Record::memory_bytes);
+        self.uncount(previous.as_ref());
         let lease = previous.as_ref().map(|previous| previous.header().lease).unwrap_or_default();
         self.leases.reattach(record.key(), lease, record.header().lease);
         previous
+    }
+
+    /// Deletes the keys with these ranks, and shows `each` the version that it had. For many keys this is several
+    /// times as quick as `set`, and all other writes wait for it.
+    pub(crate) fn delete_ranks(&mut self, ranks: std::ops::Range<usize>, mut each: impl FnMut(Record)) {
+        for first in ranks.clone().step_by(DELETED_AT_A_TIME) {
+            let count = DELETED_AT_A_TIME.min(ranks.end - first);
+            for record in self.keys.remove_ranks(ranks.start..ranks.start + count) {
+                self.uncount(Some(&record));
+                self.leases.reattach(record.key(), record.header().lease, LeaseId(0));
+                each(record);
+            }
+        }
+    }
+
+    fn uncount(&mut self, record: Option<&Record>) {
+        self.record_bytes -= record.map_or(0, Record::bytes);
+        self.record_memory_bytes -= record.map_or(0, Record::memory_bytes);
     }
 
     /// Applies all of an entry's effects but its changes to keys.

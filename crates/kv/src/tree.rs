@@ -173,13 +173,10 @@ impl<T: Item> Tree<T> {
         loop {
             match node {
                 Node::Leaf(items) => return &items[rank..],
-                Node::Branch(Branch { children, .. }) => {
-                    let mut at = 0;
-                    while rank >= children[at].len {
-                        rank -= children[at].len;
-                        at += 1;
-                    }
-                    node = &children[at].node;
+                Node::Branch(branch) => {
+                    let at;
+                    (at, rank) = branch.locate(rank);
+                    node = &branch.children[at].node;
                 }
             }
         }
@@ -200,12 +197,28 @@ impl<T: Item> Tree<T> {
     pub fn remove(&mut self, key: &T::Key) -> Option<T> {
         let removed = Arc::make_mut(&mut self.root).remove(key)?;
         self.len -= 1;
+        self.lower_root();
+        Some(removed)
+    }
+
+    /// Removes the items with these ranks, and returns them in order. It goes a leaf at a time, and compares no keys.
+    pub fn remove_ranks(&mut self, ranks: Range<usize>) -> Vec<T> {
+        assert!(ranks.end <= self.len);
+        let mut removed = Vec::with_capacity(ranks.len());
+        while removed.len() < ranks.len() {
+            let rest = ranks.len() - removed.len();
+            self.len -= Arc::make_mut(&mut self.root).remove_from_leaf(ranks.start, rest, &mut removed);
+            self.lower_root();
+        }
+        removed
+    }
+
+    fn lower_root(&mut self) {
         if let Node::Branch(branch) = &*self.root
             && let [only] = &branch.children[..]
         {
             self.root = only.node.clone();
         }
-        Some(removed)
     }
 }
 
@@ -280,13 +293,26 @@ impl<T: Item> Node<T> {
             Node::Leaf(items) => search(items, key).ok().map(|at| items.remove(at).1),
             Node::Branch(branch) => {
                 let at = branch.route(key);
-                let child = &mut branch.children[at];
-                let removed = Arc::make_mut(&mut child.node).remove(key)?;
-                child.len -= 1;
-                if child.node.width() < WIDTH / 4 {
-                    branch.merge(at.saturating_sub(1));
-                }
+                let removed = Arc::make_mut(&mut branch.children[at].node).remove(key)?;
+                branch.shrink(at, 1);
                 Some(removed)
+            }
+        }
+    }
+
+    /// Moves up to `most` items to `out`, from the one of this rank to the end of its leaf. Returns how many.
+    fn remove_from_leaf(&mut self, rank: usize, most: usize, out: &mut Vec<T>) -> usize {
+        match self {
+            Node::Leaf(items) => {
+                let count = most.min(items.len() - rank);
+                out.extend(items.drain(rank..rank + count).map(|(_, item)| item));
+                count
+            }
+            Node::Branch(branch) => {
+                let (at, rank) = branch.locate(rank);
+                let count = Arc::make_mut(&mut branch.children[at].node).remove_from_leaf(rank, most, out);
+                branch.shrink(at, count);
+                count
             }
         }
     }
@@ -306,6 +332,24 @@ impl<T: Item> Branch<T> {
         self.shared = first.sort_bytes().iter().zip(last.sort_bytes()).take_while(|(a, b)| a == b).count();
         for child in fenced {
             child.head = head(&child.sort_bytes()[self.shared..]);
+        }
+    }
+
+    /// The child that has the item of this rank, and the item's rank within it.
+    fn locate(&self, mut rank: usize) -> (usize, usize) {
+        let mut at = 0;
+        while rank >= self.children[at].len {
+            rank -= self.children[at].len;
+            at += 1;
+        }
+        (at, rank)
+    }
+
+    /// After a child has lost `count` items.
+    fn shrink(&mut self, at: usize, count: usize) {
+        self.children[at].len -= count;
+        if self.children[at].node.width() < WIDTH / 4 {
+            self.merge(at.saturating_sub(1));
         }
     }
 
@@ -422,6 +466,12 @@ mod tests {
                 assert_eq!(tree.remove(item.key()), set.take(&item));
             }
             assert_eq!((tree.get(item.key()), tree.len()), (set.get(&item), set.len()));
+            if step % 3500 == 0 {
+                let rank = tree.rank(item.key());
+                let doomed: Vec<T> = set.range(item.clone()..).take(rng.usize(..1500)).cloned().collect();
+                assert_eq!(tree.remove_ranks(rank..rank + doomed.len()), doomed);
+                doomed.iter().for_each(|item| _ = set.remove(item));
+            }
             if step % 500 == 0 {
                 let rank = tree.rank(item.key());
                 assert_eq!(rank, set.range(..item.clone()).count());
