@@ -118,3 +118,8 @@ These are diaries, not decisions.
 
 ## Newest
 
+- [Moving from an etcd that is in use](moving-from-etcd.md)
+- [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
+- [When to tell a client that there is no leader](require-leader.md)
+- [Bounding what a request may cost](metering-requests.md)
+- [A quota that counts memory, and lifts itself](quota.md)

@@ -44,7 +44,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// Twice etcd's, since this quota counts memory and etcd's counts a file.
+    /// Twice etcd's. It has room for a million keys of 2 kB.
     pub const DEFAULT_QUOTA_BYTES: u64 = 4 << 30;
 
     /// A checkpoint's snapshot keeps alive the versions that later entries replace. Where that may be more than this,
