@@ -1,6 +1,6 @@
 //! Every attack that is tried. Each has a test in `tests/hostile`.
 
-use super::requests::{bulk, quota, transactions, watches};
+use super::requests::{bulk, quota, services, transactions, watches};
 use super::{Row, ports};
 
 pub const ALL: &[Row] = &[
@@ -30,6 +30,9 @@ pub const ALL: &[Row] = &[
     watches::LARGE_WATCHES,
     watches::MANY_WATCHES,
     watches::WATCHES_OF_EVERYTHING,
+    services::MANY_LEASES,
+    services::LOCK_WAITERS,
+    services::LOG_READS,
     bulk::LARGE_LIST,
     bulk::MANY_LISTS,
     bulk::LARGE_DELETION,

@@ -2,7 +2,7 @@
 
 use super::withstands;
 use anyhow::Result;
-use caulk_lab::hostile::requests::{bulk, quota, transactions, watches};
+use caulk_lab::hostile::requests::{bulk, quota, services, transactions, watches};
 
 #[test]
 fn ranges_and_a_put() -> Result<()> {
@@ -82,6 +82,21 @@ fn many_watches() -> Result<()> {
 #[test]
 fn watches_of_everything() -> Result<()> {
     withstands(&watches::WATCHES_OF_EVERYTHING)
+}
+
+#[test]
+fn many_leases() -> Result<()> {
+    withstands(&services::MANY_LEASES)
+}
+
+#[test]
+fn lock_waiters() -> Result<()> {
+    withstands(&services::LOCK_WAITERS)
+}
+
+#[test]
+fn log_reads() -> Result<()> {
+    withstands(&services::LOG_READS)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Requests that are large but reasonable. They must succeed, and must not cost the cluster its leader.
 
-use super::{Expect, all_data, connect, count, fill, fill_with, flood, key, kv, put, watches};
+use super::{Expect, all_data, connect, count, fill, fill_with, flood, key, kv, kv_on, put, watches};
 use crate::cluster::{BACKGROUND, PROMISED_RECOVERY, poll};
 use crate::hostile::{Row, Target};
 use anyhow::{Context, Result, ensure};
@@ -32,17 +32,16 @@ pub const LARGE_LIST: Row = Row {
 };
 
 /// Two hundred unpaged lists of 43 MB at once.
-pub const MANY_LISTS: Row =
-    Row {
-        name: "many-lists",
-        prepare: |target| fill(target, 100_000, 400),
-        attack: |target| {
-            flood(target, 100, Expect::Answer, |mut client| async move {
-                client.range(all_data()).await.map(drop)
-            })
-        },
-        ..Row::USUAL
-    };
+pub const MANY_LISTS: Row = Row {
+    name: "many-lists",
+    prepare: |target| fill(target, 100_000, 400),
+    attack: |target| {
+        flood(target, 100, Expect::Answer, |channel| async move {
+            kv_on(channel).range(all_data()).await.map(drop)
+        })
+    },
+    ..Row::USUAL
+};
 
 /// A prefix of a million keys, deleted by one request.
 pub const LARGE_DELETION: Row = Row {

@@ -4,6 +4,7 @@
 
 pub mod bulk;
 pub mod quota;
+pub mod services;
 pub mod transactions;
 pub mod watches;
 
@@ -53,7 +54,11 @@ async fn connect(target: &Target, node: usize) -> Result<Channel> {
 }
 
 async fn kv(target: &Target, node: usize) -> Result<KvClient<Channel>> {
-    Ok(KvClient::new(connect(target, node).await?).max_decoding_message_size(usize::MAX))
+    connect(target, node).await.map(kv_on)
+}
+
+fn kv_on(channel: Channel) -> KvClient<Channel> {
+    KvClient::new(channel).max_decoding_message_size(usize::MAX)
 }
 
 fn fill(target: &Target, keys: usize, value_bytes: usize) -> Result<()> {
@@ -99,17 +104,12 @@ enum Expect {
 
 /// Keeps `at_once` calls under way at each of the two victims, for the trial's duration. The attacker may be told
 /// that it sends too much, or be left to time out. Anything else must be as expected, and must occur.
-fn flood<F>(
-    target: &Target,
-    at_once: usize,
-    expect: Expect,
-    call: impl Fn(KvClient<Channel>) -> F,
-) -> Result<()>
+fn flood<F>(target: &Target, at_once: usize, expect: Expect, call: impl Fn(Channel) -> F) -> Result<()>
 where
     F: Future<Output = Result<(), Status>> + Send + 'static,
 {
     let until = Instant::now() + target.duration;
-    let keep_calling = async |client: KvClient<Channel>| {
+    let keep_calling = async |client: Channel| {
         let mut as_expected = 0;
         while Instant::now() < until {
             match (BACKGROUND.spawn(call(client.clone())).await?, expect) {
@@ -123,7 +123,7 @@ where
         Ok(as_expected)
     };
     BACKGROUND.block_on(async {
-        let clients = [kv(target, target.leader).await?, kv(target, target.follower).await?];
+        let clients = [connect(target, target.leader).await?, connect(target, target.follower).await?];
         let callers = clients.iter().flat_map(|client| vec![client.clone(); at_once]).map(keep_calling);
         let as_expected: u64 = try_join_all(callers).await?.iter().sum();
         ensure!(as_expected > 0, "every call was shed");
@@ -132,9 +132,9 @@ where
 }
 
 fn flood_with_txn(target: &Target, at_once: usize, expect: Expect, request: TxnRequest) -> Result<()> {
-    flood(target, at_once, expect, |mut client| {
+    flood(target, at_once, expect, |channel| {
         let request = request.clone();
-        async move { client.txn(request).await.map(drop) }
+        async move { kv_on(channel).txn(request).await.map(drop) }
     })
 }
 

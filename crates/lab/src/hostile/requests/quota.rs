@@ -3,7 +3,7 @@
 //! A full quota is shared by all. The well-behaved client goes on because it only overwrites its own keys.
 
 use super::{all_data, connect, count, is_overload, key, kv, put, txn};
-use crate::cluster::{BACKGROUND, Cluster, PROMISED_RECOVERY};
+use crate::cluster::{BACKGROUND, Cluster, PROMISED_RECOVERY, caulk};
 use crate::hostile::{Row, Target};
 use anyhow::{Result, bail, ensure};
 use caulk_server::proto::etcdserverpb::maintenance_client::MaintenanceClient;
@@ -43,6 +43,11 @@ fn small_quota(cluster: &mut Cluster) -> Result<()> {
 fn fill_and_free(target: &Target, keys_per_txn: usize, value_bytes: usize) -> Result<()> {
     BACKGROUND.block_on(put_until_refused(target, keys_per_txn, value_bytes))?;
     ensure!(count(target, all_data())? > 0, "nothing was written");
+    let report = caulk(["status", "--endpoints", &target.cluster.endpoints().join(",")])?.stdout;
+    ensure!(
+        String::from_utf8(report)?.contains("--quota-backend-bytes"),
+        "`caulk status` does not name the quota"
+    );
     BACKGROUND.block_on(async {
         check_alarm(target, true).await?;
         let mut client = kv(target, target.follower).await?;

@@ -1,6 +1,6 @@
 //! Small transactions that ask for much work, a huge answer or a huge log entry.
 
-use super::{Expect, all_data, count, fill, flood, flood_with_txn, key, nested, put, txn};
+use super::{Expect, all_data, count, fill, flood, flood_with_txn, key, kv_on, nested, put, txn};
 use crate::hostile::{Row, Target};
 use anyhow::{Result, ensure};
 use caulk_server::proto::etcdserverpb::compare::{CompareResult, CompareTarget};
@@ -78,9 +78,9 @@ pub const DELETE_WITH_PREV_KV: Row = Row {
     name: "delete-with-prev-kv",
     prepare: usual_state,
     attack: |target| {
-        flood(target, 64, TOO_LARGE, |mut client| async move {
+        flood(target, 64, TOO_LARGE, |channel| async move {
             let RangeRequest { key, range_end, .. } = all_data();
-            client.delete_range(DeleteRangeRequest { key, range_end, prev_kv: true }).await.map(drop)
+            kv_on(channel).delete_range(DeleteRangeRequest { key, range_end, prev_kv: true }).await.map(drop)
         })?;
         ensure!(count(target, all_data())? == 100_000, "a refused deletion had an effect");
         Ok(())
@@ -122,9 +122,9 @@ pub const OLD_REVISIONS: Row = Row {
     prepare: usual_state,
     attack: |target| {
         let now = target.status(target.leader)?.revision;
-        flood(target, 200, Expect::Answer, |mut client| async move {
+        flood(target, 200, Expect::Answer, |channel| async move {
             let read = RangeRequest { revision: fastrand::i64(2..now), limit: 1, ..all_data() };
-            client.range(read).await.map(drop)
+            kv_on(channel).range(read).await.map(drop)
         })
     },
     ..Row::USUAL
