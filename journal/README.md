@@ -62,11 +62,22 @@ The entries assume that you know Raft and etcd, and these four things.
 
 - [Entries record effects, and history lives in the log](history.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
+- [A write outlives its leader](writes-in-flight.md)
+- [A token is a random number, and the log says whose it is](tokens.md)
+- [A request is checked against the state that it runs on](where-permissions-are-checked.md)
 - [A B+tree of our own](tree.md)
 - [One table of calls, and gRPC framing of our own](client-port.md)
 - [Bounding answers that nobody reads](unread-answers.md)
+- [Sharing a node fairly between its clients](fair-shares.md)
+- [Keeping out web pages and other local users](browsers-and-local-users.md)
 - [Clients take turns on the node's thread](turns-for-clients.md)
 - [The log's messages overtake forwarded requests](log-before-forwarded-traffic.md)
+
+## Replacing etcd
+
+- [Moving from an etcd that is in use](moving-from-etcd.md)
+- [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
+- [When to tell a client that there is no leader](require-leader.md)
 
 ## Speed and cost
 
@@ -111,3 +122,5 @@ These are diaries, not decisions.
 - [Moving from an etcd that is in use](moving-from-etcd.md)
 - [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
 - [When to tell a client that there is no leader](require-leader.md)
+- [Bounding what a request may cost](metering-requests.md)
+- [A quota that counts memory, and lifts itself](quota.md)

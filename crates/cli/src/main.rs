@@ -9,6 +9,7 @@ mod log;
 mod migrate;
 mod recover;
 mod replace;
+mod session;
 mod status;
 
 use anyhow::{Context, Result};

@@ -51,6 +51,7 @@ mod message;
 mod nonces;
 mod quorum;
 mod raft;
+mod records;
 mod repair;
 mod retention;
 mod revision;
@@ -71,7 +72,7 @@ pub use entry_id::{
 };
 pub use event::{Event, Link, Task};
 pub use forced::{MemberReport, RecoveryPlan, next_era, plan_recovery};
-pub use hard_state::{HardState, Records};
+pub use hard_state::HardState;
 pub use health::Condition;
 pub use log::{
     Chain, Checkpoint, ChunkSet, Configurations, ForcedRecovery, Holdings, Log, Manifest, Stage, Unchained,
@@ -79,6 +80,7 @@ pub use log::{
 pub use member::{MAX_PEERS, Member, Members, PerMember};
 pub use message::{FetchRequest, FetchResponse, Message};
 pub use raft::RoleName;
+pub use records::Records;
 pub use revision::{PLAUSIBLE_CLOCK, revision_after};
 pub use rng::Rng;
 

@@ -1,7 +1,7 @@
 //! R3 and R13: how long a permit or an away record binds, and when it may be used.
 
 use super::{e, members, n};
-use crate::hard_state::RecordKeeper;
+use crate::records::RecordKeeper;
 use crate::{EntryId, Members, Records, Time};
 use std::iter::{empty, once};
 

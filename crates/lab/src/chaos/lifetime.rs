@@ -1,7 +1,7 @@
 //! One cluster from start to end: its founding, round after round, the check of its record, and a catastrophe.
 
 use super::trial::{Failure, Round, Trial, pick};
-use super::{Report, racks, rounds};
+use super::{Report, hostility, racks, rounds};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Options, PROMISED_RECOVERY, Program, poll};
 use crate::disk::Rng;
@@ -26,6 +26,7 @@ pub fn run(
     let racks = if is_fleet { racks::draw_labels(&mut rng, options.nodes) } else { &[] };
     let cluster = Cluster::found(&Options { racks, ..options })?;
     let clients = Clients::idle(&cluster, CLIENT_REST)?;
+    let _attacks = hostility::attack(&cluster, seed);
     let (backups, round) = Default::default();
     let mut trial = Trial { cluster, rng, window, is_fleet, racks, backups, round, clients, report };
     let result = trial.play_until(end);

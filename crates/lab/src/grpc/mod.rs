@@ -42,12 +42,14 @@ pub struct Endpoint {
     dialer: Dialer,
     /// Shared by its clones.
     in_use: Arc<AtomicBool>,
+    /// For most calls, and for compactions.
+    tokens: Option<[HeaderValue; 2]>,
 }
 
 /// How to reach `urls` with no certificates.
 pub fn plain(urls: &[String]) -> Result<DialArgs> {
     let endpoints = urls.iter().map(|url| url.parse().map_err(anyhow::Error::msg)).collect::<Result<_>>()?;
-    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None })
+    Ok(DialArgs { endpoints, cacert: None, cert: None, key: None, user: None })
 }
 
 impl Endpoint {
@@ -59,6 +61,7 @@ impl Endpoint {
                 authority: url.authority().parse()?,
                 dialer: dialer.clone(),
                 in_use: Arc::new(true.into()),
+                tokens: None,
             })
         };
         args.endpoints.iter().map(endpoint).collect()
@@ -67,6 +70,10 @@ impl Endpoint {
     /// Whether pools send it new calls, as when a load balancer adds or drains a machine.
     pub fn set_in_use(&self, in_use: bool) {
         self.in_use.store(in_use, Relaxed);
+    }
+
+    pub fn with_tokens(&self, tokens: [HeaderValue; 2]) -> Endpoint {
+        Endpoint { tokens: Some(tokens), ..self.clone() }
     }
 }
 
@@ -283,7 +290,11 @@ fn head(endpoint: &Endpoint, method: &'static str) -> http::Request<()> {
         .scheme(if endpoint.url.tls { Scheme::HTTPS } else { Scheme::HTTP })
         .authority(endpoint.authority.clone())
         .path_and_query(PathAndQuery::from_static(method));
-    http::Request::post(uri.build().expect("every part is given"))
+    let mut request = http::Request::post(uri.build().expect("every part is given"));
+    if let Some(tokens) = &endpoint.tokens {
+        request = request.header("token", tokens[usize::from(method.ends_with("/Compact"))].clone());
+    }
+    request
         .header(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"))
         .header(header::TE, HeaderValue::from_static("trailers"))
         .body(())

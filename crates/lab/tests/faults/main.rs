@@ -8,6 +8,7 @@ mod bad_input;
 mod changes;
 mod damaged_outages;
 mod forgetting;
+mod leader_loss;
 mod loss;
 mod moved_disks;
 mod outages;

@@ -3,10 +3,7 @@
 //! [`HardStateWriter`] is the only code that changes it. Every change marks the state as unsaved, and no message leaves
 //! the node while it is, so a promise is on disk before anyone hears of it.
 
-mod records;
-
-pub(crate) use records::RecordKeeper;
-pub use records::Records;
+use crate::records::{RecordKeeper, Records};
 
 use crate::{
     EntryId, ForcedRecovery, Index, LeaderId, Loss, LossCause, Member, Members, Term, TermIndex, Time,
