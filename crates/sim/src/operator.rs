@@ -148,6 +148,11 @@ impl World {
         Err(Stop::NeedlessRefusal(format!("recover brought no service back: {}", self.describe(present))))
     }
 
+    fn note_refusal(&mut self, refusal: RecoverError) -> RecoverError {
+        note!(self, Story, "== recover refuses: {refusal}");
+        refusal
+    }
+
     /// How long a run waits for a state that is only in memory to be written.
     fn draw_patience(&mut self) -> Duration {
         self.patience() * self.rng.pick(&[0, 1, 1, 1])
@@ -164,14 +169,14 @@ impl World {
         let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
         let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
             Ok(plan) => plan,
-            Err(refusal) => return Ok(Some(refusal)),
+            Err(refusal) => return Ok(Some(self.note_refusal(refusal))),
         };
         let (mut step, give_up_at) = (plan.fence(), self.now + patience);
         loop {
             let Some(statements) = self.tell(present, &step, &mut steps)? else { return Ok(None) };
             match plan.revise(&statements, self.now < give_up_at) {
                 Ok(revised) => plan = revised,
-                Err(refusal) => return Ok(Some(refusal)),
+                Err(refusal) => return Ok(Some(self.note_refusal(refusal))),
             }
             let Some(next) = plan.next_step() else { break };
             require!(

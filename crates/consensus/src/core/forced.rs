@@ -140,8 +140,9 @@ impl Consensus {
         let old = self.evidence();
         let written_at_least =
             if forced.admits(old.written_at_least) { old.written_at_least } else { EntryId::GENESIS };
-        let bound =
-            if old.acked_at_most.term < forced.era.term { AckBound::default() } else { old.acked_at_most };
+        // A node that has stayed fenced since before the era began has acknowledged nothing in it, whatever its disk is like.
+        let is_of_old_era = old.acked_at_most.term < forced.era.term || self.fence.era() == Some(forced.era);
+        let bound = if is_of_old_era { AckBound::default() } else { old.acked_at_most };
         self.step_down("an operator has forced a recovery");
         self.health.enter_era(Evidence { written_at_least, ..old.with_bound(bound) });
         self.cx.hard.enter_era(forced.clone());

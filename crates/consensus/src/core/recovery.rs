@@ -290,6 +290,9 @@ impl Consensus {
             if let Grounds::Witnesses(witnesses) = target.grounds {
                 self.foresee_trio(witnesses);
             }
+            if let Some(at) = target.checkpoint.filter(|_| self.repair.lacks_a_base(&self.cx.log)) {
+                self.repair.list_checkpoint(at, &mut self.cx);
+            }
             self.repair.restart(self.cx.now);
             self.advance_repair();
             self.advance_recovery();

@@ -29,7 +29,7 @@ pub struct RecoveryPlan {
     pub absent: Vec<String>,
     /// The voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
-    /// The nodes that answered, and are no voters.
+    /// The nodes that answered, and are no voters. If the voters alone would keep less, these become learners.
     pub strangers: Vec<String>,
     /// How many voters answered. The plan may be applied only if that reaches `needed`.
     pub answered: usize,
@@ -66,8 +66,21 @@ pub fn plan_recovery(
 ) -> RecoveryPlan {
     let all = || present.iter().flat_map(|(_, report)| report);
     let mut remains = Remains::new(all().collect());
+    let mut call = call_roll(present, &remains.reports, seeds);
     let held = remains.ranges.clone();
     remains.drop_dead_branches();
+    // The voters fetch only from members. So the others are either not relied on, or are made learners.
+    let is_stranger = |own: &Introduction| call.strangers.contains(&own.name);
+    let of_voters = present.iter().filter(|(own, _)| !is_stranger(own)).flat_map(|(_, report)| report);
+    let of_voters = remains.held_by(of_voters.collect());
+    if of_voters.best_end() == remains.best_end() && remains.hopes_beyond(remains.best_end()).is_empty() {
+        remains = of_voters;
+    } else {
+        for (own, _) in present.iter().filter(|(own, report)| is_stranger(own) && report.is_some()) {
+            let with_it = call.configuration.with_learner(own.address.clone(), false);
+            call.configuration = with_it.unwrap_or(call.configuration);
+        }
+    }
     let (base, is_on_disk) = remains.best_base();
     let trims = remains.reports.iter().map(|t| t.answer.trim).filter(|trim| remains.admits(*trim));
     let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(EntryId::GENESIS);
@@ -84,7 +97,6 @@ pub fn plan_recovery(
     let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
     let is_unbounded =
         |report: &Option<MemberReport>| report.as_ref().is_none_or(|it| it.answer.acked_at_most > known);
-    let call = call_roll(present, &remains.reports, seeds);
     RecoveryPlan {
         discarded_to,
         supplanted: remains.commits_supplanted_by(&chain, all()),
@@ -139,6 +151,19 @@ impl<'a> Remains<'a> {
         let ranges =
             held.filter_map(|range| before.map_or(Some(*range), |r| r.admitted_part(range))).collect();
         Remains { reports, before, ranges }
+    }
+
+    /// The part of these remains that `reports` hold.
+    fn held_by(&self, mut reports: Vec<&'a MemberReport>) -> Remains<'a> {
+        reports.retain(|report| self.reports.iter().any(|known| std::ptr::eq(*known, *report)));
+        let held = || reports.iter().flat_map(|report| report.answer.intact());
+        let chains = self.ranges.iter().map(|range| Chain::piece_together(range.after, [*range].into_iter()));
+        let ranges = chains.flat_map(|chain| Vec::from_iter(held().filter_map(|range| chain.overlap(range))));
+        Remains { ranges: ranges.collect(), reports, before: self.before }
+    }
+
+    fn best_end(&self) -> EntryId {
+        self.chain_from(self.best_base().0).end()
     }
 
     fn admits(&self, entry: EntryId) -> bool {

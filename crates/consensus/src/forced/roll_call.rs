@@ -9,7 +9,7 @@ use crate::{Configuration, Configurations, Introduction, MAX_VOTERS, MemberInfo,
 /// Who answered `caulk recover`, against the voters. The lists are of names.
 #[derive(Clone, Debug, Default)]
 pub struct RollCall {
-    /// The voters of the new era. Learners must be added again.
+    /// The voters of the new era. Learners must be added again, unless the plan needs what they hold.
     pub configuration: Configuration,
     /// Voters that did not answer. Whatever only they hold is given up.
     pub absent: Vec<String>,

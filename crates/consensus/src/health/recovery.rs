@@ -59,6 +59,9 @@ pub struct Target {
     pub trim: EntryId,
     /// What each member knew to be committed.
     pub commits: Vec<EntryId>,
+    /// If repair has stalled, the newest whole checkpoint that anyone has. A node that is no voter takes no target, and
+    /// without one it offers its checkpoints to nobody.
+    pub checkpoint: Option<EntryId>,
     pub configurations: Configurations,
     /// See [`Event::MayHaveLostWrites`].
     pub exposed_trio: Option<Members>,
@@ -224,11 +227,14 @@ impl Recovery {
 
     fn end_survey(&mut self, chain: Chain, grounds: Grounds, now: Time) -> Target {
         let Survey { answers, highest_term, .. } = self.survey.take().expect("only a survey gives a target");
+        let held = answers.values().flatten().flat_map(|answer| &answer.checkpoints);
+        let usable = held.filter(|copy| copy.is_whole() && chain.contains(copy.at)).map(|copy| copy.at);
+        let checkpoint = usable.max_by_key(|at| at.end).filter(|_| self.has_target);
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, now);
         let (trim, configurations) = (survey::highest_trim(&answers), survey::configurations(&answers));
         let commits = answers.values().flatten().map(|answer| answer.commit).collect();
         let in_force = configurations.at_end_of(&chain).filter(|_| grounds == Grounds::Everyone);
         let exposed_trio = in_force.and_then(|logged| survey::exposed_trio(&logged.configuration, &answers));
-        Target { chain, grounds, highest_term, trim, commits, configurations, exposed_trio }
+        Target { chain, grounds, highest_term, trim, commits, checkpoint, configurations, exposed_trio }
     }
 }

@@ -57,7 +57,7 @@ impl Repair {
     }
 
     /// No base is whole, and none can be completed.
-    pub(super) fn lacks_a_base(&self, log: &Log) -> bool {
+    pub fn lacks_a_base(&self, log: &Log) -> bool {
         log.rebuild_from().is_none() && bases(log).all(|base| self.hopeless.contains(&base))
     }
 

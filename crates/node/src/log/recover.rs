@@ -168,7 +168,12 @@ impl Plan {
         let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
         let has_blank = replies.iter().any(|reply| reply.report.is_none());
         let lacks_someone = has_blank || !plan.recovery.absent.is_empty() || !plan.recovery.moved.is_empty();
-        let can_elect = count(Outlook::Serving) >= plan.recovery.needed;
+        // A node at another address or on another directory may be serving by its own log, and counts for nobody else.
+        let RecoveryPlan { moved, strangers, needed, forced_recovery, .. } = &plan.recovery;
+        let votes =
+            |reply: &&RecoverReply| !moved.contains(&reply.own.name) && !strangers.contains(&reply.own.name);
+        let voters = replies.iter().filter(votes).filter(|reply| reply.outlook == Outlook::Serving).count();
+        let can_elect = voters >= forced_recovery.configuration.voters().majority().max(*needed);
         let stuck = count(Outlook::Lost) > 0 || lacks_someone && !can_elect && count(Outlook::Repairing) == 0;
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
     }

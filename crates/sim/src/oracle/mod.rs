@@ -191,6 +191,7 @@ impl Oracle {
     /// A blank machine takes part from now on.
     pub fn handle_newcomer(&mut self, member: NodeId) {
         self.setup.members = self.setup.members.with(member);
+        self.nodes[member].lost_metadata = true;
         (self.nodes[member].unproven, self.nodes[member].memo_lost, self.nodes[member].end_hidden) =
             (true, true, true);
     }
