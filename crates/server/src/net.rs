@@ -73,7 +73,8 @@ pub(crate) async fn connect(url: &Url) -> io::Result<TcpStream> {
     let mut failure = io::Error::other("the name has no address");
     for address in tokio::net::lookup_host((url.host.as_str(), url.port)).await? {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // The kernel may pick, as this end's port, that of a neighbour that is down. It must be able to return.
+        // The kernel may pick, as this end's port, the listening port of another node that is down. That node must
+        // still be able to bind it when it restarts.
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
         match socket.connect(address).await {
@@ -97,7 +98,7 @@ pub(crate) fn tune(stream: &TcpStream, patience: Duration) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(patience))
 }
 
-/// A timeout is one more way for I/O to fail.
+/// Runs `work`, and reports a timeout as one more I/O error.
 pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer within {limit:?}"));
     tokio::time::timeout(limit, work).await.unwrap_or_else(|_| Err(late()))

@@ -1,6 +1,7 @@
 //! `caulk serve`, from its flags to its clean stop.
 //!
-//! One thread drives the node, its links and its clients. The calling thread is its understudy, and jobs come and go.
+//! One thread drives the node, its links and its clients. The calling thread becomes the standby thread, and jobs get
+//! threads as they need them.
 
 use crate::admission::ConnectionLimits;
 use crate::api;
@@ -46,7 +47,8 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     crate::tls::warn_of_missing_suites(&args.security);
     check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let data_dir = args.data_dir();
-    // The lock comes first, for a second start of one node would also find its ports taken, which says less.
+    // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
+    // the clearer.
     let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
     let bind = |urls: &[Url]| -> Result<Vec<Port>> {
         urls.iter().map(|url| Port::bind(url, args.security.allow_plain_text)).collect()
@@ -89,12 +91,12 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));
     }
     let result = run(node_thread, listener, &runtime);
-    // To drop it would wait for jobs, and one may hang in the disk.
+    // Dropping the runtime would wait for its jobs, and one may hang in the disk.
     std::mem::forget(runtime);
     result.with_context(|| format!("cannot run on {}", data_dir.display()))
 }
 
-/// Locks it against other processes, and makes it if there is none.
+/// Opens a data directory, making it if need be, and locks it against other processes.
 pub fn open_data_dir(path: &Path) -> Result<Arc<dyn Disk>> {
     ensure!(
         !holds_only_etcds_data(path),
@@ -212,7 +214,7 @@ async fn supervise(
     Ok(())
 }
 
-/// Leaves the cluster with a leader, and clients with their answers.
+/// Before a clean stop: transfers the leadership, and waits until the pending requests are answered.
 async fn drain(handle: &Handle, listener: &Listener) {
     listener.close();
     let status = handle.status().await;

@@ -1,7 +1,7 @@
 //! A queue between threads that wakes its reader once for a whole batch.
 //!
-//! A wake-up costs more than most of what is queued here. The mailbox has no bound of its own: whatever is
-//! posted holds a permit, or answers something that does.
+//! A wake-up costs more than most of what is queued here. The mailbox has no bound of its own, because its senders
+//! have: each request holds a place in a semaphore, and each reply answers a request.
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -37,7 +37,7 @@ impl<T> Mailbox<T> {
 
     /// Returns once something waits to be collected.
     pub async fn arrival(&self) {
-        // A notice may be left over from what was collected without one.
+        // A notification may be left over from items that were collected without waiting for it.
         while self.items.lock().is_empty() {
             self.arrived.notified().await;
         }

@@ -1,8 +1,9 @@
 //! The budget for disk and network that the nodes of one machine share (journal/machine-budget.md).
 //!
-//! There is no daemon. A [`Schedule`] lies in a file in the run directory, and each job that wants to move
-//! bytes locks it for a moment, takes a ticket, and sleeps until its turn. Whatever else a node moves on its
-//! disk is put down to its clients.
+//! After a rack outage, dozens of nodes repair at once, and would starve each other and their healthy neighbours. They
+//! share the disk without a daemon. A [`Schedule`] lies in a file in the run directory. A job that wants to move bytes
+//! locks that file for a moment, takes a position in a queue, and sleeps until its turn. All other I/O of a node is
+//! counted as its clients', and never waits.
 
 use super::schedule::{STARTING, Schedule, class_of};
 use super::{Monotonic, RunDir};
@@ -17,19 +18,20 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Named for the ledger's layout, since a run directory outlasts an upgrade.
+/// The number is that of the schedule's layout, since a run directory outlasts an upgrade.
 const FILE_NAME: &str = "budget-3";
-/// More than any ledger needs, and less than a page, so that a killed process cannot tear one.
+/// More than any schedule needs, and less than a page, so that a killed process cannot tear one.
 const FILE_BYTES: usize = 512;
-/// A sleeper looks again this often, in case the run directory was emptied.
+/// A waiting job reads the schedule again this often, in case the run directory was emptied.
 const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 /// A job that makes way pauses this many times as long as it has worked, within these bounds.
 const PAUSE_PER_WORK: u32 = 15;
 const LONGEST_PAUSE: Duration = Duration::from_millis(10);
 const PAUSES_PER_JOB: Duration = Duration::from_secs(4);
-/// Clients' bytes are entered in portions of this size, so that a write seldom pays for opening the ledger.
+/// Clients' bytes are charged in portions of this size, so that few writes have to open the schedule's file.
 const PORTION_BYTES: i64 = 256 << 10;
-/// A job may pay for bytes that never reach this disk. Its credit must not hide the clients' for long.
+/// A job pays ahead, perhaps for bytes that never reach this disk. That credit is bounded, or it would hide the
+/// clients' bytes from the schedule for long.
 const MOST_CREDIT_BYTES: i64 = 8 << 20;
 
 #[derive(Clone)]
@@ -37,7 +39,7 @@ pub(crate) struct Budget {
     run_dir: RunDir,
     /// Zero for no limit.
     bytes_per_second: u64,
-    /// What the disk has moved and the ledger has not been told of. Negative while jobs have paid ahead.
+    /// Bytes that the disk has moved and that the schedule does not count yet. Negative while jobs have paid ahead.
     unpaid: Arc<AtomicI64>,
     /// Set while the node opens its files: until when its reads will wait for their turns.
     starting_until: Arc<Mutex<Option<Instant>>>,
@@ -67,12 +69,12 @@ impl Budget {
         if patience.is_zero() || self.bytes_per_second == 0 {
             self.note_moved(bytes);
         } else if self.add_unpaid(bytes) {
-            // However low the budget, a start leaves no debt that outlasts its own patience.
+            // However low the budget, a start charges no more than the time for which it is itself willing to wait.
             self.wait_for_turn(STARTING, self.take_unpaid().min(patience), give_up);
         }
     }
 
-    /// The disk has moved these bytes, for anyone. This never waits, not even for the ledger's lock.
+    /// The disk has moved these bytes, for a job or a client. This never waits, not even for the schedule's lock.
     pub fn note_moved(&self, bytes: usize) {
         if self.add_unpaid(bytes) && self.bytes_per_second > 0 {
             self.try_schedule(1, |schedule| schedule.charge_clients(self.take_unpaid()));
@@ -88,7 +90,8 @@ impl Budget {
         self.cost(self.unpaid.fetch_min(0, Relaxed).max(0) as u64)
     }
 
-    /// One mistyped rate must not put a whole machine in debt for days.
+    /// The time that `bytes` take at the budget's rate. It is capped, so that one node with a mistyped rate cannot hold
+    /// up the whole machine for days.
     fn cost(&self, bytes: u64) -> Duration {
         Duration::from_secs_f64((bytes as f64 / self.bytes_per_second as f64).min(60.0))
     }
@@ -114,13 +117,13 @@ impl Budget {
         let entered = self.with_schedule(|schedule| {
             let position = schedule.next_position(class);
             let wait = schedule.wait(position);
-            // A turn that would come too late is left to others.
+            // A job that will give up before its turn does not join the queue.
             if wait < patience() {
                 schedule.enqueue(class, cost);
             }
             (position, wait)
         });
-        // Without the ledger, this job at least keeps to the rate by itself.
+        // If the schedule cannot be read, this job at least keeps to the rate by itself.
         let Some((position, mut wait)) = entered else { return sleep(cost.min(patience())) };
         while !wait.is_zero() && !patience().is_zero() {
             // A job that is overtaken again and again looks less and less often.
@@ -146,7 +149,7 @@ impl Budget {
         let mut schedule = found.filter(Schedule::adds_up).unwrap_or_default();
         schedule.advance(Monotonic.now());
         let result = act(&mut schedule);
-        postcard::to_slice(&schedule, body).expect("a ledger fits its file");
+        postcard::to_slice(&schedule, body).expect("a schedule fits its file");
         check.copy_from_slice(&digest(body));
         file.write_all_at(&bytes, 0).ok().map(|()| result)
     }
@@ -239,7 +242,7 @@ mod tests {
     }
 
     #[test]
-    fn a_ledger_of_another_layout_is_begun_afresh() {
+    fn a_schedule_of_another_layout_is_begun_afresh() {
         let folder = tempfile::tempdir().unwrap();
         let (budget, mut body) = (budget(&folder, 1000), [0; FILE_BYTES - 8]);
         // Read as ours, it has served more than was asked.

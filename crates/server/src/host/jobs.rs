@@ -1,8 +1,8 @@
 //! Runs the node's jobs on threads that exist only while there is work.
 //!
-//! A job sleeps on its thread while it waits for the budget. Each class of the budget therefore has threads of
-//! its own, and no job can wait for a thread behind a less urgent one. Batches have one thread, which lasts: they
-//! follow each other closely, and the memory that they allocate becomes the store.
+//! A job sleeps on its thread while it waits for the budget. With one pool, an urgent job could wait for a thread that
+//! a less urgent one sleeps on. So each class of the budget has threads of its own. Batches have one thread that never
+//! ends: they follow each other closely, and the memory that they allocate becomes the store.
 
 use super::Budget;
 use super::schedule::{CLASSES, class_of};

@@ -1,4 +1,4 @@
-//! A disk that counts its bytes, tells the budget of them, and times its calls.
+//! A wrapper around the disk that counts its bytes, charges them to the budget, and times its calls.
 
 use super::Budget;
 use crate::metrics::Metrics;

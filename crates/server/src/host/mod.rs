@@ -1,4 +1,5 @@
-//! The real machine under a node: its memory, its clock, and what its nodes share.
+//! The real computer under a node: its run directory, its clock, its threads for jobs, and the I/O budget that its
+//! nodes share.
 
 mod budget;
 mod jobs;

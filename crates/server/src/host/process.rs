@@ -1,4 +1,4 @@
-//! What belongs to the whole process: its limits, its signals, and its word to systemd.
+//! What belongs to the whole process: its limit on files, its signals, and its notifications to systemd.
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::io;
@@ -16,7 +16,7 @@ pub fn raise_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
-/// A panic is a broken invariant. No other thread may go on making promises after one.
+/// A panic means that an invariant is broken. No other thread may go on voting or acknowledging after one.
 pub(crate) fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -1,4 +1,5 @@
-//! `--run-dir`: the memory that outlasts a process, but not a power loss. Memos live here (R6).
+//! `--run-dir`: memory that outlasts a process, but not a power loss. A node keeps its memo here, and so can tell the
+//! two apart (R6).
 
 use super::private_dir::PrivateDir;
 use anyhow::{Context, Result, ensure};
@@ -18,7 +19,8 @@ pub(crate) struct RunDir {
     path: PathBuf,
     /// Replaced if someone removes the directory.
     directory: Arc<Mutex<PrivateDir>>,
-    /// Everything here is bound to it, so that a folder that does survive a reboot misleads no one.
+    /// A hash of the kernel's boot id. Every file here is bound to it, so that a run directory that wrongly survives a
+    /// reboot counts as empty.
     pub boot: u64,
 }
 
@@ -73,7 +75,7 @@ impl RunDir {
     }
 }
 
-/// The boot id, then whatever the node stored.
+/// One node's memo file: the boot id, and then whatever the node stored.
 pub(crate) struct Memo {
     run_dir: RunDir,
     name: String,
@@ -81,8 +83,8 @@ pub(crate) struct Memo {
     last_at_address: Option<String>,
     machine: u64,
     _claim: File,
-    /// Kept open, for there is a store before each promise. If someone empties the folder meanwhile, the
-    /// next start finds no memo and takes that for a power loss, which is safe.
+    /// Kept open, since the memo is written before each vote or acknowledgement that changes it. If someone empties the
+    /// directory meanwhile, the next start finds no memo and takes that for a power loss, which is safe.
     file: Option<File>,
 }
 

@@ -1,17 +1,17 @@
-//! The arithmetic of the machine's budget: one queue for each class of work, served like a fluid.
+//! The arithmetic of the machine's I/O budget: a queue for each class of work.
 //!
-//! Work is measured in the time that it takes at the budget's rate. A class has two running totals: what was
-//! asked for, and what was served. Whoever looks at the ledger first shares out the time that has passed,
-//! most urgent class first. A job's ticket is the total asked for before it, and it may start once that much
-//! is served. So the ledger names no process, nobody holds anything, and a job that dies while it waits costs
-//! the others one turn.
+//! The processes that share this can die at any moment, so it holds only numbers, and nothing that must be given back.
+//! Work is measured in the time that it takes at the budget's rate. Each class has two running totals: what was asked
+//! for, and what was served. Whoever reads the schedule first shares out the time that has passed since the last
+//! reader, most urgent class first. A job's position is the total that was asked for before it, and it may start once
+//! that much is served. So a job that dies while it waits costs the others only its own turn.
 //!
-//! What clients cause waits for nothing, but is entered afterwards, and served before all the rest.
+//! I/O for clients never waits. It is charged afterwards, and is served before all the rest.
 
 use caulk_node::{Priority, Time};
 use std::time::Duration;
 
-/// What a node must read before it says a word. It is little, and all its other work waits for it.
+/// What a node must read before it can talk to its peers. It is little, and all its other work waits for it.
 pub(super) const STARTING: usize = 0;
 const QUORUM: usize = STARTING + 1;
 /// Work for a quorum is ranked by what its node lacks: under 1 MiB, under 2 MiB, and so on to 1 GiB and over.
@@ -20,21 +20,23 @@ const QUORUM_CLASSES: usize = 12;
 const LOADING: usize = REPAIR - 1;
 const REPAIR: usize = QUORUM + QUORUM_CLASSES;
 /// Followers that load their state are ranked by how far behind they are: under 16 MiB, and so on to 256 MiB and
-/// over. The first of these classes is that of repair, so that a stumble is soon made up.
+/// over. The first of these classes is that of repair, so that a follower that is only a little behind soon catches up.
 const FOLLOWER_CLASSES: usize = 6;
 const CHECKPOINT: usize = REPAIR + FOLLOWER_CLASSES;
 const SCRUB: usize = CHECKPOINT + 1;
 pub(super) const CLASSES: usize = SCRUB + 1;
 
-/// The most that clients are served. They may use more, but a budget that is too small must not stop a repair.
+/// The largest share that is counted for clients. They may use more, but a budget that is too small must not stop a
+/// repair.
 const CLIENTS_PERCENT: u64 = 75;
-/// What they use beyond that is soon forgiven.
+/// Of what they use beyond that share, only this much is carried forward.
 const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
 
-/// Between two slices, work for a quorum is busy with the last one. For so long, lesser work does not take its place.
+/// A repair that a quorum waits for asks for one io unit at a time, and has nothing queued while it works on it. For
+/// this long, less urgent work does not take its place.
 const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 
-/// `None` for work that a client waits for, which takes no ticket.
+/// `None` for work that a client waits for, which never queues.
 pub(super) fn class_of(priority: Priority) -> Option<usize> {
     match priority {
         Priority::Batch | Priority::Client => None,
@@ -46,7 +48,7 @@ pub(super) fn class_of(priority: Priority) -> Option<usize> {
     }
 }
 
-/// By powers of two, so that the ledger has a fixed size.
+/// By powers of two, so that the schedule has a fixed size.
 fn rank(size: u64, ranks: usize) -> usize {
     size.checked_ilog2().map_or(0, |log| log as usize + 1).min(ranks - 1)
 }
@@ -77,7 +79,7 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    /// One that another build wrote may not.
+    /// False for a schedule that cannot be right, such as one that another build wrote in another layout.
     pub fn adds_up(&self) -> bool {
         self.served.iter().zip(self.asked).all(|(&served, asked)| served <= asked)
     }
@@ -108,8 +110,8 @@ impl Schedule {
         QueuePosition { class, ahead: self.asked[class] }
     }
 
-    /// A job pays while it works, not before. So a lone job never waits for its first slice, and an urgent
-    /// one keeps its class busy between slices, where lesser work would otherwise slip in.
+    /// A job waits for the work before it, and not for its own. So a lone job never waits for its first io unit, and an
+    /// urgent one keeps its class busy while it works, where less urgent work would otherwise slip in.
     ///
     /// Scrubbing pays double. It goes on for minutes, and a disk that is kept full makes every sync wait.
     pub fn enqueue(&mut self, class: usize, cost: Duration) {
@@ -121,9 +123,9 @@ impl Schedule {
         self.owed_by_clients = owed.min(MOST_OWED_BY_CLIENTS).as_nanos() as u64;
     }
 
-    /// About how long until the ticket's turn, if nothing more urgent arrives. Zero means now.
+    /// About how long until this position's turn, if nothing more urgent arrives. Zero means now.
     pub fn wait(&self, QueuePosition { class, ahead }: QueuePosition) -> Duration {
-        // A ticket beyond the queue's end is from before the folder was emptied.
+        // A position beyond the queue's end is from before the run directory was emptied.
         if ahead <= self.served[class] || ahead > self.asked[class] {
             return Duration::ZERO;
         }

@@ -1,4 +1,4 @@
-//! The machine's monotonic clock, and an alarm on it.
+//! The machine's monotonic clock, and a timer on it.
 
 use caulk_node::{Clock, Time};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -40,7 +40,7 @@ impl Timer {
                 self.arm(deadline);
             }
             self.timer.readable().await.expect("the runtime outlives its tasks");
-            // Forgets the ring. No read is needed: arming the timer again resets it.
+            // Clears tokio's note that the timer has expired. No read is needed: arming the timer again resets it.
             let _ = self.timer.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
         }
     }

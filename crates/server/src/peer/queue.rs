@@ -1,7 +1,8 @@
 //! What waits for one connection.
 //!
-//! Forwarded requests and their responses share it with the log. If they could fill it, a follower on a narrow link would get no entries, send
-//! its reads to the leader, and have their answers fill it further. So only a few of them go in each turn.
+//! Forwarded requests and their responses share a connection with the log's messages. If they could fill it, a follower
+//! on a slow link would get no entries. It would then forward its reads too, and their answers would fill the link
+//! further. So the queue is sent in turns, and only a few forwarded messages go in each.
 
 use std::collections::VecDeque;
 

@@ -111,7 +111,7 @@ impl Driver {
             self.take_in(input);
         }
         self.inputs = inputs;
-        // A batch that was just begun aside is to be made during the step, not after it.
+        // Jobs are started before the step, so that a large batch is built on another thread while this one syncs.
         let (mut has_sent, began) = (self.carry_out_all(), Instant::now());
         self.node.step();
         has_sent |= self.carry_out_all();
@@ -203,8 +203,8 @@ impl Driver {
         None
     }
 
-    /// Returns when there is work, but never before the links have had a turn. They must send what this step
-    /// made; and after a slow sync, the next step must see the heartbeats that arrived, not only the time.
+    /// Returns when there is work, but never before the links have run. They must send what this step made. And after a
+    /// slow sync, the next step must see the heartbeats that arrived meanwhile, or it would suspect a healthy leader.
     async fn rest(&mut self) {
         let deadline = self.node.deadline().min(Monotonic.now() + LONGEST_SLEEP);
         let mut work = pin!(async {

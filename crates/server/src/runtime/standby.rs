@@ -1,20 +1,21 @@
 //! The second thread, which serves clients only when the node's own cannot.
 //!
-//! To pass a call to another thread and its answer back costs more than the call. So the node's thread also runs
-//! the clients' tasks, between its steps. Any thread may drive a tokio runtime, one at a time, and the understudy
-//! takes that over while a step hangs, so that `/status` answers, and while there is work enough for two.
+//! To pass a call to another thread and its answer back costs more than the call. So the node's thread also runs the
+//! clients' tasks, between its steps. But a step can hang in the disk, and `/status` must still answer; and one thread
+//! may not be enough. Any thread may drive a tokio runtime, one at a time, so in both cases the standby thread takes
+//! that over.
 
 use parking_lot::Mutex;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
-/// How often the understudy looks, and how long a step must have lasted to be taken for stuck.
+/// How often the standby thread checks, and how long a step must have lasted to count as stuck.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
-/// It looks more rarely at a node that spends less than [`IDLE_SHARE`] of its time in steps.
+/// It checks more rarely on a node that spends less than [`IDLE_SHARE`] of its time in steps.
 const IDLE_CHECK_EVERY: Duration = Duration::from_millis(500);
 const IDLE_SHARE: f64 = 0.01;
-/// The shares of one thread's time, taken by steps and clients together, at which it joins in and leaves.
+/// The shares of one thread's time, taken by steps and clients together, at which it starts and stops helping.
 const JOIN_SHARE: f64 = 0.85;
 const LEAVE_SHARE: f64 = 0.7;
 /// With less than this for clients, the rest is mostly a slow disk, and a second thread costs more than it gains.
@@ -25,7 +26,7 @@ pub(crate) struct StandbyThread {
     steps: Mutex<Steps>,
 }
 
-/// The time for which the node's thread has left the runtime alone.
+/// The time that the node's thread has spent in steps, during which it runs no client's task.
 #[derive(Clone, Copy)]
 struct Steps {
     since: Option<Instant>,
@@ -34,7 +35,7 @@ struct Steps {
     node_is_away: bool,
 }
 
-/// What the understudy saw when it last looked.
+/// What the standby thread saw at its last check.
 struct Sample {
     at: Instant,
     in_steps: Duration,
@@ -44,13 +45,13 @@ struct Sample {
 }
 
 impl StandbyThread {
-    /// The calling thread is the understudy.
+    /// The calling thread becomes the standby thread.
     pub fn new() -> StandbyThread {
         let steps = Steps { since: None, total: Duration::ZERO, node_is_away: true };
         StandbyThread { thread: std::thread::current(), steps: Mutex::new(steps) }
     }
 
-    /// For the node's thread: does something that may block.
+    /// For the node's thread: runs a step, which may block.
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         self.steps.lock().since = Some(began);
@@ -60,13 +61,13 @@ impl StandbyThread {
         result
     }
 
-    /// From now on the runtime is the understudy's alone.
+    /// From now on only the standby thread drives the runtime.
     pub fn take_over(&self) {
         self.steps.lock().node_is_away = true;
         self.thread.unpark();
     }
 
-    /// Runs `task` on the runtime, which it drives whenever it is needed until that has ended.
+    /// For the standby thread: spawns `task`, and until that has ended drives the runtime whenever it is needed.
     pub fn run_until<T: Send + 'static>(
         &self,
         runtime: &Runtime,
@@ -128,7 +129,7 @@ mod tests {
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 for _ in 0..3 {
-                    // Long enough for the understudy to leave, and this thread to drive the runtime.
+                    // Long enough for the standby thread to stop, and for this one to drive the runtime.
                     standby.during(|| ());
                     runtime.block_on(async { tokio::time::sleep(3 * CHECK_EVERY).await });
                     let (answer, answered) = mpsc::channel();

@@ -25,7 +25,7 @@ pub struct Queue {
     name: Bytes,
 }
 
-/// One client's key, in one life of that key.
+/// One client's key, with the revision that created it. A key that was deleted and made again is another place.
 pub struct Place {
     pub key: Bytes,
     pub created: Revision,
@@ -157,7 +157,7 @@ impl Place {
         Op::Put(Put { key: self.key.clone(), value, lease: self.lease, ..Put::default() })
     }
 
-    /// Runs `op` if the key is still in this life, and says whether it was.
+    /// Runs `op` if the key has not been deleted since this place was taken, and says whether it ran.
     async fn guarded(&self, backend: &Backend, op: Op, failure: Vec<Op>) -> Answer<(bool, Response)> {
         let (relation, operand) = (Relation::Equal, Operand::Create(self.created));
         let compares = vec![Compare { keys: one(&self.key), relation, operand }];
