@@ -157,7 +157,7 @@ impl<'a> Remains<'a> {
     fn held_by(&self, mut reports: Vec<&'a MemberReport>) -> Remains<'a> {
         reports.retain(|report| self.reports.iter().any(|known| std::ptr::eq(*known, *report)));
         let held = || reports.iter().flat_map(|report| report.answer.intact());
-        let chains = self.ranges.iter().map(|range| Chain::piece_together(range.after, [*range].into_iter()));
+        let chains = self.ranges.iter().map(|range| Chain::piece_together(range.after, [*range]));
         let ranges = chains.flat_map(|chain| Vec::from_iter(held().filter_map(|range| chain.overlap(range))));
         Remains { ranges: ranges.collect(), reports, before: self.before }
     }
