@@ -21,6 +21,16 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Commit on four nodes, or on three with a permit](four-node-quorums-and-permits.md)
 - [Settling elections that need every vote](split-votes.md)
 - [A slow node gives its peers more time](overload.md)
+- [Suspecting a silent leader early](quick-suspicion.md)
+- [Racks, and members that were already down](racks.md)
+- [Permits and away records, on metadata that has four copies](records-in-several-copies.md)
+- [The consensus core, in parts that own their state](core-in-parts.md)
+
+## Members
+
+- [The members are in the log](members-in-the-log.md)
+- [A member counts on one directory only](directory-ids.md)
+- [Moving a member: `caulk replace`, and who may connect](moving-a-member.md)
 
 ## Repair, and the way out of a refusal
 
@@ -29,8 +39,8 @@ The entries assume that you know Raft and etcd, and these four things.
 - [`caulk recover`: the way out of a refusal](forced-recovery.md)
 - [How far the revision jumps after a forced recovery](revision-after-recovery.md)
 - [Which branch a forced recovery keeps](which-branch-to-keep.md)
+- [Eras: putting two forced recoveries in order](eras.md)
 - [Restoring members apart](restore.md)
-- [Moving a member: `caulk replace`, and who may connect](moving-a-member.md)
 
 ## Designs that we gave up
 
@@ -38,7 +48,6 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Permit serials: peers remembered that a permit had been dropped](permit-serials.md)
 - [Deleting loans and permit serials](deleting-loans-and-serials.md), and what that cost
 - [Seats: how a member moved to a new machine](seats.md)
-- [Eras: putting two forced recoveries in order](eras.md)
 
 ## The disk
 

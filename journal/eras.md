@@ -1,13 +1,11 @@
 # Eras: putting two forced recoveries in order
 
-*This is the design at 0785927. Incarnations, which need no order, were designed to replace it.*
-
 ## Problem
 
-[`caulk recover`](forced-recovery.md) began a new history, an *era*, whose terms lay far above the old ones. A member
-that had missed it set its own entries aside when it heard of a higher era. But `recover` can be interrupted and run
-again, and it needs only a majority. So members could meet that had been through different recoveries, and all had to
-agree which one prevailed.
+[`caulk recover`](forced-recovery.md) begins a new history, an *era*, whose terms lie far above the old ones. A member
+that has missed it sets its own entries aside when it hears of a higher era. But `recover` can be interrupted and run
+again, and it needs only a majority. So members can meet that have been through different recoveries, and all must
+agree which one prevails.
 
 ## How we knew
 
@@ -22,8 +20,9 @@ None was measured.
 | | |
 |---|---|
 | Take the era's first term from the clock | One wrong clock uses up the terms, and two recoveries in one night still tie |
-| Order eras by time | An entry's era was told by its term, everywhere in the code |
-| **Halt** | A node that had entries of its era did not submit to an earlier recovery, and the next `recover` kept the later history. It trusted the operators' clocks to order the two |
+| Order eras by time | An entry's era is told by its term, everywhere in the code |
+| **Halt** | A node that has entries of its era does not submit to an earlier recovery, and the next `recover` keeps the later history. It trusts clocks to order the two |
+| Incarnations, which need no order | One member fetches what is kept, draws a random id, and becomes the only voter. The others set their directories aside, and rejoin as learners. Any two incarnations that are not parent and child refuse each other. Designed later, and not built |
 
 ## What failed
 
@@ -36,6 +35,15 @@ None was measured.
 
 ## Decision
 
-Eras were ordered by term, and a node halted where that order contradicted the clock. If the later era did outrank the
-earlier, and their terms were close, the returning member's commits passed for the new era's. That too ended in a halt,
-for two histories.
+Eras are ordered by term, and a node halts where that order contradicts the clock. If the later era does outrank the
+earlier, and their terms are close, the returning member's commits pass for the new era's. That too ends in a halt, for
+two histories.
+
+We meant to replace eras by incarnations once [the members were in the log](members-in-the-log.md), and kept them, for
+three reasons.
+
+- Incarnations are not checked in the model.
+- They would serve clients only after a majority had rejoined as learners, one change of voters at a time. They were not
+  built, so that time was not measured.
+- Eras needed only one addition: a forced recovery now carries the new configuration, which
+  `crates/consensus/src/forced/roll_call.rs` works out.

@@ -1,7 +1,7 @@
 # Seats: how a member moved to a new machine
 
-*This is the design at 0785927, when a cluster kept its members for life. Changes of members that are recorded in the
-log replace it.*
+*This is the design at 0785927, when a cluster kept its members for life. [Changes of members that are recorded in the
+log](members-in-the-log.md) replaced it. The last commit with seats is 2d153ef.*
 
 ## Problem
 

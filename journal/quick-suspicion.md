@@ -1,0 +1,43 @@
+# Suspecting a silent leader early
+
+## Problem
+
+A machine that loses power closes no connection, so its followers waited a whole election timeout. Simply shortening that
+is worse here than in Raft. A node that gives up on two peers asks for a [permit](four-node-quorums-and-permits.md), and a
+needless permit can make the next recovery wait for all five nodes.
+
+## How we knew
+
+At 0785927, a killed leader cost 21 ms without writes, and [a silent one](silent-failures.md) 1.1 s.
+
+## Options
+
+None was measured against another.
+
+| When to give up on a leader | |
+|---|---|
+| A shorter election timeout | Idle clusters would have to wake more often, and every false alarm could ask for permits |
+| **Two times: suspect early, and give up late** | Each append says how long its leader may stay silent: 150 ms if it is busy, and the timeout if it is idle. A suspicion allows pre-votes, but no new permit. A false one doubles the 150 ms |
+
+| How much longer a node that is late itself should wait | |
+|---|---|
+| 16 times its worst recent delay, [as for giving up](overload.md) | One late wake-up of 60 ms would then allow nearly the whole timeout, and hide the gain |
+| **6 times its second-worst** | One late wake-up proves little. Giving up still goes by the worst |
+
+Two smaller changes came with it.
+
+- **A leader that hears no majority resigns after 1.25 timeouts, and not 2.** Its heartbeats keep the followers that still
+  hear it from electing another.
+- **Repeated stalls count as silence.** Commits wait for four nodes. So two followers that keep stalling, each time for less
+  than the timeout, would hold up every commit, and never be given up. After three stalls in 5 s the leader asks the other
+  three for permits, and keeps that trio until a fourth node has been steady for 5 s.
+
+## What failed
+
+Nothing that we recorded, so far. The model has no timers, so only the simulator and the tests on real processes check
+this. Safety does not depend on it.
+
+## Decision
+
+The bold options, which are [R14](../docs/internals/protocol-members.md#r14-suspicion-and-writes-in-flight).
+`caulk-lab failover` measures the gaps.
