@@ -12,7 +12,8 @@
 //! 3. `liveness` stops the faults. The cluster then has 30 simulated seconds to serve, or to report a loss.
 //! 4. If it was right to refuse, `operator` runs `caulk recover`, and the cluster must serve after that.
 //!
-//! `--climate rack` replaces the second step with rack outages alone (`rack`).
+//! In a quarter of the seeds the members are changed during the second step (`membership`). `--climate rack` replaces
+//! the second step with rack outages alone (`rack`).
 //!
 //! # Two judges
 //!
@@ -44,16 +45,20 @@
 //! Entries that only this one committed go with it. `--climate rack` excuses no lost write at all.
 //!
 //! **Refusing though every commit is intact** is excused only if an entry that was never committed is gone and the disks
-//! still point to it, or if a majority cannot tell where their logs ended. The report must name no committed entry. The
+//! still point to it, if a majority cannot tell where their logs ended, or if half the voters are on directories that were
+//! not admitted. The report must name no committed entry, except for the halt in [`Excuse::OldDirectoryOutranks`]. The
 //! seed is then run again, and `caulk recover` with every member present must keep every commit.
+//!
+//! While the members are being changed, these conditions need hold only for one of the sets of voters that some log has had
+//! since the changes began. That is more lenient than the protocol, which knows which set is in force.
 //!
 //! # The other modules
 //!
 //! | Module | Knows |
 //! |---|---|
-//! | `world`, `process`, `network` | how time passes, and how a node is fed |
+//! | `world`, `process`, `network`, `nodes` | how time passes, and how a node is fed |
 //! | `fault_kinds`, `faults` | what can go wrong, and how it is carried out |
-//! | `moved_disks`, `replacement` | rare runs of faults that chance would not line up |
+//! | `moved_disks`, `absences` | rare runs of faults that chance would not line up |
 //! | `campaign`, `outcome`, `trace` | running many seeds, and reporting on them |
 //! | `script`, `fuzz` | stories that are written by hand, and forged bytes |
 

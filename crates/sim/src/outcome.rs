@@ -38,6 +38,8 @@ pub enum Excuse {
     TornWithoutMetadata,
     /// Refused: a node cut its log, and its disk brought back a `synced_to` that names an entry which was cut.
     SyncedToCameBack,
+    /// Halted: an earlier directory came back with entries of a term that every mounted disk had forgotten.
+    OldDirectoryOutranks,
 }
 
 impl Excuse {
@@ -63,6 +65,9 @@ impl Excuse {
             }
             Excuse::OtherDirectories => {
                 "refused because too many voters are on directories that were not admitted"
+            }
+            Excuse::OldDirectoryOutranks => {
+                "halted because an earlier directory brought back a forgotten term"
             }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"

@@ -23,22 +23,28 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
     let kinds = [
         "ambushes",
         "answers checked after a forced recovery",
+        "changes of members asked for",
         "checks that a bare healthy majority resumes",
         "checks that a follower recovers without an election",
         "checks that a wiped majority waits for recover, which keeps every commit",
+        "checks that a member rejoins on an empty directory, and then on its old one",
         "checks that a transfer outruns trimming",
         "checks that an election ends over slow links",
+        "checks that an outage ends with one member away",
         "checks that two survivors and one more resume",
         "crashes between two calls to the disk",
         "disks moved",
         "disks wiped",
+        "forced recoveries at new addresses",
         "histories by which clients were judged afresh",
+        "earlier directories mounted again",
         "faults to the disk of a running node",
         "leases ended",
         "older copies put back",
         "power losses that tore a write",
         "power losses that undid a sync",
         "rack outages just after the rack had run alone",
+        "runs that ended with other voters",
         "seeds with five members and no fsync window",
         "seeds with five members and strict recovery",
         "seeds with one member",
@@ -55,7 +61,12 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
 fn rack_outages_lose_no_write() {
     let report = simulate(Climate::Rack, 0, 200);
     assert_eq!(report.excused_lost_writes, 0);
-    for kind in ["power losses that undid a sync", "disks wiped", "older copies put back"] {
+    for kind in [
+        "power losses that undid a sync",
+        "racks whose switch died before their power",
+        "disks wiped",
+        "older copies put back",
+    ] {
         assert!(report.tally.contains_key(kind), "there were no {kind}");
     }
 }

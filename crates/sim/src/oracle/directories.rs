@@ -2,10 +2,11 @@
 //!
 //! A node cannot be asked. One on an earlier directory goes by that directory's old log, and may well be serving.
 
-use super::{Oracle, format, raw_disk};
+use super::{Oracle, Written, format, raw_disk};
 use crate::nodes::{NodeId, NodeSet};
 use crate::setup::address;
 use caulk_consensus::{Configuration, Index, Member, Offset};
+use std::rc::Rc;
 use std::sync::Arc;
 
 impl Oracle {
@@ -47,6 +48,17 @@ impl Oracle {
     /// The voters whose directories count, whichever configuration comes out on top.
     pub fn surely_named(&self) -> NodeSet {
         self.unnamed_voters().iter().fold(self.setup.everyone(), |named, &(_, unnamed)| named.except(unnamed))
+    }
+
+    /// The known gap of R12: a directory that was mounted again holds an entry that outranks the commits, and is not of
+    /// their history. A survey of everyone would choose it, and the nodes that know of those commits must halt.
+    pub(super) fn has_outranking_directory(&self) -> bool {
+        let outranks = |entry: &Rc<Written>| {
+            entry.id.term_index() > self.ledger.top().term_index()
+                && matches!(self.ledger.fork(entry.id), Ok(Some(_)))
+        };
+        let remounted = self.setup.everyone().filter(|member| self.nodes[member].remounted);
+        remounted.iter().any(|member| self.intact_entries(member).iter().any(outranks))
     }
 
     /// `None` if nothing is left that says, so that a start would take it for a new one.

@@ -166,6 +166,9 @@ impl Oracle {
         }
         // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
         known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
+        if let Cause::DiskDamage(DiskDamage::Remount(earlier)) = cause {
+            known.remounted = earlier.is_some();
+        }
         known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)));
         known.unproven |= matches!(
             cause,
@@ -319,6 +322,9 @@ impl Oracle {
                     "the log is trimmed with no checkpoint left, and no fault is to blame".into(),
                 ),
             });
+        }
+        if self.has_outranking_directory() {
+            return Some(Stop::Excused(Excuse::OldDirectoryOutranks));
         }
         let top = self.ledger.top();
         let mut beyond =

@@ -30,7 +30,7 @@ use super::outcome::{Check, Excuse, Stop, Tally, require};
 use super::setup::Setup;
 use crate::nodes::{NodeId, NodeSet, PerNode};
 use caulk_consensus::{Configuration, EntryId, Index, LeaderId, Term, TermIndex};
-use caulk_node::{ClusterId, Damage, Loss, Role, State, Status};
+use caulk_node::{ClusterId, Damage, Loss, LossCause, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
 use duties::Duties;
@@ -102,6 +102,8 @@ struct NodeHistory {
     /// Since it last served, it has started from its one resting copy of the metadata, which no memo may know.
     fell_back: bool,
     wiped: bool,
+    /// Its directory is one that it had before, and had left.
+    remounted: bool,
     /// Since it last served, its disk has taken back something that was synced.
     has_lied: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
@@ -385,6 +387,11 @@ impl Oracle {
 
     /// An excuse is for what may lie past the newest commit. It does not cover a report that names a committed entry.
     pub fn judge_refusal(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
+        if reason == Stop::Excused(Excuse::OldDirectoryOutranks)
+            && loss.is_some_and(|loss| loss.cause == LossCause::TwoHistories)
+        {
+            return reason;
+        }
         let names_a_commit = loss.is_some_and(|loss| loss.first <= self.ledger.top().index.0);
         // Nor may a node call a loss certain when all that it has is doubt about where logs ended.
         let overstates =

@@ -27,10 +27,9 @@ impl Story {
     fn state(&self, status: &Status) -> String {
         let mut text = format!("{:?}", status.state).to_lowercase();
         if text == "waiting" {
-            text += &format!(
-                " for {}",
-                NodeSet::named(&status.waiting_for).iter().map(NodeId::name).collect::<Vec<_>>().join(" ")
-            );
+            let mut waiting_for = status.waiting_for.clone();
+            waiting_for.sort();
+            text += &format!(" for {}", waiting_for.join(" "));
         }
         if let Some(loss) = &status.loss {
             let is_first = |value| {
