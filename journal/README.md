@@ -117,6 +117,7 @@ These are diaries, not decisions.
 - [What the simulator found](findings/simulator-bugs.md), and [every long run](findings/long-runs.md)
 - [Two refusals that the oracle wrongly called needless](findings/two-harsh-seeds.md)
 - [Four planted bugs that survived every test](findings/bugs-that-survived.md)
+- [What the simulator found in the rules for members, directories and racks](findings/simulating-members.md)
 - [Bugs in reading the end of a damaged log](findings/reading-the-tail.md)
 - [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
 - [What the checks on real processes found](findings/what-real-processes-found.md)

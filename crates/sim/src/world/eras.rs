@@ -46,7 +46,12 @@ impl World {
             seen.era
         );
         self.clients.trimmed = self.clients.trimmed.max(seen.trim.index);
-        let has_own_commit = seen.era != LeaderId::default() && high.leader_id.term >= seen.era.term;
+        // The first era can go on too, if a copy turns up before anyone is fenced.
+        let known = self.eras().judged.1;
+        let has_own_commit = match seen.era == LeaderId::default() {
+            true => high.index > known.index && self.oracle.leads_to(known, high),
+            false => high.leader_id.term >= seen.era.term,
+        };
         if has_own_commit && seen.era >= self.eras().judged.0 {
             self.judge_clients_by(seen, high)?;
         }
@@ -67,9 +72,9 @@ impl World {
 
     /// Whether what `member` says now belongs to the history that clients are judged by.
     pub(super) fn is_judged(&self, member: NodeId) -> bool {
-        self.eras.as_ref().is_none_or(|Eras { of_member, judged: (era, _), .. }| {
-            *era != LeaderId::default() && of_member.get(&member) == Some(era)
-        })
+        self.eras
+            .as_ref()
+            .is_none_or(|Eras { of_member, judged: (era, _), .. }| of_member.get(&member) == Some(era))
     }
 
     pub(super) fn judge_reply_in_era(
