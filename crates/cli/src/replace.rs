@@ -5,6 +5,7 @@
 //! even promoted first; with five there is no room for that, and the cluster has four for a few seconds.
 
 use crate::grpc::connect_to_any;
+use crate::session::Session;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caulk_node::{ChangeError, Role};
 use caulk_server::dial::{DialArgs, Dialer};
@@ -15,7 +16,6 @@ use futures_util::future::join_all;
 use std::io::{Write, stdout};
 use std::time::{Duration, Instant};
 use tonic::Code;
-use tonic::transport::Channel;
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// Longer than a node's own timeout for a request, so that this ends only a round whose node has gone silent.
@@ -80,8 +80,8 @@ impl Replace {
 
     async fn round(&mut self, dialer: &Dialer) -> Result<Round> {
         let channel = connect_to_any(dialer, &mut self.dial.endpoints).await;
-        let mut cluster =
-            ClusterClient::new(channel.map_err(|error| tonic::Status::unavailable(error.to_string()))?);
+        let channel = channel.map_err(|error| tonic::Status::unavailable(error.to_string()))?;
+        let mut cluster = ClusterClient::new(Session::new(channel, self.dial.user.clone()));
         let members =
             cluster.member_list(pb::MemberListRequest { linearizable: true }).await?.into_inner().members;
         let (old, new) = self.find(&members)?;
@@ -185,7 +185,7 @@ impl Replace {
     }
 }
 
-async fn remove(mut cluster: ClusterClient<Channel>, old: &pb::Member) -> Result<Round> {
+async fn remove(mut cluster: ClusterClient<Session>, old: &pb::Member) -> Result<Round> {
     cluster.member_remove(pb::MemberRemoveRequest { id: old.id }).await?;
     Ok(Round::Advanced(format!(
         "The new member has caught up. Removed {} at {}.",

@@ -136,6 +136,20 @@ fn replace_the_leader_of(nodes: usize) -> Result<()> {
 }
 
 #[test]
+fn replace_needs_the_administrator_once_there_are_users() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let new = cluster.add_machine()?;
+    for line in ["user add root:secret", "role add root", "user grant-role root root", "auth enable"] {
+        expect(&cluster[0], line, true, "")?;
+    }
+    let replace =
+        format!("replace n1 --peer-url {} --endpoints {}", peer_url(&cluster[new]), cluster[0].endpoint());
+    fails(&replace, "user name is empty")?;
+    cluster.start(&[new])?;
+    succeeds(&format!("{replace} --user root:secret")).map(drop)
+}
+
+#[test]
 fn replace_moves_one_of_five() -> Result<()> {
     replace_the_leader_of(5)
 }
