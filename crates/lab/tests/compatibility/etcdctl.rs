@@ -137,7 +137,8 @@ fn members_endpoints_alarms_and_a_move_of_the_leader() {
     let id = members[successor]["ID"].as_u64().unwrap();
     etcdctl(&cluster, &format!("move-leader {id:x}"));
     assert_eq!(cluster.wait_for_leader().unwrap(), successor);
-    fail(&mut command(&cluster.endpoints(), &format!("member remove {id:x}")), "the members are fixed");
+    etcdctl(&cluster, &format!("member remove {id:x}"));
+    assert_ne!(cluster.wait_for_leader().unwrap(), successor);
 }
 
 /// Its verdicts on speed belong to the benchmarks. Here it has to run to its end without an error.
