@@ -1,8 +1,11 @@
-//! R10: the way out of a refusal. A person accepts the loss, and a *ruling* says what is kept.
+//! R10: from the members' reports, the most that a forced recovery can keep, and what it gives up.
 //!
-//! A ruling begins a new *era*, in a term far above any that the old one can have reached. So an entry
-//! belongs to the history if it is in the ruling's chain or of such a term, and a member that turns up
-//! later can sort its own disk.
+//! This is a pure function. A forced recovery begins a new *era*, in a term far above any that the old one can have
+//! reached. So an entry belongs to the new history if it is in the chain that was kept, or of such a term. A member
+//! that turns up later can sort its own disk by that test.
+//!
+//! The hard part is a log that has branches. Raft would take the highest, but with commits missing that may be a
+//! deposed leader's *dead branch*. `journal/which-branch-to-keep.md` has the cases.
 
 use super::MemberReport;
 use super::roll_call::call_roll;
@@ -10,20 +13,24 @@ use crate::answer::lacking_everywhere;
 use crate::revision::{highest_used, revision_after};
 use crate::{AckBound, Chain, EntryId, EntryRange, ForcedRecovery, Index, Introduction, LeaderId, Term};
 
-/// Members that did not testify are too few to elect anyone, so their terms cannot get this far ahead.
+/// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
+/// anyone, so their terms cannot get this far ahead.
 pub(crate) const TERM_JUMP: u32 = 100_000;
 
-/// A ruling, and what it gives up.
+/// A forced recovery that has yet to be applied, and what a person must be told about it.
 #[derive(Clone, Debug)]
 pub struct RecoveryPlan {
+    /// What the members will be given.
     pub forced_recovery: ForcedRecovery,
     /// The highest entry that some member finished writing or still holds, if that is not kept.
     pub discarded_to: Option<Index>,
-    /// R7's second history: entries that a member knows were committed, in whose place others are kept.
+    /// The first and last of the entries that a member knows were committed, and in whose place others are kept. There
+    /// are such only after R7's halt for two histories.
     pub supplanted: Option<(Index, Index)>,
-    /// An earlier leader's entries, in whose place others are kept. Their holder may have lost one that committed them.
+    /// The first and last of an earlier leader's entries, in whose place others are kept. Their holder may have lost
+    /// the later entry that committed them.
     pub rival: Option<(Index, Index)>,
-    /// Members that may have acknowledged more than anyone can name.
+    /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
     /// The voters that did not answer, by name. Whatever only they hold is given up.
     pub absent: Vec<String>,
@@ -33,20 +40,20 @@ pub struct RecoveryPlan {
     pub strangers: Vec<String>,
     /// How many voters answered. The plan may be applied only if that reaches `needed`.
     pub answered: usize,
-    /// So many that the rest cannot carry the old history on.
+    /// A majority, so that the rest cannot carry the old history on.
     pub needed: usize,
-    /// A fence has yet to age. A machine that misses the forced recovery could vouch for a member that forgot its fence
-    /// (R5), and go on with it.
+    /// The plan must not be applied yet, because a disk could still forget its fence. A member that misses the forced
+    /// recovery could then vouch for that node (R5), and go on with it in the old history.
     pub must_age: bool,
     /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
     pub history_lost: Option<(Index, Index)>,
-    /// The ruling rests on a state that is still only in memory, and must not be given yet.
+    /// The plan must not be applied yet, because it rests on a state that is still only in a member's memory.
     pub awaits_checkpoint: bool,
     /// Damaged checkpoints that would keep more, if a member found the rest of their chunks. The best is first.
     pub partial_checkpoints: Vec<EntryId>,
 }
 
-/// The era of the next ruling. It is chosen before the members are fenced, so that they can remember it.
+/// The era of the next forced recovery. It is chosen before the members are fenced, so that they can remember it.
 /// `time` is in microseconds since 1970.
 pub fn next_era<'a>(reports: impl IntoIterator<Item = &'a MemberReport>, time: u64) -> LeaderId {
     let reports = Vec::from_iter(reports);
@@ -73,7 +80,9 @@ pub fn plan_recovery(
     let is_stranger = |own: &Introduction| call.strangers.contains(&own.name);
     let of_voters = present.iter().filter(|(own, _)| !is_stranger(own)).flat_map(|(_, report)| report);
     let of_voters = remains.held_by(of_voters.collect());
-    if of_voters.best_end() == remains.best_end() && remains.hopes_beyond(remains.best_end()).is_empty() {
+    if of_voters.best_end() == remains.best_end()
+        && remains.partial_checkpoints_beyond(remains.best_end()).is_empty()
+    {
         remains = of_voters;
     } else {
         for (own, _) in present.iter().filter(|(own, report)| is_stranger(own) && report.is_some()) {
@@ -82,16 +91,20 @@ pub fn plan_recovery(
         }
     }
     let (base, is_on_disk) = remains.best_base();
-    let trims = remains.reports.iter().map(|t| t.answer.trim).filter(|trim| remains.admits(*trim));
+    let trims = remains.reports.iter().map(|report| report.answer.trim).filter(|trim| remains.admits(*trim));
     let old_trim = trims.max_by_key(|trim| trim.end).unwrap_or(EntryId::GENESIS);
     let chain = remains.longest_chain_through(base, old_trim);
     let (end, trim) = (chain.end(), if chain.contains(old_trim) { old_trim } else { chain.start() });
 
-    let named = all().flat_map(|t| {
-        [t.answer.written_at_least.index, t.answer.commit.index, t.applied.unwrap_or(end).index]
+    let named = all().flat_map(|report| {
+        [
+            report.answer.written_at_least.index,
+            report.answer.commit.index,
+            report.applied.unwrap_or(end).index,
+        ]
     });
-    let strays = held.iter().filter(|range| !chain.allows(range.last)).map(|range| range.last.index);
-    let discarded_to = named.filter(|&index| index > end.index).chain(strays).max();
+    let not_kept = held.iter().filter(|range| !chain.allows(range.last)).map(|range| range.last.index);
+    let discarded_to = named.filter(|&index| index > end.index).chain(not_kept).max();
     let known = held.iter().map(|range| AckBound::of(range.last)).fold(AckBound::of(end), AckBound::max);
     let earlier = Vec::from_iter(all().filter_map(|report| report.forced_recovery.as_ref()));
     let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
@@ -114,7 +127,7 @@ pub fn plan_recovery(
         needed: call.needed,
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
         awaits_checkpoint: !is_on_disk,
-        partial_checkpoints: remains.hopes_beyond(end),
+        partial_checkpoints: remains.partial_checkpoints_beyond(end),
         forced_recovery: ForcedRecovery {
             era,
             first_revision: revision_after(used, era.nonce),
@@ -125,27 +138,29 @@ pub fn plan_recovery(
     }
 }
 
-/// What the members hold between them, less what an earlier ruling gave up.
+/// What the members hold between them, less what an earlier forced recovery gave up.
 struct Remains<'a> {
     reports: Vec<&'a MemberReport>,
+    /// The forced recovery that began the newest era, if any.
     before: Option<&'a ForcedRecovery>,
     ranges: Vec<EntryRange>,
 }
 
 impl<'a> Remains<'a> {
     fn new(mut reports: Vec<&'a MemberReport>) -> Remains<'a> {
-        // Of two rulings that knew nothing of each other, the later gave up what was written under the earlier.
+        // Of two forced recoveries that knew nothing of each other, the later gave up what was written under the earlier.
         let in_use = reports.iter().filter_map(|report| report.forced_recovery_in_use());
         if let Some(latest) = in_use.max_by_key(|forced_recovery| forced_recovery.era.nonce) {
-            reports.retain(|t| {
-                t.forced_recovery
+            reports.retain(|report| {
+                report
+                    .forced_recovery
                     .as_ref()
                     .is_none_or(|forced_recovery| !forced_recovery.outranks_later(latest))
             });
         }
         let before = reports
             .iter()
-            .filter_map(|t| t.forced_recovery.as_ref())
+            .filter_map(|report| report.forced_recovery.as_ref())
             .max_by_key(|forced_recovery| forced_recovery.era);
         let held = reports.iter().flat_map(|report| report.answer.intact());
         let ranges =
@@ -181,7 +196,8 @@ impl<'a> Remains<'a> {
     /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
     /// told that they failed, so they must not take the place of what was lost.
     fn drop_dead_branches(&mut self) {
-        // A reign that began before a commit, in a later term than that entry's, was deposed without it.
+        // A leader whose entries begin before a commit, in a later term than that entry's, did not have it. So that
+        // leader was deposed, and its entries never counted.
         let commits = self.binding_commits();
         let is_deposed = |range: &EntryRange| {
             commits
@@ -215,7 +231,8 @@ impl<'a> Remains<'a> {
         }
     }
 
-    /// Those that are below one which the highest chain reaches are in that chain too, or of a second history.
+    /// The known commits by which a branch can be shown to be dead. Any that is below a commit in the highest chain is
+    /// left out: it is either in that chain too, or of a second history (R7).
     fn binding_commits(&self) -> Vec<EntryId> {
         let highest = self.chain_from(self.best_base().0);
         let reached =
@@ -224,8 +241,9 @@ impl<'a> Remains<'a> {
         self.commits().filter(|commit| commit.term_index() >= reached).collect()
     }
 
-    /// Nobody can name the stretch in which a later reign took over. If commits are lost beyond that anyway, only
-    /// what is known to be committed is kept before it.
+    /// For when nobody can name the part of the log in which a later leader took over, so the last entries before it
+    /// may have been replaced. If commits beyond it are lost anyway, those entries are kept only as far as they are
+    /// known to be committed.
     fn drop_what_may_be_dead(&mut self) {
         let (base, _) = self.best_base();
         let chain = self.chain_from(base);
@@ -243,6 +261,7 @@ impl<'a> Remains<'a> {
         }
     }
 
+    /// See [`RecoveryPlan::supplanted`].
     fn commits_supplanted_by(
         &self,
         kept: &Chain,
@@ -257,22 +276,24 @@ impl<'a> Remains<'a> {
         supplanted.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
     }
 
-    /// Raft would go on from the higher branch, but a later leader may have gone on from the lower one (Raft's figure 8).
+    /// See [`RecoveryPlan::rival`]. The higher branch is kept, but a later leader may have gone on from the lower one,
+    /// as in figure 8 of the Raft paper.
     fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
         let unsure =
             self.reports.iter().filter(|report| report.answer.acked_at_most > AckBound::of(kept.end()));
         let ranges = unsure.flat_map(|report| report.answer.intact());
         let is_earlier = |range: &&EntryRange| range.last.term_index() < kept.end().term_index();
-        let strays =
+        let rivals =
             ranges.filter(is_earlier).filter(|range| self.admits(range.last) && !kept.allows(range.last));
-        let spans = strays.map(|range| {
+        let spans = rivals.map(|range| {
             let fork = kept.overlap(range).map_or(range.after, |shared| shared.last);
             (Index(fork.index.0 + 1), range.last.index)
         });
         spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).filter(|&(first, _)| first <= kept.end().index)
     }
 
-    fn hopes_beyond(&self, end: EntryId) -> Vec<EntryId> {
+    /// The damaged checkpoints from which the log would lead beyond `end`, newest first.
+    fn partial_checkpoints_beyond(&self, end: EntryId) -> Vec<EntryId> {
         let held = self.reports.iter().flat_map(|report| &report.answer.checkpoints);
         let with_manifest = held.filter(|held| held.lacking().is_some_and(|lacking| !lacking.contains(0)));
         let mut partial_checkpoints: Vec<EntryId> = with_manifest.map(|held| held.at).collect();
@@ -283,8 +304,9 @@ impl<'a> Remains<'a> {
         partial_checkpoints
     }
 
-    /// The state from which the log leads highest, and whether it is on a disk. Of those it is the newest, even
-    /// if that has yet to be written: the log before it may have damage that nobody has found.
+    /// The checkpoint or state in memory from which the log leads highest, and whether it is on a disk. Of several it
+    /// is the newest, even if that has yet to be written, because the log before it may have damage that nobody has
+    /// found.
     fn best_base(&self) -> (EntryId, bool) {
         let checkpoints = || self.reports.iter().flat_map(|report| &report.answer.checkpoints);
         let whole =

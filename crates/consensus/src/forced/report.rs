@@ -11,14 +11,15 @@ pub struct MemberReport {
     pub(crate) term: Term,
     pub(crate) forced_recovery: Option<ForcedRecovery>,
     pub(crate) answer: Answer,
-    /// The history that it can name, whether or not it holds it.
+    /// The history that it can name, whether or not it holds the entries.
     pub(crate) chain: Chain,
     /// See [`crate::Found::ruined_next`].
     pub(crate) ruined_next: Option<EntryRange>,
-    /// The state that it has in memory. It writes that out once it is fenced.
+    /// The entry that its state in memory is at. It writes that state out once it is fenced.
     pub applied: Option<EntryId>,
+    /// The era that it has been fenced for since it started, if any.
     pub fenced_for: Option<LeaderId>,
-    /// The permits that it recorded with its fence have yet to age.
+    /// A power loss could still undo its fence, because the permits that it recorded with that have yet to age.
     pub may_forget_fence: bool,
     pub(crate) inventory: Inventory,
 }
@@ -29,15 +30,17 @@ impl MemberReport {
         self.inventory.searches > 0
     }
 
+    /// The manifest of its damaged checkpoint at `at`, for other members to search by.
     pub fn manifest(&self, at: EntryId) -> Option<&Manifest> {
         self.inventory.manifests.iter().find(|manifest| manifest.at == at)
     }
 
+    /// Whether it has been brought the manifest of the checkpoint at `at` since it was fenced.
     pub fn has_searched_for(&self, at: EntryId) -> bool {
         self.inventory.brought.contains(&at)
     }
 
-    /// Its ruling, if it knows of an entry that was written under that.
+    /// Its last forced recovery, if it knows of an entry that was written in that era.
     pub(crate) fn forced_recovery_in_use(&self) -> Option<&ForcedRecovery> {
         let named = [self.chain.end(), self.answer.commit];
         let newest =

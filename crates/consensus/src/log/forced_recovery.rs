@@ -1,15 +1,18 @@
-//! R10: what a ruling keeps of a log. How one is reached is in `crate::forced_recovery`.
+//! R10: what a forced recovery keeps of a log. `crate::forced` works that out.
 
 use super::Chain;
 use crate::{Configuration, EntryId, EntryRange, LeaderId};
 use serde::{Deserialize, Serialize};
 
+/// What `caulk recover` decided. It begins a new *era*, and every member of that era keeps it in its metadata.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForcedRecovery {
-    /// The era's first term, and as its nonce the time, which is later than that of any ruling known then.
+    /// Names the era. Its term is the era's first. Its nonce is the time in microseconds since 1970, and is above that
+    /// of every forced recovery that was known then.
     pub era: LeaderId,
     /// What is kept of the old history.
     pub chain: Chain,
+    /// The trim point of what is kept.
     pub trim: EntryId,
     /// Above every revision of every earlier era. `crate::revision` says how that is known.
     pub first_revision: u64,
@@ -18,12 +21,13 @@ pub struct ForcedRecovery {
 }
 
 impl ForcedRecovery {
+    /// Whether `entry` is in the new history: it was kept, or was written in the new era.
     pub fn admits(&self, entry: EntryId) -> bool {
         entry.leader_id.term >= self.era.term || self.chain.contains(entry)
     }
 
-    /// Whether this would prevail over a ruling that was made after it. That one's members had forgotten this one, or
-    /// never heard of it.
+    /// Whether this has the higher era, although `other` was made after it. That happens if `other`'s members had
+    /// forgotten this one, or never heard of it.
     pub(crate) fn outranks_later(&self, other: &ForcedRecovery) -> bool {
         self.era > other.era && self.era.nonce < other.era.nonce
     }
