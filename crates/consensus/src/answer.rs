@@ -6,9 +6,10 @@ use crate::{
 };
 use serde::{Deserialize, Serialize};
 
+/// One node's answer to a survey.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
-    /// The node's log, if it is serving.
+    /// The node's chain, if it is serving. That makes it a witness.
     pub serving: Option<Chain>,
     /// It is not serving, but repair is getting it there, or it has yet to search its own disk again.
     pub is_repairing: bool,
@@ -16,19 +17,24 @@ pub struct Answer {
     pub written_at_least: TermIndex,
     /// The highest that it may have acknowledged.
     pub acked_at_most: AckBound,
+    /// The directory that it runs on. Unless that is the named one, it only offers copies (R12).
     pub directory: DirectoryId,
+    /// Which quorums it cannot have been part of (R3).
     pub records: Records,
     pub holdings: Holdings,
     pub unchained: Unchained,
-    /// From here on it may hold more than it knows.
+    /// It has searched its log up to here. Further on it may hold intact entries that it does not know of.
     pub searched_to: Offset,
     pub checkpoints: Vec<Checkpoint>,
     /// Its state is in memory, so it can write a checkpoint afresh.
     pub loaded: bool,
+    /// The trim point that it knows to be committed.
     pub trim: EntryId,
     /// The highest trim point that an entry on its disk named at boot. That entry may not be committed.
     pub proposed_trim: EntryId,
+    /// The newest entry that it knows to be committed.
     pub commit: EntryId,
+    /// Those in the entries that it holds, so that the asker can tell who votes in its target (R11).
     pub configurations: Configurations,
 }
 
@@ -39,7 +45,7 @@ impl Answer {
     }
 }
 
-/// Which row of the table gave a target.
+/// Which row of the survey table gave a target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Grounds {
     /// These serving nodes hold every commit between them.
@@ -48,17 +54,20 @@ pub enum Grounds {
     Everyone,
 }
 
+/// Why a cluster refuses to go on: which entries may have been acknowledged, and have no copy left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     /// The first entry without an intact copy.
     pub first: Index,
-    /// The last of that stretch, if anyone knows.
+    /// The last entry of that gap, if anyone knows.
     pub last: Option<Index>,
-    /// Otherwise it may never have been acknowledged.
+    /// It is known to have been committed. If not, it may never have been acknowledged.
     pub certain: bool,
+    /// The evidence.
     pub cause: LossCause,
 }
 
+/// The evidence for a [`Loss`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LossCause {
     /// These nodes finished writing an entry beyond the best chain.
@@ -71,7 +80,7 @@ pub enum LossCause {
     Checkpoints,
     /// A node was asked to cut an entry that it knew to be committed (R7).
     Diverged,
-    /// Nothing need be lost yet, but a person has begun to rule on it (R10).
+    /// Nothing need be lost yet, but `caulk recover` has halted the node (R10).
     Fenced,
 }
 

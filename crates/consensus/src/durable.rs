@@ -17,16 +17,17 @@ pub struct Metadata {
     /// The most that the node may have acknowledged. It is set from the moment that the node is unproven until its recovery
     /// ends, since refilling the log hides the evidence.
     pub acked_at_most: Option<AckBound>,
-    /// The end of the target, once an unproven node has one. Up to there a gap is one that the node has yet to fill, and
-    /// so no sign of an entry from any later term.
+    /// The end of the target, once an unproven node has one. A gap in the log before that is one that the node has yet
+    /// to fill, so a boot must not take it for a ruined entry of a later term.
     pub refilling: AckBound,
-    /// The term came from a lone copy of the metadata, so a garbled entry may be of any term. Until there is a target.
+    /// The term came from a lone copy of the metadata, which may be out of date. So a garbled entry may be of any term.
+    /// A target clears this.
     pub term_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,
     /// Every configuration in those entries that can still matter.
     pub configurations: Configurations,
-    /// Entries up to here are owed to no one.
+    /// The trim point. No node need keep the entries up to here.
     pub trim: EntryId,
     /// The newest entry known to be committed.
     pub commit: EntryId,

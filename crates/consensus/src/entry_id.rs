@@ -1,9 +1,11 @@
 //! How entries are named.
 //!
-//! The log is one sequence of bytes, and an entry lies at the same offset on every node. A leader writes
-//! a single unbranching stretch of it, its *reign*, so a reign and an index name one entry for ever, even
-//! if every disk forgets a term and it is used again. A stretch of any length is therefore named by its
-//! two ends: a [`EntryRange`].
+//! Raft names an entry by its term and index. That is not enough here, because every disk can forget a term, which is
+//! then used again. So each leadership has a [`LeaderId`], which is its term and a random number, and a leader id and
+//! an index name one entry for ever.
+//!
+//! The log is one sequence of bytes, and an entry lies at the same offset on every node. One leader's entries never
+//! branch. So any number of them can be named by their two ends, as an [`EntryRange`].
 
 use crate::Configuration;
 use bytes::Bytes;
@@ -27,20 +29,25 @@ pub type Offset = u64;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Hash(pub [u8; 16]);
 
-/// One leader's time in office: its term, and a number that it drew at random on winning.
+/// Names one leadership. Unlike a term, it is never used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeaderId {
+    /// The term that the leader won.
     pub term: Term,
+    /// A number that it drew at random on winning.
     pub nonce: u64,
 }
 
-/// Names an entry, and with it the whole chain that leads there.
+/// Names an entry, and with it the whole history that leads there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EntryId {
+    /// The leadership that appended it.
     pub leader_id: LeaderId,
+    /// Raft's index.
     pub index: Index,
     /// Where this entry ends and its successor begins.
     pub end: Offset,
+    /// Covers its bytes, and its predecessor's hash.
     pub hash: Hash,
 }
 
@@ -53,6 +60,7 @@ impl EntryId {
         hash: Hash([0; 16]),
     };
 
+    /// Its place in Raft's order.
     pub fn term_index(&self) -> TermIndex {
         TermIndex { term: self.leader_id.term, index: self.index }
     }
@@ -61,35 +69,43 @@ impl EntryId {
 /// Raft's "more up to date" order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TermIndex {
+    /// Compared first.
     pub term: Term,
+    /// Compared if the terms are equal.
     pub index: Index,
 }
 
-/// The entries that follow `after`, up to and including `last`. All are of `last`'s reign.
+/// Consecutive entries of one leadership.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryRange {
+    /// The entry before the first. It is not in the range, and may be an earlier leader's.
     pub after: EntryId,
+    /// The last entry in the range.
     pub last: EntryId,
 }
 
 impl EntryRange {
-    /// The run from one entry of a chain to a later one, if there is anything between them.
+    /// The range from one entry of a chain to a later one, or `None` if that would be empty.
     pub fn between(after: EntryId, last: EntryId) -> Option<EntryRange> {
         (after.end < last.end).then_some(EntryRange { after, last })
     }
 
+    /// The leadership that appended these entries.
     pub fn leader_id(&self) -> LeaderId {
         self.last.leader_id
     }
 
+    /// Where their bytes lie in the log.
     pub fn span(&self) -> Range<Offset> {
         self.after.end..self.last.end
     }
 
+    /// How many bytes of the log they take.
     pub fn bytes(&self) -> u64 {
         self.last.end - self.after.end
     }
 
+    /// Whether any of their bytes lies in `span`.
     pub fn touches(&self, span: &Range<Offset>) -> bool {
         self.after.end < span.end && span.start < self.last.end
     }
@@ -101,20 +117,20 @@ impl EntryRange {
             && self.after.leader_id.term <= self.last.leader_id.term
     }
 
-    /// Whether `entry` is one of this run's.
+    /// Whether `entry` is in the range.
     pub fn contains(&self, entry: EntryId) -> bool {
         entry == self.last
             || entry.leader_id == self.leader_id() && self.after.end < entry.end && entry.end < self.last.end
     }
 
-    /// The entries that are in both runs.
+    /// The entries that are in both ranges.
     pub fn overlap(&self, other: &EntryRange) -> Option<EntryRange> {
         let after = if self.after.end >= other.after.end { self.after } else { other.after };
         let last = if self.last.end <= other.last.end { self.last } else { other.last };
         EntryRange::between(after, last).filter(|_| self.leader_id() == other.leader_id())
     }
 
-    /// The entries that are not in `other`: up to two runs.
+    /// The entries that are not in `other`, as up to two ranges.
     pub fn without(&self, other: &EntryRange) -> impl Iterator<Item = EntryRange> + use<> {
         let parts = match self.overlap(other) {
             Some(gone) => {
@@ -126,10 +142,12 @@ impl EntryRange {
     }
 }
 
-/// A run's entries, as they lie in the log. Consensus moves these bytes and never looks inside.
+/// A range of entries with their bytes. Consensus moves those bytes, and never looks inside.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
+    /// Which entries they are.
     pub range: EntryRange,
+    /// Exactly as they lie in the log.
     pub bytes: Bytes,
     /// The configurations that those entries state. Whoever makes or verifies the bytes of an append fills this in.
     #[serde(skip)]
@@ -190,18 +208,23 @@ impl fmt::Debug for Batch {
     }
 }
 
-/// A bound on the entries that a node may have acknowledged. It is in bytes, not indexes, because that
-/// much can still be told of entries that are ruined.
+/// An upper bound on the entries that a node may have acknowledged (R5).
+///
+/// It has an offset in place of an index, because a corrupt entry's index cannot be read, but where it ends can still
+/// be seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AckBound {
+    /// No such entry is of a higher term.
     pub term: Term,
+    /// None of that term ends after this offset.
     pub end: Offset,
 }
 
 impl AckBound {
-    /// The node cannot tell where its log ended.
+    /// No bound at all, for a node that cannot tell where its log ended.
     pub const OPEN_ENDED: AckBound = AckBound { term: Term(u32::MAX), end: Offset::MAX };
 
+    /// The lowest bound that allows `entry`.
     pub fn of(entry: EntryId) -> AckBound {
         AckBound { term: entry.leader_id.term, end: entry.end }
     }

@@ -15,69 +15,136 @@ pub enum Link {
     Lost,
 }
 
-/// Slow work. Each is answered by the `handle_*` call that it names, in any order.
+/// Slow work, for another thread. Each is answered by the method of [`crate::Consensus`] that it names, in any order.
 #[derive(Clone, Debug)]
 pub enum Task {
-    /// Read about `bytes` of the entries after `after`, for a follower. `handle_catch_up`.
-    CatchUp { peer: Member, after: EntryId, bytes: u64, urgent: bool },
-    /// Read the first part of `request` that is held, for a peer's repair, and the reigns that follow it
-    /// up to `until`. `handle_served`.
-    Serve { peer: Member, request: FetchRequest, until: Offset, urgent: bool },
-    /// Wait until the machine's budget allows a fetch of `bytes`. `handle_allowance`.
-    Allowance { peer: Member, bytes: u64 },
-    /// Check and write pieces of a checkpoint that `peer` sent. `handle_stored`.
-    Store { peer: Member, at: EntryId, first: u32, chunks: Vec<Bytes> },
-    /// Read a checkpoint back. `handle_verified`.
+    /// Read entries for a follower that is behind. Answer with `handle_catch_up`.
+    CatchUp {
+        /// The follower.
+        peer: Member,
+        /// Start after this entry.
+        after: EntryId,
+        /// Read about this much.
+        bytes: u64,
+        /// Writes are waiting for it, so the machine's budget should put it first.
+        urgent: bool,
+    },
+    /// Read entries or chunks for a peer's repair. Answer with `handle_served`.
+    Serve {
+        /// The peer that asked.
+        peer: Member,
+        /// Read the first part of this that is held.
+        request: FetchRequest,
+        /// Also read the entries of later leaderships that follow that part, up to this offset.
+        until: Offset,
+        /// Writes are waiting for it, so the machine's budget should put it first.
+        urgent: bool,
+    },
+    /// Wait until the machine's budget allows a fetch. Answer with `handle_allowance`.
+    Allowance {
+        /// The peer that will be asked.
+        peer: Member,
+        /// About how much it will send.
+        bytes: u64,
+    },
+    /// Check and write chunks of a checkpoint. Answer with `handle_stored`.
+    Store {
+        /// The peer that sent them.
+        peer: Member,
+        /// Which checkpoint.
+        at: EntryId,
+        /// The number of the first chunk.
+        first: u32,
+        /// Their bytes.
+        chunks: Vec<Bytes>,
+    },
+    /// Read a checkpoint back. Answer with `handle_verified`.
     Verify(EntryId),
-    /// Read all of a checkpoint, having first stored the manifest if one is given. `handle_searched`.
-    Search { at: EntryId, manifest: Option<Bytes> },
+    /// Find out which chunks of a checkpoint this disk has, for `caulk recover`. Answer with `handle_searched`.
+    Search {
+        /// Which checkpoint.
+        at: EntryId,
+        /// A manifest from another member, to be stored first.
+        manifest: Option<Bytes>,
+    },
 }
 
 /// Decisions, for the operator's log and the counters.
 #[derive(Clone, Debug)]
 pub enum Event {
+    /// The boot table has been applied (R6).
     Booted {
+        /// Whether the node starts as proven.
         proven: bool,
+        /// The reason, in words.
         why: &'static str,
     },
+    /// This node has begun an election in this term.
     Campaigns(Term),
     /// The leader has been silent for longer than it said that it would be (R14).
     Suspects(Member),
+    /// This node has given its vote.
     Voted {
+        /// In this term.
         term: Term,
+        /// To this member.
         candidate: Member,
     },
+    /// This node leads.
     Elected {
+        /// In this term.
         term: Term,
+        /// By these votes, its own among them.
         voters: Members,
     },
+    /// This node has heard from a new leader.
     Follows {
+        /// The leader's term.
         term: Term,
+        /// The leader.
         leader: Member,
     },
+    /// This node no longer leads.
     SteppedDown {
+        /// The reason, in words.
         why: &'static str,
     },
+    /// This leader now asks these three for permits, or with `None` has stopped asking (R3).
     TrioChanged(Option<Members>),
+    /// These entries are not intact on this node's disk.
     Damaged(EntryRange),
+    /// Nor is all of a checkpoint.
     CheckpointDamaged {
+        /// Which checkpoint.
         at: EntryId,
+        /// How many of its chunks are bad.
         chunks: u64,
     },
     /// No known damage is left.
     Repaired,
+    /// No peer in reach has what a repair needs, so this node is asking whether it is needed at all (R5).
     Surveying,
+    /// A survey can give no target until these members answer, or finish what they are doing.
     Waiting(Members),
+    /// This node refuses to go on: a survey has found a loss, or it has halted.
     Lost(Loss),
+    /// A survey has given a target.
     Decided {
+        /// The target's last entry.
         target: EntryId,
+        /// Why it has every commit.
         grounds: Grounds,
     },
+    /// This node holds all of its target, which ends here, and is proven.
     Recovered(EntryId),
+    /// This node has taken a committed chain, because the log that would lead to it is trimmed (R9).
     Jumped {
+        /// Where its chain ended before.
         from: EntryId,
+        /// Where it ends now.
         to: EntryId,
     },
+    /// This node has begun to fetch the checkpoint at this entry.
     Transferring(EntryId),
     /// The result of [`crate::Consensus::peers`] has changed.
     PeersChanged,
@@ -92,7 +159,9 @@ pub enum Event {
     /// These three held permits to commit alone, and have all lost power since. Nothing shows whether their disks dropped
     /// their last commits. Rack labels would have prevented that (R13).
     MayHaveLostWrites(Members),
+    /// A forced recovery has taken effect on this node (R10).
     EnteredEra {
+        /// The last entry that it kept of the old history.
         kept: EntryId,
     },
 }

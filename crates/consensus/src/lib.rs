@@ -32,6 +32,8 @@
 //!
 //! No part calls `core`. One that needs more than it can borrow returns a value that says so.
 
+#![warn(missing_docs)]
+
 mod answer;
 mod config;
 mod configuration;

@@ -1,4 +1,8 @@
 //! What nodes say to each other.
+//!
+//! There are two kinds of message. A *request* asks for a vote, an acknowledgement or an answer to a survey. Its reply
+//! is counted towards something, so both carry R4's nonces. A *note* is either true whenever it arrives or only a hint,
+//! and needs none.
 
 use crate::answer::{Answer, Loss};
 use crate::hard_state::Halt;
@@ -13,40 +17,41 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
+/// One message between peers. To the caller it is opaque, apart from any entries that it carries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
+    /// The sender's era. Nodes of different eras only tell each other of their forced recoveries (R10).
     pub(crate) era: LeaderId,
+    /// The sender's current term.
     pub(crate) term: Term,
     pub(crate) body: Body,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
-    /// Acted on only if `receiver` is the receiver's (R4).
+    /// Acted on only if `receiver` is the receiver's present nonce (R4).
     Request { round: RequestNonce, receiver: ReceiverNonce, request: Request },
-    /// Counted only if `round` is still the asker's.
+    /// Counted only if `round` is still the asker's request nonce.
     Reply { round: RequestNonce, reply: Reply },
-    /// The request's stamp was wrong, and this is the right one.
+    /// The request had the wrong receiver nonce, and this is the right one.
     Stale(ReceiverNonce),
-    /// True whenever it arrives, or only a hint: needs no stamp.
+    /// Needs no nonces.
     Note(Note),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// Raft's RequestVote, or a pre-vote.
     Vote(VoteRequest),
+    /// Raft's AppendEntries.
     Append(Box<Append>),
     /// From the leader to a member that is not a voter, or whose directory is not on record.
     Learn(Box<Learn>),
-    /// The leader asks this node to stand at once.
-    TimeoutNow {
-        trio: Option<Members>,
-    },
-    /// `loss` is the sender's verdict so far, so that serving nodes can report it too.
-    Survey {
-        recovery: RecoveryId,
-        loss: Option<Loss>,
-    },
+    /// The leader is transferring its leadership, and asks this node to campaign at once.
+    TimeoutNow { trio: Option<Members> },
+    /// R5: what do you hold, and what may you have promised? `loss` is the sender's verdict so far, so that serving
+    /// nodes can report it too.
+    Survey { recovery: RecoveryId, loss: Option<Loss> },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,12 +60,13 @@ pub struct VoteRequest {
     pub pre_vote: bool,
     /// The only directory that may answer (R12).
     pub directory: DirectoryId,
+    /// The end of the candidate's log.
     pub last: TermIndex,
     pub fitness: Fitness,
     pub attendance: Attendance,
 }
 
-/// R3: what a leader or a candidate says of who takes part. Its voters keep their records by this.
+/// R3: what a leader or a candidate says of who takes part. The receiver brings its records into line with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attendance {
     /// The trio that it wants permits for.
@@ -76,12 +82,14 @@ pub struct Append {
     pub leader_id: LeaderId,
     /// The only directory that may acknowledge it (R12).
     pub directory: DirectoryId,
+    /// Raft's previous entry. The follower must have it in its chain.
     pub after: EntryId,
     pub payload: AppendPayload,
     pub commit: EntryId,
+    /// The leader's trim point, which is committed (R9).
     pub trim: EntryId,
     pub attendance: Attendance,
-    /// How often the leader has changed that.
+    /// How often the leader has changed `attendance`, so that a late append cannot bring an old one back.
     pub attendance_changes: u32,
     /// The newest entry of this leader that a quorum without permits holds.
     pub wide: Option<Index>,
@@ -89,9 +97,9 @@ pub struct Append {
     pub silence: Duration,
     /// The receiver keeps up, and nobody has it on record as away.
     pub counts: bool,
-    /// Echoed, to confirm reads.
+    /// Echoed in the acknowledgement, to confirm reads.
     pub read_seq: u64,
-    /// Echoed, so that the leader rewinds once for one gap.
+    /// Echoed in a mismatch, so that the leader steps back only once for one gap.
     pub attempt: u32,
 }
 
@@ -115,19 +123,23 @@ pub struct History {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AppendPayload {
+    /// A heartbeat.
     Nothing,
     /// They follow `after`.
     Entries(Batch),
-    /// What the follower needs next is trimmed. This committed chain ends at `after`: take it, holes and all.
+    /// What the follower needs next is trimmed (R9). It is to take this committed chain, which ends at `after`, and
+    /// fetch what it lacks of it.
     Jump(History),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
+    /// A vote or a pre-vote.
     Granted {
         pre_vote: bool,
         conditions: Conditions,
     },
+    /// Neither is given. It is also the reply to an append of an old term.
     Denied {
         pre_vote: bool,
     },
@@ -137,18 +149,21 @@ pub enum Reply {
         attempt: u32,
         chain: Chain,
     },
+    /// To a survey.
     Answer(Box<Answer>),
-    /// To `Learn`, and to an append that was meant for another directory. The sender can serve up to `holds`.
+    /// To `Learn`, and to an append that was meant for another directory. The sender has the log up to `holds`, without
+    /// holes.
     Learner {
         own: Box<Introduction>,
         holds: Offset,
     },
 }
 
-/// Its fields are used together, and never mixed with another reply's (R3).
+/// A follower's acknowledgement. Its fields are used together, and never mixed with another reply's (R3).
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
     pub directory: DirectoryId,
+    /// The follower's chain is the leader's up to here, and is synced.
     pub upto: EntryId,
     /// As much of that as is beyond the reach of a power loss.
     pub aged: EntryId,
@@ -165,7 +180,9 @@ pub struct Ack {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fitness {
     pub serving: bool,
+    /// Its disk is not full.
     pub has_room: bool,
+    /// Its state is in memory, so it could answer clients at once.
     pub loaded: bool,
 }
 
@@ -177,12 +194,13 @@ impl Fitness {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
+    /// From the leader, when there is no append to carry the news.
     Commit(EntryId),
     /// The sender no longer leads, so nobody need wait for it.
     Resigned,
     /// The sender has no leader, and the newest configuration that it knows of is at this entry.
     KnowsMembersAt(TermIndex),
-    /// In reply, from one who knows of a newer.
+    /// In reply to that, from a node that knows of a newer one.
     Members(Configurations),
     /// To the leader: the sender's name or rack is not the one on record.
     Labels(Introduction),
@@ -190,10 +208,11 @@ pub enum Note {
     Serving,
     /// R3: the sender is repairing, and will need this trio afterwards. Its permits can age meanwhile.
     Trio(Members),
+    /// The sender has halted, and the receiver must too (R7, R10).
     Halt(Halt),
-    /// The sender's ruling, in reply to a message from another era.
+    /// The sender's last forced recovery, in reply to a message from another era.
     ForcedRecovery(Option<Box<ForcedRecovery>>),
-    /// `urgent` says that the sender knows of no leader.
+    /// R2: asks for entries or chunks. `urgent` says that writes are waiting for the sender's repair.
     Fetch {
         request: FetchRequest,
         pin: Pin,
@@ -207,34 +226,47 @@ pub enum Note {
     },
 }
 
+/// What a repair asks a peer for (R2, R8).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FetchRequest {
-    /// The entries of `leader_id` that touch `span`.
+    /// Entries of the log.
     Entries {
+        /// The leadership that appended them.
         leader_id: LeaderId,
+        /// Every entry that touches these bytes of the log is wanted.
         span: Range<Offset>,
     },
+    /// Part of a checkpoint.
     Chunks {
+        /// Which checkpoint.
         at: EntryId,
+        /// Which of its chunks.
         chunks: Range<u32>,
     },
-    /// Only an offer.
+    /// Asks for no data, only which checkpoints the peer has.
     AnyCheckpoint,
 }
 
+/// The first part of a [`FetchRequest`] that the peer holds intact.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FetchResponse {
+    /// Entries of the log.
     Entries(Batch),
+    /// Consecutive chunks of a checkpoint.
     Chunks {
+        /// Which checkpoint.
         at: EntryId,
+        /// The number of the first chunk.
         first: u32,
+        /// Their bytes, which the receiver has yet to check.
         chunks: Vec<Bytes>,
     },
-    /// Entries of a later reign than the one asked for, within the same span. They are not the reply.
+    /// Entries in the span that was asked for, but of a later leadership. They are sent besides the reply, so that a
+    /// log of many short terms does not take a round trip for each.
     Sequel(Batch),
 }
 
-/// What a node asks its sources not to delete yet.
+/// R9: what a node under repair asks its sources not to delete yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     pub log_after: EntryId,
@@ -288,7 +320,7 @@ impl Message {
         }
     }
 
-    /// Whether it may be large and in no hurry.
+    /// Whether it is a repair's data, which may be large, and should not hold up other messages.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Note(Note::Fetched(_)))
     }

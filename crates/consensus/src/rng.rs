@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-/// SplitMix64. Stamps and nonces need only differ, and nobody gains by guessing one.
+/// SplitMix64. Nonces need only differ, and nobody gains by guessing one.
 #[derive(Clone, Debug)]
 pub struct Rng(u64);
 
 impl Rng {
+    /// The same seed gives the same numbers.
     pub fn new(seed: u64) -> Rng {
         Rng(seed)
     }
 
+    /// The next number.
     pub fn draw(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         Rng::scramble(self.0)

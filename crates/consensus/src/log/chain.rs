@@ -1,9 +1,13 @@
 //! One history, named without naming each of its entries.
+//!
+//! One leader's entries never branch, so it is enough to name the entries at which the leadership changes. A log of
+//! gigabytes is then a few ids, which fit in a message or in the metadata.
 
 use crate::{AckBound, EntryId, EntryRange};
 use serde::{Deserialize, Serialize};
 
-/// A stretch of history: where it starts, then the last entry of each reign in it.
+/// A stretch of history. It is stored as its *corners*: the entry that it starts after, and then the last entry of each
+/// leadership in it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<EntryId>")]
 pub struct Chain(Vec<EntryId>);
@@ -14,19 +18,22 @@ impl Chain {
         Chain(vec![entry])
     }
 
+    /// The entry that it starts after. The chain contains that entry, but need not have its bytes.
     pub fn start(&self) -> EntryId {
         self.0[0]
     }
 
+    /// Its last entry.
     pub fn end(&self) -> EntryId {
         self.0[self.0.len() - 1]
     }
 
-    /// One run for each reign.
+    /// Its entries after the start, as one range for each leadership.
     pub fn ranges(&self) -> impl DoubleEndedIterator<Item = EntryRange> + '_ {
         self.0.windows(2).map(|pair| EntryRange { after: pair[0], last: pair[1] })
     }
 
+    /// Whether `entry` is its start, or one of its entries.
     pub fn contains(&self, entry: EntryId) -> bool {
         match self.0.partition_point(|corner| corner.end < entry.end) {
             0 => entry == self.start(),
@@ -39,16 +46,16 @@ impl Chain {
         entry.end < self.start().end || self.contains(entry)
     }
 
-    /// The newest entry that is in both chains. Chains part only where one of them ends a reign.
+    /// The newest entry that is in both chains. That is always a corner of one of them.
     pub fn shared(&self, other: &Chain) -> Option<EntryId> {
         let newest_in = |a: &Chain, b: &Chain| a.0.iter().rev().copied().find(|&corner| b.contains(corner));
         [newest_in(self, other), newest_in(other, self)].into_iter().flatten().max_by_key(|entry| entry.end)
     }
 
-    /// `head`, lowered as far as it can be without passing an entry of this chain.
-    pub fn highest_within(&self, head: AckBound) -> AckBound {
-        let corner = self.0.iter().rev().find(|corner| corner.leader_id.term <= head.term);
-        corner.map_or(head, |&corner| head.min(AckBound::of(corner)))
+    /// `bound`, lowered to the highest entry of this chain that it allows, if there is one.
+    pub fn highest_within(&self, bound: AckBound) -> AckBound {
+        let corner = self.0.iter().rev().find(|corner| corner.leader_id.term <= bound.term);
+        corner.map_or(bound, |&corner| bound.min(AckBound::of(corner)))
     }
 
     /// The entries of `range` that are in this chain.
@@ -59,6 +66,7 @@ impl Chain {
             .find_map(|own| own.overlap(range))
     }
 
+    /// Adds `range`, which must follow its end.
     pub fn push(&mut self, range: EntryRange) {
         assert_eq!(range.after, self.end());
         if self.0.len() > 1 && range.leader_id() == self.end().leader_id {
@@ -76,11 +84,13 @@ impl Chain {
         self.0.insert(0, range.after);
     }
 
+    /// The part that ends at `end`, which it must contain.
     pub fn up_to(&self, end: EntryId) -> Chain {
         assert!(self.contains(end), "{end:?} is not in {self:?}");
         Chain(self.0.iter().copied().take_while(|corner| corner.end < end.end).chain([end]).collect())
     }
 
+    /// The part that starts at `start`, which it must contain.
     pub fn starting_at(&self, start: EntryId) -> Chain {
         assert!(self.contains(start), "{start:?} is not in {self:?}");
         Chain([start].into_iter().chain(self.0.iter().copied().filter(|c| c.end > start.end)).collect())
@@ -90,7 +100,7 @@ impl Chain {
     pub fn piece_together(root: EntryId, ranges: impl IntoIterator<Item = EntryRange>) -> Chain {
         let mut ranges: Vec<EntryRange> = ranges.into_iter().collect();
         ranges.sort_by_key(|range| range.after.end);
-        // For each reign that can be reached, how far.
+        // For each leadership that can be reached from the root, how far its entries lead.
         let mut reached = vec![EntryRange { after: root, last: root }];
         for range in ranges {
             match reached.iter_mut().find(|known| known.leader_id() == range.leader_id()) {
@@ -108,7 +118,7 @@ impl Chain {
         let mut corner =
             reached.iter().map(|range| range.last).max_by_key(EntryId::term_index).unwrap_or(root);
         let mut corners = vec![corner];
-        // A reign is reached after the one that it branches from, so one pass leads back to the root.
+        // A leadership is reached after the one that it branches from, so one pass leads back to the root.
         for range in reached.iter().rev() {
             if corner != root && range.leader_id() == corner.leader_id {
                 corner = range.after;

@@ -4,33 +4,36 @@ use super::Chain;
 use crate::{EntryId, EntryRange, Offset};
 use serde::{Deserialize, Serialize};
 
-/// Runs in the order of their offsets. They never overlap, but need not join up, nor be of one history.
+/// The entries that a disk has intact, as ranges in the order of their offsets. The ranges never overlap. They need not
+/// join up, nor be of one history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<EntryRange>")]
 pub struct Holdings(Vec<EntryRange>);
 
 impl Holdings {
+    /// In the order of their offsets.
     pub fn ranges(&self) -> &[EntryRange] {
         &self.0
     }
 
+    /// How many bytes of the log they take.
     pub fn bytes(&self) -> u64 {
         self.0.iter().map(EntryRange::bytes).sum()
     }
 
-    /// The run with an entry at `offset`.
+    /// The range that has an entry at `offset`.
     pub fn at(&self, offset: Offset) -> Option<EntryRange> {
         let first = self.0.partition_point(|range| range.last.end <= offset);
         self.0.get(first).copied().filter(|range| range.after.end <= offset)
     }
 
-    /// The held entries, of one reign, that follow `entry`.
+    /// The held entries that follow `entry`, as far as they are unbroken and of one leadership.
     pub fn after(&self, entry: EntryId) -> Option<EntryRange> {
         let range = self.at(entry.end).filter(|range| range.after == entry || range.contains(entry))?;
         Some(EntryRange { after: entry, last: range.last })
     }
 
-    /// Whatever lay in the same place, of another history, is forgotten.
+    /// Adds `new`. A range of another leadership that shares any bytes with it is forgotten.
     pub fn insert(&mut self, mut new: EntryRange) {
         let first = self.0.partition_point(|range| range.last.end < new.after.end);
         let past = self.0.partition_point(|range| range.after.end <= new.last.end);
@@ -48,22 +51,23 @@ impl Holdings {
         self.0.splice(first..past, [before, Some(new), behind].into_iter().flatten());
     }
 
+    /// Takes out the entries that are `gone`.
     pub fn remove(&mut self, gone: &EntryRange) {
         self.0 = self.0.iter().flat_map(|range| range.without(gone)).collect();
     }
 
-    /// Keeps only a `part` of each run. Returns the rest.
+    /// Keeps only a `part` of each range. Returns the rest.
     pub fn keep(&mut self, part: impl Fn(&EntryRange) -> Option<EntryRange>) -> Vec<EntryRange> {
-        let mut strays = Vec::new();
+        let mut rest = Vec::new();
         for range in std::mem::take(&mut self.0) {
             let kept = part(&range);
             self.0.extend(kept);
             match kept {
-                Some(kept) => strays.extend(range.without(&kept)),
-                None => strays.push(range),
+                Some(kept) => rest.extend(range.without(&kept)),
+                None => rest.push(range),
             }
         }
-        strays
+        rest
     }
 
     /// The entries of `chain` that are not held, in order.
@@ -90,6 +94,6 @@ impl TryFrom<Vec<EntryRange>> for Holdings {
         let apart = ranges.windows(2).all(|pair| pair[0].last.end <= pair[1].after.end);
         (apart && ranges.iter().all(EntryRange::is_well_formed))
             .then_some(Holdings(ranges))
-            .ok_or("runs out of order")
+            .ok_or("ranges out of order")
     }
 }

@@ -1,7 +1,8 @@
-//! A node's log as consensus sees it: the history that it answers for, and how much of that it holds.
+//! A node's log as consensus sees it: its *chain*, which is the history that it answers for, and its *holdings*, which
+//! are the entries that it has intact.
 //!
-//! The difference between the two is its *holes*. Damage, a recovery target and a jump over trimmed log
-//! all come down to holes, so one mechanism repairs them all.
+//! An entry that is in the first and not in the second is a *hole*. Damage, a recovery's target and a jump over trimmed
+//! log all come down to holes, so one mechanism repairs them all.
 
 mod chain;
 mod checkpoint;
@@ -27,7 +28,8 @@ use unreadable::Unreadable;
 /// What is known of the log. The entries themselves are on disk, apart from the newest.
 #[derive(Debug)]
 pub struct Log {
-    /// If `anchored`, the history that this node answers for. Otherwise only the way to its mark.
+    /// If `anchored`, the history that this node answers for. Otherwise only the history up to the metadata's
+    /// `synced_to`.
     chain: Chain,
     /// False from a power loss until recovery has a target. Once true, `holdings`, `trim` and `commit` are
     /// all within `chain`.
@@ -42,7 +44,7 @@ pub struct Log {
     voters: Voters,
     /// `configurations` has changed since `take_news_of_members`.
     has_news_of_members: bool,
-    /// Entries up to here are owed to no one. It is committed.
+    /// The trim point, which is committed. No node need keep the entries up to here.
     trim: EntryId,
     commit: EntryId,
     /// Oldest first.
@@ -89,22 +91,27 @@ impl Log {
         log
     }
 
+    /// The history that this node answers for, if the log [is anchored](Self::is_anchored).
     pub fn chain(&self) -> &Chain {
         &self.chain
     }
 
+    /// Whether the node knows which history it answers for. After a power loss it does not, until it has a target.
     pub fn is_anchored(&self) -> bool {
         self.anchored
     }
 
+    /// The chain's last entry.
     pub fn end(&self) -> EntryId {
         self.chain.end()
     }
 
+    /// The trim point. No node need keep the entries up to here.
     pub fn trim(&self) -> EntryId {
         self.trim
     }
 
+    /// The newest entry that is known to be committed.
     pub fn commit(&self) -> EntryId {
         self.commit
     }
@@ -126,10 +133,12 @@ impl Log {
         std::mem::take(&mut self.has_news_of_members)
     }
 
+    /// The entries that are intact on disk.
     pub fn holdings(&self) -> &Holdings {
         &self.holdings
     }
 
+    /// Other intact entries, which the node offers to peers and does not answer for.
     pub fn unchained(&self) -> &Unchained {
         &self.unchained
     }
@@ -139,13 +148,14 @@ impl Log {
         self.holdings.ranges().iter().chain(self.unchained.ranges()).copied()
     }
 
-    /// As `intact`, of one reign.
+    /// The entries of one leadership that are on the disk and can be handed out.
     pub fn intact_of(&self, leader_id: LeaderId) -> Holdings {
         let mut holdings = Holdings::default();
         self.intact().filter(|range| range.leader_id() == leader_id).for_each(|range| holdings.insert(range));
         holdings
     }
 
+    /// Whole or not, oldest first.
     pub fn checkpoints(&self) -> &[Checkpoint] {
         &self.checkpoints
     }
@@ -160,14 +170,14 @@ impl Log {
         self.rebuild_from
     }
 
-    /// No known damage: every entry owed is held, and the state can be rebuilt.
+    /// Whether there is no known damage: no hole, no bad chunk, and a way to rebuild the state.
     pub fn is_whole(&self) -> bool {
         self.holes.is_empty()
             && self.rebuild_from.is_some()
             && self.checkpoints.iter().all(|checkpoint| checkpoint.lacking().is_none())
     }
 
-    /// The newest checkpoint that is beyond a power loss and leads on to the log, or else the empty state.
+    /// The newest aged checkpoint from which the held log leads on, or else the empty state.
     pub(crate) fn aged_checkpoint(&self) -> EntryId {
         let aged = self.checkpoints.iter().rev().filter(|checkpoint| checkpoint.stage == Stage::Aged);
         aged.map(|checkpoint| checkpoint.at).find(|&at| self.leads_on_from(at)).unwrap_or(EntryId::GENESIS)
@@ -230,8 +240,8 @@ impl Log {
         self.refresh();
     }
 
-    /// Answers for `chain` from now on. It must allow `commit`. What is intact and not in it becomes a leftover.
-    /// `theirs` has the chain's configurations. Returns the unchained entries that it has taken in.
+    /// Answers for `chain` from now on, which must allow `commit`. Intact entries that are not in it become unchained.
+    /// `theirs` has the chain's configurations. Returns the unchained entries that have become holdings.
     pub(crate) fn adopt(
         &mut self,
         mut chain: Chain,
@@ -253,12 +263,12 @@ impl Log {
         if self.commit.end < self.trim.end {
             self.commit = self.trim;
         }
-        let mut strays = self.holdings.keep(|range| chain.overlap(range));
+        let mut outside = self.holdings.keep(|range| chain.overlap(range));
         let unchained = self.unchained.take();
         let claimed: Vec<EntryRange> = unchained.iter().filter_map(|range| chain.overlap(range)).collect();
-        strays.extend(unchained);
-        strays.retain(|stray| stray.last.end > chain.start().end);
-        strays.into_iter().for_each(|stray| self.unchained.insert(stray));
+        outside.extend(unchained);
+        outside.retain(|range| range.last.end > chain.start().end);
+        outside.into_iter().for_each(|range| self.unchained.insert(range));
         for &range in &claimed {
             self.unchained.remove(&range);
             self.holdings.insert(range);
@@ -282,28 +292,28 @@ impl Log {
         claimed
     }
 
-    /// Forgets the leftovers, except those to `spare`, and returns them.
+    /// Forgets the unchained entries, except those to `spare`, and returns them.
     pub(crate) fn discard_unchained(&mut self, spare: impl Fn(&EntryRange) -> bool) -> Vec<EntryRange> {
-        let (spared, strays): (Vec<EntryRange>, Vec<EntryRange>) =
+        let (spared, discarded): (Vec<EntryRange>, Vec<EntryRange>) =
             self.unchained.take().into_iter().partition(spare);
         spared.into_iter().for_each(|range| self.unchained.insert(range));
         self.forget_discarded_configurations();
-        strays
+        discarded
     }
 
     /// R10: forgets all that `forced_recovery` leaves out, and with it which history this node answers for. Returns
     /// the entries and the checkpoints that are given up.
     pub(crate) fn keep_only(&mut self, forced_recovery: &ForcedRecovery) -> (Vec<EntryRange>, Vec<EntryId>) {
-        let strays = self.holdings.keep(|range| forced_recovery.admitted_part(range));
+        let discarded = self.holdings.keep(|range| forced_recovery.admitted_part(range));
         let admitted =
             self.unchained.take().into_iter().filter_map(|range| forced_recovery.admitted_part(&range));
         admitted.for_each(|range| self.unchained.insert(range));
-        let ruled_out = self.checkpoints.extract_if(.., |checkpoint| !forced_recovery.admits(checkpoint.at));
-        let ruled_out = ruled_out.map(|checkpoint| checkpoint.at).collect();
+        let given_up = self.checkpoints.extract_if(.., |checkpoint| !forced_recovery.admits(checkpoint.at));
+        let given_up = given_up.map(|checkpoint| checkpoint.at).collect();
         if !forced_recovery.admits(self.trim) || self.trim.end < forced_recovery.trim.end {
             self.trim = forced_recovery.trim;
         }
-        // What a ruling keeps is committed by it: a person has been told so.
+        // What a forced recovery keeps is committed from then on, because a person has been told that it is kept.
         let known = [self.commit, self.trim].into_iter().filter(|&entry| forced_recovery.admits(entry));
         self.commit =
             known.fold(forced_recovery.chain.end(), |a, b| std::cmp::max_by_key(a, b, |entry| entry.end));
@@ -319,7 +329,7 @@ impl Log {
         self.refresh_configuration();
         self.recent.clear();
         self.refresh();
-        (strays, ruled_out)
+        (discarded, given_up)
     }
 
     /// Returns whether that was news. An entry that is not in the chain is passed over.

@@ -3,27 +3,32 @@
 use crate::EntryRange;
 use serde::{Deserialize, Serialize};
 
-/// A boot finds two kinds. One shares its bytes with another history's entry, which lies in its padding: the
-/// disk cannot say which came first. The other lies past a gap, beyond all that a proven node acknowledged.
+/// Intact entries that are outside a node's holdings.
 ///
-/// The node answers for neither, but offers both, until it next adopts a chain or adds to its own.
+/// A boot finds two kinds. One shares its bytes with an entry of another history, which lies in its padding, and the
+/// disk cannot say which came first. The other lies past a gap, beyond all that a proven node acknowledged. The node
+/// answers for neither. But it offers both to its peers, until it next adopts a chain or adds to its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<EntryRange>")]
 pub struct Unchained(Vec<EntryRange>);
 
 impl Unchained {
+    /// In no order. They may overlap.
     pub fn ranges(&self) -> &[EntryRange] {
         &self.0
     }
 
+    /// Adds `range`.
     pub fn insert(&mut self, range: EntryRange) {
         self.0.push(range);
     }
 
+    /// Takes out the entries that are `gone`.
     pub fn remove(&mut self, gone: &EntryRange) {
         self.0 = self.0.iter().flat_map(|range| range.without(gone)).collect();
     }
 
+    /// Takes them all out.
     pub fn take(&mut self) -> Vec<EntryRange> {
         std::mem::take(&mut self.0)
     }
@@ -33,6 +38,10 @@ impl TryFrom<Vec<EntryRange>> for Unchained {
     type Error = &'static str;
 
     fn try_from(ranges: Vec<EntryRange>) -> Result<Unchained, Self::Error> {
-        ranges.iter().all(EntryRange::is_well_formed).then_some(Unchained(ranges)).ok_or("not a run")
+        ranges
+            .iter()
+            .all(EntryRange::is_well_formed)
+            .then_some(Unchained(ranges))
+            .ok_or("not a range of entries")
     }
 }

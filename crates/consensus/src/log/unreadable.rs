@@ -1,7 +1,8 @@
-//! Blocks that cannot be read, and that a repair or an append would have to share with other entries.
+//! Blocks of the log that cannot be read, and that a repair or an append must write part of.
 //!
-//! Only a write mends such a block, and a write destroys it. But the error may pass, and the block may hold a
-//! last copy. So it is given up only once every entry that is wanted of it has come from a peer.
+//! Only a write makes such a block readable again, and that destroys the other entries in it. But the read error may
+//! pass, and one of those may be a last copy. So the block is written over only once every entry that is wanted of it
+//! has come from a peer.
 
 use crate::{Batch, EntryRange, Offset};
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::ops::Range;
 #[derive(Debug, Default)]
 pub struct Unreadable {
     blocks: Vec<Range<Offset>>,
-    /// Fetched entries that wait for their neighbours.
+    /// Fetched entries that cannot be written until the other entries of their block have come too.
     in_hand: Vec<Batch>,
 }
 

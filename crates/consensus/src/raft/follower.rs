@@ -116,7 +116,7 @@ impl Follower {
         let own_silence =
             (cx.config.shortest_silence() * (1 << self.doublings.0)).min(cx.config.election_timeout);
         let silence = silence.max(own_silence).max(cx.suspicion_time()).min(cx.patience());
-        // An idle leader, or one on a strained machine, is given Raft's usual randomised timeout.
+        // An idle leader, or one on an overloaded machine, is given Raft's usual randomised timeout.
         self.until = cx.election_deadline();
         let turn = if silence < cx.patience() { turn_after(member, cx) } else { self.until - cx.now };
         let (heard_at, suspected_at) = (cx.now, cx.now + silence);

@@ -26,7 +26,8 @@ struct Source {
     request: Option<Request>,
     /// Each with the time at which it is forgotten.
     refusals: Vec<(FetchRequest, Time)>,
-    /// Doubles whenever a reply is late, or a slow link would be asked for the same slice for ever.
+    /// The multiple of `patience` that it is allowed. It doubles whenever a reply is late, or a slow link would be
+    /// asked for the same thing for ever.
     slowness: u32,
 }
 
@@ -42,17 +43,17 @@ impl Fetcher {
         Fetcher { sources: PerMember::default(), patience, window: FetchWindow::default(), is_hurried: false }
     }
 
-    /// How many slices to ask for at once.
+    /// How many I/O units to ask for at once.
     pub fn window(&self, io_unit_bytes: u64) -> u64 {
         self.window.units(io_unit_bytes)
     }
 
-    /// A reply has brought something. A repair that crawls asks for more at once.
+    /// A reply has brought something. If those come seldom, the window widens.
     pub fn count_progress(&mut self, now: Time) {
         self.window.count_step(now, self.patience * 2);
     }
 
-    /// Trimming is gaining on this repair, which cannot wait to find out that it crawls.
+    /// Trimming is gaining on this repair, so it takes the widest window at once.
     pub fn hurry(&mut self) {
         (self.window, self.is_hurried) = (FetchWindow::WIDEST, true);
         // The peers have moved on, and may have a newer checkpoint to offer.
@@ -69,7 +70,7 @@ impl Fetcher {
         self.sources[peer].request.is_some()
     }
 
-    /// Whether it has let two time limits pass.
+    /// Whether `peer` has missed two time limits.
     pub fn is_tardy(&self, peer: Member) -> bool {
         self.sources[peer].slowness > 2
     }
@@ -86,6 +87,7 @@ impl Fetcher {
         peers.filter(|peer| !self.sources[peer].refusals.iter().any(|(refused, _)| refused == request))
     }
 
+    /// Chooses `peer` for `request`, which waits for the machine's budget before it is sent.
     pub fn reserve(&mut self, peer: Member, request: FetchRequest) {
         self.sources[peer].request = Some(Request { request, due: None });
     }
@@ -98,7 +100,7 @@ impl Fetcher {
         Some(request.request.clone())
     }
 
-    /// Stops the clock: `peer` stays reserved until `delivered` or `refused`.
+    /// Stops the time limit while a reply is being stored. `peer` stays busy until `delivered` or `refused`.
     pub fn hold(&mut self, peer: Member) {
         if let Some(request) = &mut self.sources[peer].request {
             request.due = None;
@@ -139,7 +141,8 @@ impl Fetcher {
         peers.iter().for_each(|peer| self.sources[peer].refusals.clear());
     }
 
-    /// `peer` has said what it `has` now. A late reply counts as a refusal, and may be remembered for over a minute.
+    /// Forgets `peer`'s refusals of what it has just said that it `has`. A late reply counts as a refusal, and could
+    /// otherwise be remembered for over a minute.
     pub fn reconsider(&mut self, peer: Member, has: impl Fn(&FetchRequest) -> bool) {
         self.sources[peer].refusals.retain(|(request, _)| !has(request));
     }
@@ -149,6 +152,7 @@ impl Fetcher {
         *self = Fetcher::new(self.patience);
     }
 
+    /// Forgets old refusals, and counts overdue replies as new ones.
     pub fn expire(&mut self, peers: Members, now: Time) {
         self.sources.retain(peers);
         for peer in peers.iter() {

@@ -94,13 +94,17 @@ fn a_known_commit_shows_which_branch_is_alive() {
 #[test]
 fn a_known_commit_counts_though_a_later_one_is_lost() {
     let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
-    let (stray, lost) = (entry(2, 3), entry(3, 6));
+    let (dead_end, lost) = (entry(2, 3), entry(3, 6));
     let mut dead = whole(2).holdings;
-    dead.insert(EntryRange { after: e(2), last: stray });
+    dead.insert(EntryRange { after: e(2), last: dead_end });
     let kept = |named: Chain| {
         let mut reports = [None, None, None];
-        let deposed =
-            Answer { holdings: dead.clone(), acked_at_most: AckBound::of(stray), commit: e(2), ..whole(2) };
+        let deposed = Answer {
+            holdings: dead.clone(),
+            acked_at_most: AckBound::of(dead_end),
+            commit: e(2),
+            ..whole(2)
+        };
         reports[0] = report(deposed, Chain::piece_together(e(0), dead.ranges().iter().copied()));
         reports[1] = report(Answer { commit: e(4), ..whole(4) }, chain(4));
         reports[2] = report(Answer { acked_at_most: AckBound::of(lost), commit: lost, ..whole(0) }, named);

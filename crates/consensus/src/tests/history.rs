@@ -10,12 +10,12 @@ pub struct History {
     steps: Vec<EntryRange>,
 }
 
-/// Reigns of a few entries, each branching off anywhere. Sizes are few, so that offsets often coincide.
+/// Leaderships of a few entries, each branching off anywhere. Sizes are few, so that offsets often coincide.
 pub fn histories() -> impl Strategy<Value = History> {
     let leader_id = (any::<Pick>(), prop::collection::vec(1..4u64, 1..5));
-    prop::collection::vec(leader_id, 1..7).prop_map(|reigns| {
+    prop::collection::vec(leader_id, 1..7).prop_map(|leaderships| {
         let mut history = History { steps: Vec::new() };
-        for (term, (parent, sizes)) in (1..).zip(reigns) {
+        for (term, (parent, sizes)) in (1..).zip(leaderships) {
             let mut after = history.pick(parent);
             for size in sizes {
                 let last = EntryId {

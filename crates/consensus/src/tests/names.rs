@@ -1,4 +1,5 @@
-//! Runs, chains, holdings and pieces name many things by their ends. Here each is held to a list of them all.
+//! Ranges, chains, holdings and sets of chunks name many things by their ends. Here each is checked against a plain
+//! list.
 
 use super::history::{chain_of, histories};
 use crate::{AckBound, Chain, ChunkSet, EntryId, EntryRange, Holdings};
@@ -6,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::collections::BTreeSet;
 
-fn pieces_of(numbers: &BTreeSet<u32>) -> ChunkSet {
+fn chunks_of(numbers: &BTreeSet<u32>) -> ChunkSet {
     let mut chunks = ChunkSet::default();
     numbers.iter().rev().for_each(|&chunk| chunks.insert(chunk));
     chunks
@@ -38,10 +39,10 @@ proptest! {
     }
 
     #[test]
-    fn a_lowered_head_passes_no_entry_of_the_chain(history in histories(), ends: (Pick, Pick), at: Pick) {
-        let (stretch, head) = (history.stretch(ends), AckBound::of(history.pick(at)));
-        let highest = stretch.iter().map(|&entry| AckBound::of(entry)).filter(|&entry| entry <= head).max();
-        assert_eq!(chain_of(&stretch).highest_within(head), highest.unwrap_or(head));
+    fn a_lowered_ack_bound_passes_no_entry_of_the_chain(history in histories(), ends: (Pick, Pick), at: Pick) {
+        let (stretch, bound) = (history.stretch(ends), AckBound::of(history.pick(at)));
+        let highest = stretch.iter().map(|&entry| AckBound::of(entry)).filter(|&entry| entry <= bound).max();
+        assert_eq!(chain_of(&stretch).highest_within(bound), highest.unwrap_or(bound));
     }
 
     #[test]
@@ -59,7 +60,7 @@ proptest! {
     }
 
     #[test]
-    fn a_run_overlaps_a_chain_in_their_common_entries(history in histories(), ends: (Pick, Pick), range: (Pick, Pick)) {
+    fn a_range_overlaps_a_chain_in_their_common_entries(history in histories(), ends: (Pick, Pick), range: (Pick, Pick)) {
         let (stretch, range) = (history.stretch(ends), history.range(range));
         let mut common = history.spell([range]);
         common.retain(|entry| stretch[1..].contains(entry));
@@ -110,9 +111,9 @@ proptest! {
         for pair in path.windows(2) {
             assert_eq!(holdings.after(pair[0]).is_some(), held.contains(&pair[1]));
         }
-        let strays = holdings.keep(|range| chain_of(&wanted).overlap(range));
+        let rest = holdings.keep(|range| chain_of(&wanted).overlap(range));
         held.retain(|entry| !kept.contains(entry));
-        assert_eq!((history.spell(holdings.ranges().iter().copied()), history.spell(strays)), (kept, held));
+        assert_eq!((history.spell(holdings.ranges().iter().copied()), history.spell(rest)), (kept, held));
     }
 
     #[test]
@@ -134,14 +135,14 @@ proptest! {
     }
 
     #[test]
-    fn pieces_are_a_set(
+    fn chunks_are_a_set(
         a in prop::collection::btree_set(1..20u32, 0..12),
         b in prop::collection::btree_set(1..20u32, 0..12),
         gone in (0..20u32, 0..20u32),
     ) {
-        let (mut chunks, gone) = (pieces_of(&a), gone.0.min(gone.1)..gone.0.max(gone.1));
+        let (mut chunks, gone) = (chunks_of(&a), gone.0.min(gone.1)..gone.0.max(gone.1));
         assert_eq!((numbers_of(&chunks), chunks.count()), (a.clone(), a.len() as u64));
-        assert_eq!(numbers_of(&chunks.intersection(&pieces_of(&b))), &a & &b);
+        assert_eq!(numbers_of(&chunks.intersection(&chunks_of(&b))), &a & &b);
         assert_eq!(numbers_of(&chunks.intersection(&ChunkSet::all())), a);
         chunks.remove(&gone);
         assert_eq!(numbers_of(&chunks), &a - &gone.collect());
@@ -149,8 +150,8 @@ proptest! {
 }
 
 #[test]
-fn without_the_manifest_every_piece_is_lacking() {
-    let mut chunks = pieces_of(&[3].into());
+fn without_the_manifest_every_chunk_is_lacking() {
+    let mut chunks = chunks_of(&[3].into());
     chunks.insert(0);
     assert_eq!(chunks, ChunkSet::all());
 }

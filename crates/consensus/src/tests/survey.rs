@@ -42,7 +42,7 @@ fn serving(last: u64) -> Answer {
     Answer { serving: Some(chain(last)), written_at_least: e(last).term_index(), ..whole(last) }
 }
 
-/// Its entry after `last` is corrupt, and lies beyond its mark.
+/// Its entry after `last` is corrupt, and lies beyond its `synced_to`.
 fn corrupt_after(last: u64) -> Answer {
     Answer { acked_at_most: AckBound::of(e(last + 1)), ..whole(last) }
 }
@@ -51,10 +51,10 @@ fn wiped() -> Answer {
     Answer { acked_at_most: AckBound::OPEN_ENDED, ..whole(0) }
 }
 
-/// Holds entries 3 and 4, and a checkpoint for the trimmed ones that lacks these pieces.
-fn trimmed(bad_pieces: &[u32]) -> Answer {
+/// Holds entries 3 and 4, and a checkpoint for the trimmed ones that lacks these chunks.
+fn trimmed(bad_chunks: &[u32]) -> Answer {
     let mut lacking = ChunkSet::default();
-    bad_pieces.iter().for_each(|&chunk| lacking.insert(chunk));
+    bad_chunks.iter().for_each(|&chunk| lacking.insert(chunk));
     let stage = if lacking.is_empty() { Stage::Aged } else { Stage::Lacking(lacking) };
     Answer { trim: e(2), checkpoints: vec![Checkpoint { at: e(2), stage }], ..holding(&[3, 4]) }
 }
