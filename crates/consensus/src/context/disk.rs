@@ -169,13 +169,14 @@ impl Context {
         self.out.pop_write()
     }
 
-    pub fn on_synced(&mut self, now: Time) {
+    pub fn on_synced(&mut self, now: Time, is_proven: bool) {
         let took = now.saturating_sub(self.now);
         self.lag.note(took, now, &self.config);
         self.schedule.on_synced(took);
         self.now = now;
         self.out.on_synced();
-        if self.log.is_anchored() {
+        // An unproven node's chain is only what it means to fetch.
+        if is_proven {
             self.ageing.on_synced(self.log.end(), now, self.config.fsync_window);
         }
         self.hard.on_synced(now + self.config.fsync_window);

@@ -115,11 +115,12 @@ impl Consensus {
     }
 
     /// Takes `history` as this node's chain. That is no target, for it lacks the newest commits. So it is taken only if it is
-    /// above all that this node has, and the node can no longer say what it acknowledged.
+    /// above all that this node knows of, and the node can no longer say what it acknowledged.
     fn learn(&mut self, History { chain, trim, configurations }: History) {
         let (log, end) = (&self.cx.log, chain.end());
-        let own =
-            log.intact().map(|range| range.last).chain([log.end()]).map(|entry| entry.term_index()).max();
+        // A node that restarted in the middle of a refill knows of commits beyond all that it holds.
+        let own = log.intact().map(|range| range.last).chain([log.end(), log.commit()]);
+        let own = own.map(|entry| entry.term_index()).max();
         // After a boot the log may be just this history, and need only be anchored in it again.
         if own > Some(end.term_index()) || own == Some(end.term_index()) && log.is_anchored() {
             return;

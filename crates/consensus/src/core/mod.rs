@@ -80,7 +80,7 @@ impl Consensus {
 
     /// Every write that was polled is durable, as far as the disk says, and `poll_write` has no more.
     pub fn handle_synced(&mut self, now: Time) {
-        self.cx.on_synced(now);
+        self.cx.on_synced(now, self.health.is_proven());
         self.quiet_until = self.quiet_until.min(now + self.cx.config.fsync_window);
         if let Some(leader) = self.health.leader_mut() {
             leader.on_own_log_synced(&mut self.cx);

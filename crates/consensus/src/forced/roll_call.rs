@@ -45,9 +45,14 @@ pub fn call_roll(
     // A node stands for the member of its name, or failing that for the one at its address.
     let nodes = || present.iter().map(|(own, _)| own);
     let is_named = |own: &Introduction| known.members().iter().any(|info| info.name == own.name);
+    // A new machine may have taken the name of the one that it replaces, while both are voters.
+    let is_voter_itself = |own: &Introduction| {
+        known.voters().contains(own.member()) && known.get(own.member()).is_some_and(|it| it.name == own.name)
+    };
     let node_of = |info: &MemberInfo| {
-        let namesake =
-            nodes().filter(|own| own.name == info.name).max_by_key(|own| own.address == info.address);
+        let namesakes = || nodes().filter(|own| own.name == info.name);
+        let at_its_address = namesakes().find(|own| own.address == info.address);
+        let namesake = at_its_address.or_else(|| namesakes().rfind(|own| !is_voter_itself(own)));
         namesake.or_else(|| nodes().find(|own| own.address == info.address && !is_named(own)))
     };
     let answered: Members =

@@ -280,11 +280,10 @@ impl Log {
             Some(at) if !self.chain.allows(at) => {
                 theirs.iter().for_each(|logged| self.configurations.insert(logged.clone()))
             }
-            at => {
-                self.configurations.merge(theirs);
-                self.learn_commit(at.unwrap_or_default());
-            }
+            _ => self.configurations.merge(theirs),
         }
+        // The configurations before the committed one are forgotten, so a history that ended before it would have none.
+        self.learn_commit(self.configurations.committed().map(|logged| logged.at).unwrap_or_default());
         self.configurations.learn_commit(&self.chain, self.commit);
         self.forget_discarded_configurations();
         self.recent.clear();

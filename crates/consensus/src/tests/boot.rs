@@ -30,16 +30,16 @@ fn disk_of(size: usize) -> Found {
     }
 }
 
-fn disk() -> Found {
+pub fn disk() -> Found {
     disk_of(5)
 }
 
-fn wiped() -> Found {
+pub fn wiped() -> Found {
     Found { metadata: None, holdings: holdings(&[]), tail: AckBound::OPEN_ENDED, ..disk() }
 }
 
 /// Left by the last run on these files, whose log ended at `last`.
-fn memo(last: u64) -> FoundMemo {
+pub fn memo(last: u64) -> FoundMemo {
     let hard_state = disk().metadata.unwrap().hard_state;
     let memo = Memo { hard_state, chain: chain(last), configurations: founded(5), trim: e(0) };
     let file = MemoFile { memo: Some(memo), acked_at_most: None, term: Term(1) };
@@ -62,7 +62,7 @@ fn boot_with(config: Config, found: Found, memo: Option<FoundMemo>) -> Consensus
     Consensus::boot(config, Time::ZERO, 1, Found { memo, ..found })
 }
 
-fn boot(found: Found, memo: Option<FoundMemo>) -> Consensus {
+pub fn boot(found: Found, memo: Option<FoundMemo>) -> Consensus {
     boot_with(config(), found, memo)
 }
 

@@ -1,11 +1,11 @@
 //! R10: what a forced recovery keeps, in cases that are hard to reach with a script.
 
 use super::survey::whole;
-use super::{chain, e, node};
+use super::{chain, e, logged, node};
 use crate::answer::Answer;
 use crate::{
-    AckBound, Chain, EntryId, EntryRange, Holdings, Index, Introduction, LeaderId, MemberReport,
-    RecoveryPlan, Term, plan_recovery,
+    AckBound, Chain, Configuration, Configurations, EntryId, EntryRange, Holdings, Index, Introduction,
+    LeaderId, MemberReport, RecoveryPlan, Term, plan_recovery,
 };
 
 pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
@@ -44,6 +44,17 @@ fn voters_are_matched_by_name_wherever_they_answer() {
         configuration.names(moved(2).member(), moved(2).directory)
             && configuration.was_removed(node(2).member())
     );
+}
+
+/// A new machine took n3's name, and became a voter before the old one was removed.
+#[test]
+fn a_node_stands_for_only_one_of_two_voters_with_its_name() {
+    let heir = Introduction { name: "n3".into(), ..node(4) };
+    let voters = Configuration::founding(&[node(1), node(2), node(3), heir.clone()]).unwrap();
+    let answer = Answer { configurations: Configurations::starting_with(logged(0, voters)), ..whole(4) };
+    let present = [(node(1), report(answer, chain(4))), (node(2), None), (heir, None)];
+    let plan = plan_recovery(&present, &[], LeaderId::default());
+    assert_eq!((plan.answered, plan.needed, plan.absent), (3, 3, vec!["n3".into()]));
 }
 
 /// Entry 2 is known to be committed. The next leader's log is lost, and is named only from some later point on.

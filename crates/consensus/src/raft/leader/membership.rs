@@ -181,9 +181,11 @@ impl Leader {
                 None if !self.has_configuration_aged(cx) => return None,
                 None => current.with_edit(info.member(), |info| label(info, own))?,
             };
-            let named =
-                current.voters().filter(|voter| next.get(voter).is_some_and(|info| info.directory.is_some()));
-            (named.len() >= current.voters().majority()).then_some(next)
+            // An entry that could not be committed would also keep the right disk from counting, were it mounted again.
+            // The other directory's first answer began a new round, so these have acknowledged since it appeared.
+            let others = cx.fellow_voters().without(info.member());
+            let answering = others.filter(|peer| self.followers[peer].ack().is_some());
+            (answering.len() + 1 >= current.voters().majority()).then_some(next)
         })
     }
 

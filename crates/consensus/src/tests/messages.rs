@@ -1,0 +1,102 @@
+//! One node, n1, and the messages of a peer, n2, in orders that are hard to reach with a script.
+
+use super::boot::{boot, disk, memo};
+use super::{chain, e, founded, founders, logged, n, node};
+use crate::answer::Answer;
+use crate::message::{Append, AppendPayload, Body, History, Learn, Note, Pin, Reply, Request};
+use crate::{
+    Batch, Condition, Configurations, Consensus, EntryId, EntryRange, FetchRequest, FetchResponse, LeaderId,
+    Message, Term, Time,
+};
+
+/// Hands n1 a message from `peer`, syncs its disk, and returns all that it then says to that peer.
+fn tell(n1: &mut Consensus, now: Time, peer: usize, body: Body) -> Vec<Body> {
+    n1.handle_message(now, n(peer), Message { era: LeaderId::default(), term: Term(1), body });
+    n1.advance(now);
+    while n1.poll_write().is_some() {}
+    n1.handle_synced(now);
+    let sent = std::iter::from_fn(|| n1.poll_message()).filter(|(to, _)| *to == n(peer));
+    sent.map(|(_, message)| message.body).collect()
+}
+
+/// As `tell`, for a request from n2. The first try learns n1's nonce.
+fn ask(n1: &mut Consensus, now: Time, request: Request) -> Option<Reply> {
+    let with = |receiver| Body::Request { round: Default::default(), receiver, request: request.clone() };
+    let nonce = |body| if let Body::Stale(nonce) = body { Some(nonce) } else { None };
+    let nonce = tell(n1, now, 2, with(Default::default())).into_iter().find_map(nonce)?;
+    let reply = |body| if let Body::Reply { reply, .. } = body { Some(reply) } else { None };
+    tell(n1, now, 2, with(nonce)).into_iter().find_map(reply)
+}
+
+/// It had a target with a commit at entry 9, and restarted before it had fetched that. Then it was removed, and is taught
+/// a history that lags by W.
+#[test]
+fn a_lesson_that_is_behind_a_known_commit_halts_nobody() {
+    let mut found = disk();
+    found.metadata.iter_mut().for_each(|metadata| metadata.commit = e(9));
+    let mut n1 = boot(found, None);
+    for (taught, end) in [(6, 3), (9, 9)] {
+        let aged = Some(History { chain: chain(taught), trim: e(0), configurations: founded(5) });
+        ask(&mut n1, Time::ZERO, Request::Learn(Box::new(Learn { leader_id: e(1).leader_id, aged })));
+        assert_eq!((n1.condition(), n1.log().end()), (Condition::Learning, e(end)));
+    }
+}
+
+/// The memo knows that the configuration in entry 3 is committed, and has dropped the one before. The metadata is older.
+/// Whoever took a history that ended before entry 3 would get no configuration with it, and keep a stale one.
+#[test]
+fn a_history_that_is_offered_after_a_crash_reaches_its_configuration() {
+    let mut kept = memo(3);
+    let newest = Configurations::starting_with(logged(3, founders(4)));
+    kept.file.memo.iter_mut().for_each(|memo| memo.configurations = newest.clone());
+    let pin = Pin { log_after: e(0), checkpoint: None };
+    let fetch = Note::Fetch { request: FetchRequest::AnyCheckpoint, pin, urgent: false };
+    let offer = |body| if let Body::Note(Note::Refused { offer, .. }) = body { offer } else { None };
+    let said = tell(&mut boot(disk(), Some(kept)), Time::ZERO, 2, Body::Note(fetch));
+    let History { chain, configurations, .. } = said.into_iter().find_map(offer).unwrap().history;
+    assert_eq!((chain.end(), configurations), (e(3), newest));
+}
+
+/// Its target ends at entry 4 from the start, but it takes 5 s to fetch that.
+#[test]
+fn a_recovered_log_ages_from_the_end_of_the_recovery() {
+    let (mut n1, at) = (boot(disk(), None), Time::from_secs);
+    let survey = |body| match body {
+        Body::Request { round, request: Request::Survey { .. }, .. } => Some(round),
+        _ => None,
+    };
+    let round = tell(&mut n1, at(0), 2, Body::Note(Note::Serving)).into_iter().find_map(survey).unwrap();
+    for peer in 2..=4 {
+        let whole = super::survey::whole(4);
+        let answer = Answer { serving: Some(chain(4)), directory: node(peer).directory, ..whole };
+        tell(&mut n1, at(0), peer, Body::Reply { round, reply: Reply::Answer(Box::new(answer)) });
+    }
+    assert_eq!((n1.condition(), n1.log().end()), (Condition::Recovering, e(4)));
+
+    let range = EntryRange { after: e(3), last: e(4) };
+    let batch = Batch { range, bytes: vec![0; 100].into(), configurations: Vec::new() };
+    tell(&mut n1, at(5), 2, Body::Note(Note::Fetched(FetchResponse::Entries(batch))));
+    let aged = |now| match ask(&mut n1, at(now), heartbeat(e(4))) {
+        Some(Reply::Ack(ack)) => ack.aged,
+        other => panic!("{other:?} is no acknowledgement"),
+    };
+    assert_eq!([6, 7].map(aged), [e(0), e(4)]);
+}
+
+fn heartbeat(after: EntryId) -> Request {
+    Request::Append(Box::new(Append {
+        leader_id: after.leader_id,
+        directory: node(1).directory,
+        after,
+        payload: AppendPayload::Nothing,
+        commit: e(0),
+        trim: e(0),
+        attendance: Default::default(),
+        attendance_changes: 0,
+        wide: None,
+        silence: Time::from_secs(1),
+        counts: true,
+        read_seq: 0,
+        attempt: 0,
+    }))
+}
