@@ -38,6 +38,8 @@ pub enum Excuse {
     TornWithoutMetadata,
     /// Refused: a node cut its log, and its disk brought back a `synced_to` that names an entry which was cut.
     SyncedToCameBack,
+    /// Refused: every voter lost its metadata before the first commit, so nothing says who the members are.
+    MembersUnknown,
     /// Halted: an earlier directory came back with entries of a term that every mounted disk had forgotten.
     OldDirectoryOutranks,
 }
@@ -68,6 +70,9 @@ impl Excuse {
             }
             Excuse::OldDirectoryOutranks => {
                 "halted because an earlier directory brought back a forgotten term"
+            }
+            Excuse::MembersUnknown => {
+                "refused because no disk says who the members are, and nothing was committed"
             }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"

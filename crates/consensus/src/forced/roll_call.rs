@@ -67,13 +67,16 @@ pub fn call_roll(
 
     let mut call = RollCall { answered, needed, ..RollCall::default() };
     let mut voters = Vec::new();
-    for info in known.members().iter().filter(|info| known.voters().contains(info.member())) {
+    for info in known.members().iter().filter(|info| !known.learners().contains(info.member())) {
         match node_of(info) {
             Some(own) if own.address == info.address && Some(own.directory) == info.directory => {}
             Some(own) => call.moved.push(own.name.clone()),
             None => call.absent.push(info.name.clone()),
         }
-        voters.push(node_of(info).map_or(info.clone(), |own| own.clone().into()));
+        // A change that is under way is ended with the voters that are in force. The cluster may be waiting for the other.
+        if known.voters().contains(info.member()) {
+            voters.push(node_of(info).map_or(info.clone(), |own| own.clone().into()));
+        }
     }
     let is_voter =
         |own: &&Introduction| voters.iter().any(|info| info.address == own.address && info.name == own.name);

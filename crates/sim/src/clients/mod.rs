@@ -232,7 +232,8 @@ impl Clients {
         self.leases.forget_history();
         for call in &mut self.calls {
             call.effect = None;
-            call.answer.take_if(|answer| answer.is_ok());
+            // A write that the old history turned down may be in a branch that has been kept in its place.
+            call.answer.take_if(|answer| matches!(answer, Ok(_) | Err(Error::Kv(_) | Error::Contradicted)));
         }
     }
 

@@ -34,6 +34,11 @@ impl Duties {
         self.0[member] = Duty { reached, steady_above: reached, voted_in, ..Duty::default() };
     }
 
+    /// Other voters have other quorums, and a commit by one of those releases a permit too.
+    pub fn forget_trios(&mut self) {
+        self.0.0.iter_mut().for_each(|duty| duty.debt = None);
+    }
+
     pub fn forget_vote(&mut self, member: NodeId) {
         self.0[member].voted_in = None;
     }

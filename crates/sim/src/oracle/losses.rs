@@ -149,6 +149,8 @@ impl Oracle {
             }
             Cause::PowerLoss { lied, .. } => *lied && self.setup.config.strict_recovery,
         };
+        let has_open_end =
+            matches!(cause, Cause::DiskDamage(DiskDamage::Remount(_))) && self.has_saved_open_end(member);
         let known = &mut self.nodes[member];
         known.end_hidden |= match cause {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
@@ -168,6 +170,8 @@ impl Oracle {
         known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
         if let Cause::DiskDamage(DiskDamage::Remount(earlier)) = cause {
             known.remounted = earlier.is_some();
+            // It may have been left before it had recovered from being empty.
+            known.end_hidden |= has_open_end;
         }
         known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)));
         known.unproven |= matches!(
@@ -322,6 +326,10 @@ impl Oracle {
                     "the log is trimmed with no checkpoint left, and no fault is to blame".into(),
                 ),
             });
+        }
+        if self.ledger.top() == EntryId::GENESIS && voters.iter().all(|voter| self.nodes[voter].lost_metadata)
+        {
+            return Some(Stop::Excused(Excuse::MembersUnknown));
         }
         if self.has_outranking_directory() {
             return Some(Stop::Excused(Excuse::OldDirectoryOutranks));

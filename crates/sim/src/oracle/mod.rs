@@ -34,8 +34,8 @@ use caulk_node::{ClusterId, Damage, Loss, LossCause, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
 use duties::Duties;
-use ledger::Ledger;
 pub use ledger::Written;
+use ledger::{Fate, Ledger};
 pub use losses::Cause;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
@@ -208,6 +208,13 @@ impl Oracle {
     /// The changes are over, and no disk can forget that. The other machines are switched off.
     pub fn handle_settled(&mut self, voters: NodeSet) {
         (self.setup.members, self.voter_sets) = (voters, vec![voters]);
+        // The last copy of an entry that a fault took from the voters may have gone with those machines.
+        for entry in self.ledger.committed_after(self.owed_after()) {
+            let fate = entry.fate.get();
+            if (fate.dropped || fate.destroyed) && self.copies(entry).is_empty() {
+                entry.fate.set(Fate { extinct: true, ..fate });
+            }
+        }
     }
 
     pub fn handle_start(&mut self, member: NodeId) {
@@ -337,14 +344,11 @@ impl Oracle {
         self.notice_excusable_rewrite()?;
         let entries = self.ledger.commit(seen.commit);
         let new_commit = entries.last().map(|entry| entry.id);
-        let has_fixed_voters = self.voter_sets == [self.setup.everyone()];
-        self.duties.check_permits(
-            &self.setup,
-            member,
-            seen,
-            status,
-            new_commit.filter(|_| has_fixed_voters),
-        )?;
+        if self.voter_sets != [self.setup.everyone()] {
+            self.duties.forget_trios();
+        }
+        let new_commit = new_commit.filter(|_| self.voter_sets == [self.setup.everyone()]);
+        self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
         self.duties.check_vote(member, seen, status)?;
         let may_be_lone = self.voter_sets.iter().any(|voters| voters.len() == 1);
         self.duties.check_memo(may_be_lone || self.setup.trusts_disks(), member, seen, status)?;
