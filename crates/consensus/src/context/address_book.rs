@@ -48,8 +48,12 @@ impl AddressBook {
         let mut known = own.clone();
         known.merge(&self.hearsay);
         self.committed = known.committed().map(|logged| logged.configuration.clone());
-        let on_record =
-            known.iter().flat_map(|logged| logged.configuration.members()).map(|info| &info.address);
+        // Hearsay only adds. Whoever held a newer configuration may have been wiped since, and the old voters are then needed.
+        let on_record = known
+            .iter()
+            .chain(own.iter())
+            .flat_map(|logged| logged.configuration.members())
+            .map(|info| &info.address);
         let is_removed =
             |address| self.committed.as_ref().is_some_and(|it| it.was_removed(Member::at(address)));
         let mut entries = Vec::<(Member, String)>::new();

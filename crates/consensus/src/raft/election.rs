@@ -80,8 +80,10 @@ impl Campaign {
         let setbacks = previous.map_or(0, |previous| {
             (previous.setbacks + u32::from(previous.ballot == Ballot::Vote)).min(MAX_SETBACKS)
         });
-        let found_three =
-            |previous: &&Campaign| previous.ballot == Ballot::PreVote && previous.granted.len() == 2;
+        // A trio that has had its wait does not wait again because one vote was split.
+        let found_three = |previous: &&Campaign| {
+            previous.trio.is_some() || previous.ballot == Ballot::PreVote && previous.granted.len() == 2
+        };
         let extra_time =
             cx.config.election_timeout * (setbacks + if ballot == Ballot::PreVote { 2 } else { 0 });
         let ends_at = cx.election_deadline() + extra_time;

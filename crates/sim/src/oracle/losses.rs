@@ -169,7 +169,7 @@ impl Oracle {
         // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
         known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
         if let Cause::DiskDamage(DiskDamage::Remount(earlier)) = cause {
-            known.remounted = earlier.is_some();
+            (known.remounted, known.may_be_learner) = (earlier.is_some(), earlier.is_some());
             // It may have been left before it had recovered from being empty.
             known.end_hidden |= has_open_end;
         }

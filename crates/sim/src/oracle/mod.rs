@@ -104,6 +104,8 @@ struct NodeHistory {
     wiped: bool,
     /// Its directory is one that it had before, and had left.
     remounted: bool,
+    /// It has not recovered since then, so a leader may have made it a learner.
+    may_be_learner: bool,
     /// Since it last served, its disk has taken back something that was synced.
     has_lied: bool,
     /// What was synced when it lost power honestly, unless its disk has met another fault since.
@@ -314,6 +316,12 @@ impl Oracle {
             known.proven_end = seen.end.term_index();
         }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
+        // Another directory may have acknowledged anything for this member, and the node cannot say until it has recovered.
+        (known.end_hidden, known.unproven) =
+            (known.end_hidden || status.learner, known.unproven || status.learner);
+        known.may_be_learner &=
+            !status.proven || status.counters.recoveries == seen.before.counters.recoveries;
+        known.end_hidden |= known.may_be_learner && !status.proven;
         if status.state == State::Serving {
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
