@@ -109,6 +109,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [A benchmark that checks every answer](checked-load.md)
 - [The rack drill: a fair share of a machine, and an outside judge](rack-drill.md)
 - [Testing failures that are silent](silent-failures.md)
+- [An outage when two members are down already](two-members-down.md)
 
 ## Findings
 

@@ -2,7 +2,7 @@
 
 When a fault test fails, we fix the system. A test that is itself wrong may be replaced only by one as strict, and
 someone who did not write the change checks it. This is the record of every change that could make a test accept more,
-oldest first, up to 0785927.
+oldest first. The first table ends at 0785927.
 
 The verdict is the checker's. **Sound:** the change was right. **Tightened:** the change was needed but accepted too
 much, and was narrowed. **Undone:** the old test had been right.
@@ -104,3 +104,15 @@ are in [the glossary](../../docs/internals/glossary.md).
 | The oracle looks for a hidden end also after a tear or a failed sync, and not only on an injured disk | Either can spoil a block and leave no word of its fill. A lone member cannot tell that from an acknowledged entry that rotted, since the `synced_to` lags (seed 31052355, harsh seed 42039460) | Sound, by another reader: the bytes must still show no end, and a majority must be in doubt. A tear with fill in its header's block, or in the payload of a header that checks, earns nothing on an uninjured disk. That is by reading: no planted bug takes a visible tear for damage |
 | A forced recovery may keep the wrong one of two branches, if it says that it might, and no disk present has a `synced_to` or a header of a committed entry above it | It took a `synced_to` on the committed branch for proof. A `synced_to` shows that an entry was written, not that it was committed (harsh seed 42056223) | Accepted, by another reader. The old check was wrong: [no forced recovery can be sure](../excuses.md). Tightened as that reader asked: a checkpoint on the other branch is no excuse. It still takes the forced recovery's word that no member knows of a commit there |
 | A survey may act on an uncommitted trim that was written *after* a member's wipe, if a committed entry below it has no copy left | It allowed that only for a trim written before the wipe, and no disk shows which came first (harsh seed 43013417). It demanded a refusal here, and service in `a_trim_that_only_a_wiped_node_knew_of`, where the disks say the same | Accepted, by another reader, but **it accepts more**. One demand had to go, and refusing in both would have been safe too. Going on guesses at no write: a checkpoint must hold the entry's effect, and a leader had already chosen to trim it. Clients see only that the log's history ends one trim early. Added to the limits. It could be stricter: it takes any point up to the highest trim ever written, without looking for that entry on a disk, and any member without metadata, whatever its bound |
+
+## On real processes, when racks and changes of members were added
+
+| The change | Why | Verdict |
+|---|---|---|
+| The recorded clients, and three helpers of the fault tests, use the load's gRPC client in place of tonic | There were two. A call that was never sent now counts as refused. A lease's renewal has 1 s in all, where it had 1 s to begin and 1 s to be answered | Not yet checked |
+| Both kinds of watcher share one check of order. The recorded ones are still compared with the final history | There were two | Not yet checked |
+| The rack drill's proxies run outside its nodes, so under `--no-labels` a call to a dead node is accepted and closed, where it was refused | [They must outlive the cut](../silent-failures.md) | Not yet checked |
+| The rack drill's judge counts survivors and members with readable metadata | Members may be down beforehand. With two survivors it is meant to decide as before | Not yet checked |
+| The old tests of the rack drill and of chaos pass `--no-labels` | The defaults now have labels and silence, and have tests of their own | Not yet checked |
+| The three tests in `faults/replacement.rs`, and that of a wiped machine at a new address after a forced recovery, move a member through etcd's calls. A second machine with a member's name must now stay out even when that member is down | Seats are gone | Not yet checked |
+| The test of an interrupted `init` founds with the configuration that the nodes' answers make | The request changed | Not yet checked |

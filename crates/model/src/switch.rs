@@ -53,6 +53,7 @@ switches! {
 
     Next: "the extended rules: racks, away records, directory ids and changes of members",
     HonestNext: "variant: those rules with W = 0, as in HonestDisks",
+    TrioAway: "variant: those rules, and a trio that goes on alone calls one of the other two away, as caulk's does",
     NoStanding: "racks are ignored",
     AgeAfterBoot: "a standing permit ages afresh after a power loss",
     AgedAtBoot: "any permit found at boot counts as aged",

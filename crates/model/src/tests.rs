@@ -91,6 +91,11 @@ fn the_extended_rules_hold_on_honest_disks() {
 }
 
 #[test]
+fn the_extended_rules_hold_if_a_trio_calls_a_member_away() {
+    assert_eq!(search(Switch::TrioAway, true, 1..1_001).0, None);
+}
+
+#[test]
 fn every_weakened_variant_is_caught() {
     for &(switch, seed) in COUNTEREXAMPLES {
         let result = schedule::run(seed, switch, true, false, &mut Stats::default());

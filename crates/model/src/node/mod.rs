@@ -36,6 +36,8 @@ pub struct Node {
     /// The voters that this leader or candidate reaches, and the one that it holds to be away.
     present: NodeSet,
     away: NodeSet,
+    /// When it began to reach only its present trio.
+    trio_since: u32,
     /// When `Absence::Back` is aged.
     back_at: u32,
     /// Used only by `Switch::UnnamedCounts`: four nodes hold an entry that names this directory.

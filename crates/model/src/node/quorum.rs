@@ -39,7 +39,10 @@ impl Node {
     pub fn reach(&mut self, present: NodeSet, env: &Environment) {
         let voters = self.config(env).voters;
         let present = present & voters;
-        self.trio = if voters.count_ones() == 5 && present.count_ones() == 3 { present } else { 0 };
+        let trio = if voters.count_ones() == 5 && present.count_ones() == 3 { present } else { 0 };
+        if std::mem::replace(&mut self.trio, trio) != trio {
+            self.trio_since = env.now;
+        }
         // A member is away once the other four have gone on without it for a while. A rack's outage is not that.
         let goes_on = present.count_ones() == 4;
         for n in members(voters) {
@@ -50,6 +53,11 @@ impl Node {
         self.present = present;
         self.away =
             if present.count_ones() == 4 { voters & set_of(|n| self.missed[n] >= patience) } else { 0 };
+        // A trio that has gone on for a while, and does not stand, calls one of the other two away.
+        let has_gone_on = trio != 0 && self.standing >> trio & 1 == 0 && env.now > self.trio_since + W;
+        if has_gone_on && env.on(Switch::TrioAway) {
+            self.away = members(voters & !trio).next().map_or(0, |n| 1 << n);
+        }
     }
 
     pub(super) fn attendance(&self, to: usize, env: &Environment) -> Attendance {

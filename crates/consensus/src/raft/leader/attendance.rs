@@ -7,7 +7,7 @@ use crate::quorum::{Conditions, RACK_PATIENCE};
 use crate::{Event, Member, Members};
 use std::time::Duration;
 
-/// How long four voters go on before the fifth is called away. Their records then take another W to forbid anything. A
+/// How long the others go on before an absent voter is called away. Their records then take another W to forbid anything. A
 /// member that is only restarted is back sooner.
 const AWAY_AFTER: Duration = Duration::from_secs(3);
 
@@ -18,10 +18,15 @@ impl Leader {
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let trio = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
 
-        let absentee =
-            silent.iter().next().filter(|_| cx.voters().has_trios() && silent.len() == 1 && trio.is_none());
-        self.absentee = absentee
-            .map(|member| self.absentee.filter(|&(known, _)| known == member).unwrap_or((member, now)));
+        // If two are absent, a record of one is enough, for any four that lack a member of the trio include both. A standing
+        // trio makes none: it has lost a rack, which should count again as soon as it is back.
+        let goes_on = match trio {
+            None => cx.voters().has_trios() && silent.len() == 1,
+            Some(trio) => silent.len() == 2 && !cx.voters().standing().contains(&trio),
+        };
+        let absent = silent.filter(|_| goes_on);
+        let known = self.absentee.filter(|&(member, _)| absent.contains(member));
+        self.absentee = known.or(absent.iter().next().map(|member| (member, now)));
         let away = self.absentee.filter(|&(_, since)| since + AWAY_AFTER <= now).map(|(member, _)| member);
 
         let before = std::mem::replace(&mut self.attendance, Attendance { trio, silent, away });
