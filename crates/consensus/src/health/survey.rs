@@ -151,8 +151,31 @@ fn by_everyone(
             return Err(loss_after(best, answers, LossCause::MayBeAcked(voters.except(denying))));
         }
     }
+    if let Some(first) = outranked_commit(configuration, best, answers) {
+        return Err(Loss { first, last: None, certain: false, cause: LossCause::Diverged });
+    }
     let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
     from_a_base(trim, best, answers).ok_or(loss)
+}
+
+/// R12's gap. If every mounted disk has forgotten a term, an old directory can return with entries of that term, and
+/// outrank what was committed since. So `best` may not replace an entry that a majority of the voters hold. Returns the
+/// first such entry's index.
+fn outranked_commit(configuration: &Configuration, best: &Chain, answers: &Answers) -> Option<Index> {
+    let is_on_a_majority = |entry: EntryId| {
+        let holders = who(answers, |answer| answer.intact().any(|range| range.contains(entry)));
+        configuration
+            .voter_sets()
+            .iter()
+            .any(|voters| voters.filter(|voter| holders.contains(voter)).len() >= voters.majority())
+    };
+    let is_replaced = |entry: EntryId| entry.term_index() < best.end().term_index() && !best.allows(entry);
+    let outranked = all(answers)
+        .flat_map(Answer::intact)
+        .filter(|range| is_replaced(range.last) && is_on_a_majority(range.last));
+    outranked
+        .map(|range| Index(best.overlap(range).map_or(range.after, |shared| shared.last).index.0 + 1))
+        .min()
 }
 
 /// The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it. Returns `best`,
