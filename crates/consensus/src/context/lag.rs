@@ -7,10 +7,12 @@
 use crate::{Config, Time};
 use std::time::Duration;
 
-/// Before it gives up on a peer, a node allows it this many times its own worst delay.
+/// Before it gives up on a peer, a node allows it this many times its own second worst delay. One late wake-up proves
+/// little, so the very worst counts for less.
 const ALLOWANCE: u32 = 16;
-/// Before it merely suspects one (R14), it allows this many times its second worst. One late wake-up proves little.
-const STEADY_ALLOWANCE: u32 = 6;
+const ALLOWANCE_FOR_WORST: u32 = 4;
+/// Before it merely suspects one (R14), it allows this many times the second worst.
+const STEADY_ALLOWANCE: u32 = 4;
 /// In election timeouts: the most that peers are allowed, and how long a delay is remembered at least.
 const MOST_PATIENCE: u32 = 5;
 const MEMORY: u32 = 5;
@@ -22,11 +24,13 @@ pub struct LocalLag {
     /// The last period and this one.
     periods: [Period; 2],
     wake_at: Option<Time>,
+    /// The most that a peer is allowed.
+    limit: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Period {
-    /// Its two longest delays, the longest first. Each is cut off where it would allow the most.
+    /// Its two longest delays, the longest first.
     worst: [Duration; 2],
     forgotten_at: Time,
 }
@@ -47,24 +51,26 @@ impl LocalLag {
         if self.periods[1].forgotten_at <= now + period {
             self.periods = [self.periods[1], Period { forgotten_at: now + period * 2, ..Period::default() }];
         }
-        let delay = delay.min(LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE) / ALLOWANCE);
+        self.limit = LONGEST_PATIENCE.min(config.election_timeout * MOST_PATIENCE);
+        let delay = delay.min(self.limit);
         let [longest, second] = self.periods[1].worst;
         self.periods[1].worst = [longest.max(delay), second.max(delay.min(longest))];
     }
 
-    /// The worst recent delay.
+    /// The worst recent delay, up to a bound.
     pub fn delay(&self, now: Time) -> Duration {
-        self.worst(now)[0]
+        self.worst(now)[0].min(self.limit / ALLOWANCE)
     }
 
     /// How long a peer should be allowed before it is given up.
     pub fn allowance(&self, now: Time) -> Duration {
-        self.delay(now) * ALLOWANCE
+        let [worst, second] = self.worst(now);
+        (worst * ALLOWANCE_FOR_WORST).max(second * ALLOWANCE).min(self.limit)
     }
 
     /// How long a peer should be allowed before it is suspected.
     pub fn steady_allowance(&self, now: Time) -> Duration {
-        self.worst(now)[1] * STEADY_ALLOWANCE
+        (self.worst(now)[1] * STEADY_ALLOWANCE).min(self.limit)
     }
 
     fn worst(&self, now: Time) -> [Duration; 2] {

@@ -29,9 +29,11 @@ struct KnownLeader {
     member: Member,
     id: LeaderId,
     heard_at: Time,
-    /// From then on this node grants pre-votes. It asks for them a little later, when its turn comes.
+    /// From then on this node grants pre-votes.
     suspected_at: Time,
-    turn: Duration,
+    /// It asks for them later: when its turn comes, and when its own lateness can no longer explain the silence. That
+    /// lateness is no reason to deny them, because the node that asks has missed the leader too.
+    campaign_at: Time,
     /// Its last append said that this node counts in quorums.
     counts_this_node: bool,
 }
@@ -64,7 +66,7 @@ impl Follower {
 
     /// When one that can gives up on it.
     pub fn campaign_at(&self) -> Time {
-        self.leader.map_or(self.until, |leader| self.until.min(leader.suspected_at + leader.turn))
+        self.leader.map_or(self.until, |leader| self.until.min(leader.campaign_at))
     }
 
     /// For a node that cannot campaign.
@@ -115,13 +117,15 @@ impl Follower {
         }
         let own_silence =
             (cx.config.shortest_silence() * (1 << self.doublings.0)).min(cx.config.election_timeout);
-        let silence = silence.max(own_silence).max(cx.suspicion_time()).min(cx.patience());
+        let silence = silence.max(own_silence).min(cx.patience());
+        let own_wait = silence.max(cx.suspicion_time());
         // An idle leader, or one on an overloaded machine, is given Raft's usual randomised timeout.
         self.until = cx.election_deadline();
-        let turn = if silence < cx.patience() { turn_after(member, cx) } else { self.until - cx.now };
+        let campaign_at =
+            if own_wait < cx.patience() { cx.now + own_wait + turn_after(member, cx) } else { self.until };
         let (heard_at, suspected_at) = (cx.now, cx.now + silence);
         self.leader =
-            Some(KnownLeader { member, id, heard_at, suspected_at, turn, counts_this_node: counts });
+            Some(KnownLeader { member, id, heard_at, suspected_at, campaign_at, counts_this_node: counts });
     }
 
     /// Waits a full election timeout for a leader.

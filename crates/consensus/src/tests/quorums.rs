@@ -86,10 +86,11 @@ fn lateness_stretches_a_timeout_fivefold_but_never_past_five_seconds() {
 }
 
 #[test]
-fn one_late_wake_up_does_not_delay_suspicion_but_two_do() {
+fn one_late_wake_up_delays_nothing_but_two_do() {
     let (mut lag, late) = (LocalLag::default(), Time::from_millis(100));
     lag.note(late, Time::ZERO, &config());
     assert_eq!(lag.steady_allowance(Time::ZERO), Time::ZERO);
+    assert!(lag.allowance(Time::ZERO) < config().election_timeout);
     lag.note(late, Time::ZERO, &config());
     assert!(lag.steady_allowance(Time::ZERO) > late);
 }
