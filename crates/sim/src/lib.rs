@@ -46,7 +46,7 @@
 //!
 //! **Refusing though every commit is intact** is excused only if an entry that was never committed is gone and the disks
 //! still point to it, if a majority cannot tell where their logs ended, or if half the voters are on directories that were
-//! not admitted. The report must name no committed entry, except for the halt in [`Excuse::OldDirectoryOutranks`]. The
+//! not admitted. The report must name no committed entry, except that of two histories, which has two excuses of its own. The
 //! seed is then run again, and `caulk recover` with every member present must keep every commit.
 //!
 //! While the members are being changed, these conditions need hold only for one of the sets of voters that some log has had

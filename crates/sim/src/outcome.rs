@@ -40,6 +40,8 @@ pub enum Excuse {
     SyncedToCameBack,
     /// Refused: every voter lost its metadata before the first commit, so nothing says who the members are.
     MembersUnknown,
+    /// Refused: a majority hold an entry that a higher log would replace. Raft's figure 8 looks just like the next case.
+    MajorityOutranked,
     /// Halted: an earlier directory came back with entries of a term that every mounted disk had forgotten.
     OldDirectoryOutranks,
 }
@@ -73,6 +75,9 @@ impl Excuse {
             }
             Excuse::MembersUnknown => {
                 "refused because no disk says who the members are, and nothing was committed"
+            }
+            Excuse::MajorityOutranked => {
+                "refused because a higher log would replace an entry that a majority hold"
             }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"

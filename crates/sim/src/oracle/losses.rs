@@ -351,7 +351,8 @@ impl Oracle {
         if liars.iter().filter_map(|member| raw_disk::synced_to(self.host(member))).any(names_the_gone) {
             return Some(Stop::Excused(Excuse::SyncedToCameBack));
         }
-        self.why_tails_are_unknown(voters).map(Stop::Excused)
+        let outranked = || self.is_a_majority_outranked().then_some(Excuse::MajorityOutranked);
+        self.why_tails_are_unknown(voters).or_else(outranked).map(Stop::Excused)
     }
 
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished

@@ -399,10 +399,15 @@ impl Oracle {
 
     /// An excuse is for what may lie past the newest commit. It does not cover a report that names a committed entry.
     pub fn judge_refusal(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
-        if reason == Stop::Excused(Excuse::OldDirectoryOutranks)
-            && loss.is_some_and(|loss| loss.cause == LossCause::TwoHistories)
-        {
-            return reason;
+        // Two excuses are for a report of two histories, and for no other.
+        let has_two = loss.is_some_and(|loss| loss.cause == LossCause::TwoHistories);
+        match reason {
+            Stop::Excused(Excuse::OldDirectoryOutranks) if has_two => return reason,
+            Stop::Excused(_) if has_two && self.is_a_majority_outranked() => {
+                return Stop::Excused(Excuse::MajorityOutranked);
+            }
+            Stop::Excused(Excuse::MajorityOutranked) => return self.deny_loss(loss, context),
+            _ => {}
         }
         let names_a_commit = loss.is_some_and(|loss| loss.first <= self.ledger.top().index.0);
         // Nor may a node call a loss certain when all that it has is doubt about where logs ended.
@@ -422,7 +427,10 @@ impl Oracle {
 
     /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
     pub fn check_report(&self, loss: &Loss, context: &str) -> Check {
-        let is_founded = self.has_misread() || self.why_refuse().is_some();
+        let fits = |reason| {
+            reason != Stop::Excused(Excuse::MajorityOutranked) || loss.cause == LossCause::TwoHistories
+        };
+        let is_founded = self.has_misread() || self.why_refuse().is_some_and(fits);
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
 }
