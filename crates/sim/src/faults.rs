@@ -159,7 +159,7 @@ impl World {
     pub fn move_disk(&mut self, member: NodeId) {
         note!(self, Story, "{member:?}'s DISK MOVES to the other machine");
         self.tally.add("disks moved", 1);
-        self.oracle.handle_memo_lost(member);
+        self.oracle.handle_move(member);
         self[member].host.state().move_disk();
     }
 

@@ -337,8 +337,11 @@ impl Oracle {
         let top = self.ledger.top();
         let mut beyond =
             self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.id.term_index() > top.term_index());
-        let was_finished_and_is_gone =
-            |entry: &Rc<Written>| (entry.fate.get().dropped || entry.fate.get().destroyed) && is_gone(entry);
+        let was_finished_and_is_gone = |entry: &Rc<Written>| {
+            let is_in_old_memo =
+                voters.iter().any(|voter| self.nodes[voter].in_old_memo >= entry.id.term_index());
+            (entry.fate.get().dropped || entry.fate.get().destroyed || is_in_old_memo) && is_gone(entry)
+        };
         if beyond.any(|entry| {
             self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry, voters)
         }) {
@@ -369,7 +372,10 @@ impl Oracle {
             // Its memo, or an earlier start, saw the entry before the disk took it back, and it has saved that.
             // A saved bound is no excuse alone: the node must really have written so far.
             let saved_bound = || raw_disk::metadata(self.host(member)).saved_bound;
-            let remembers = || known.taken_back >= position && saved_bound() >= Some(AckBound::of(entry.id));
+            let remembers = || {
+                known.taken_back.max(known.in_old_memo) >= position
+                    && saved_bound() >= Some(AckBound::of(entry.id))
+            };
             known.end_hidden
                 || known.end_blurred.is_some()
                 || !named.contains(member)

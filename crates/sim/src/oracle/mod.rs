@@ -77,6 +77,11 @@ struct NodeHistory {
     /// For each of its two machines, the highest entry that went when an older copy was put back, and that the memo there may
     /// still name. Serving on one machine does nothing to the other's memo.
     left_in_memo: [TermIndex; 2],
+    /// For each machine, where its log ended when its disk left there. The memo still says so.
+    end_when_it_left: [TermIndex; 2],
+    /// The same, if it has come back to that memo in the middle of a recovery. Its disk then cannot show that it had
+    /// finished an earlier one elsewhere, and rightly cut those entries.
+    in_old_memo: TermIndex,
     /// The highest entry that a tear has left looking like damage, since it last served.
     torn_unseen: TermIndex,
     /// Since it last served, it has lost its memo, or come back with another disk.
@@ -237,6 +242,10 @@ impl Oracle {
             known.left_in_memo[host.machine] = TermIndex::default();
         }
         known.taken_back = known.taken_back.max(known.left_in_memo[host.machine]);
+        if known.recovering && host.has_memo() {
+            known.in_old_memo = known.in_old_memo.max(known.end_when_it_left[host.machine]);
+        }
+        known.end_when_it_left[host.machine] = TermIndex::default();
         drop(host);
         known.damaged_while_running = false;
         known.memo_lost |= known.recovering && known.lost_metadata;
@@ -247,6 +256,13 @@ impl Oracle {
         known.fell_back |= copies == Some(1);
         self.nodes[member].intact_at_start = known.damaged.then(|| self.intact_entries(member).len());
         self.look_for_metadata(member);
+    }
+
+    /// Its disk is about to go to the other machine.
+    pub fn handle_move(&mut self, member: NodeId) {
+        let (machine, known) = (self.hosts[member.position()].state().machine, &mut self.nodes[member]);
+        known.end_when_it_left[machine] = known.end_when_it_left[machine].max(known.proven_end);
+        self.handle_memo_lost(member);
     }
 
     fn lacks_metadata(&self, member: NodeId) -> bool {
@@ -323,6 +339,7 @@ impl Oracle {
             !status.proven || status.counters.recoveries == seen.before.counters.recoveries;
         known.end_hidden |= known.may_be_learner && !status.proven;
         if status.state == State::Serving {
+            known.in_old_memo = TermIndex::default();
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
