@@ -46,8 +46,11 @@ wrong id would answer for another's promises.
 - **We thought that the one known gap always ends in a halt.** An old directory can return with entries of a term that
   every mounted disk has forgotten, and those outrank later commits (`ForgottenTerms`, seed 316,201). A node that knows of
   such a commit halts the cluster. But a script showed that if all lose power within about 100 ms of the first of those
-  commits, no disk has saved that it was one. It is then cut, and nothing is reported. No random seed of the simulator had
-  met this.
+  commits, no disk has saved that it was one. It was then cut, though it had two intact copies, and nothing was reported.
+  No random seed of the simulator had met this. A survey now refuses a best chain that would replace an entry which a
+  majority hold (d59aea5). That rule is not in the model, and cannot save a commit that has fewer copies left.
+- **A leader vacated a directory without a majority that could commit that.** The right disk then did not count either,
+  when it was mounted again. [Reading](findings/reading-the-membership-code.md) found it (c296742).
 
 ## Decision
 

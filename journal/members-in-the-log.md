@@ -63,6 +63,10 @@ Two more things follow from a recovering node's having to take the voters from i
   could have given those entries up. Instead such nodes stay as learners, if the voters alone would keep less (49a4391).
 - The same commit fixed two more: a checkpoint that only such a node had, and nodes at new addresses that were taken for
   voters who could still elect a leader.
+- **Hearsay was allowed to take members away.** A node that had heard of a removal refused that member, though its own log
+  still had it vote. When those who held the removal were wiped, the cluster waited for ever (seed 53002282 of the rack
+  climate). Hearsay now only adds (bd9f9b7).
+- [Reading the code against the model](findings/reading-the-membership-code.md) found five more faults.
 
 ## Decision
 

@@ -56,4 +56,5 @@ when the pre-vote succeeds.
 ## Decision
 
 A node that is late itself allows its peers 16 times its own delay, but at most five election timeouts, and at most 5 s.
-This is the rule at 0785927.
+This is the rule at 0785927. It now goes mainly by the second-worst delay, so that [one late
+wake-up](quick-suspicion.md) does not hide a leader's failure.

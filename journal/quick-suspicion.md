@@ -22,7 +22,8 @@ None was measured against another.
 | How much longer a node that is late itself should wait | |
 |---|---|
 | 16 times its worst recent delay, [as for giving up](overload.md) | One late wake-up of 60 ms would then allow nearly the whole timeout, and hide the gain |
-| **6 times its second-worst** | One late wake-up proves little. Giving up still goes by the worst |
+| 6 times its second-worst, while giving up still goes by the worst | One late wake-up proves little. This was built first, and failed as below |
+| **4 times its second-worst** | Giving up takes 16 times that, or 4 times the worst |
 
 Two smaller changes came with it.
 
@@ -34,10 +35,12 @@ Two smaller changes came with it.
 
 ## What failed
 
-Nothing that we recorded, so far. The model has no timers, so only the simulator and the tests on real processes check
-this. Safety does not depend on it.
+- **Giving up still went by the worst delay.** A single delay of 130 ms stretched the election timeout to 2 s, so that a
+  silent leader and follower cost up to 4.2 s (fixed in cffd7ab).
+- **An election waited for the follower that had been latest itself,** because that one still denied pre-votes. But the
+  node that asks has missed the leader too. A node's own lateness now delays only its asking, and not its granting.
 
 ## Decision
 
 The bold options, which are [R14](../docs/internals/protocol-members.md#r14-suspicion-and-writes-in-flight).
-`caulk-lab failover` measures the gaps.
+They are not in the model, and safety does not depend on them. `caulk-lab failover` measures the gaps.

@@ -54,7 +54,9 @@ Two more choices were not measured.
 - **We recorded a member as away only while the other four ran.** The drill on real processes then had two members down,
   one inside the rack and one outside, so that a trio ran. The rack lost power, and both of its running members returned
   whole. Nothing ruled out the four without the survivor, and the cluster waited for ever. With 1% of members down, 600
-  clusters have 0.36 such.
+  clusters have 0.36 such. [A trio now records one of the two](two-members-down.md) (65bedc2).
+- **A rack's trio waited its 10 s again after a split vote.** The simulator found that at seed 52001076 of its harsh climate
+  (bd9f9b7).
 
 ## Decision
 

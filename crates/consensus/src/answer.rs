@@ -78,7 +78,8 @@ pub enum LossCause {
     OtherDirectories(Members),
     /// The log is trimmed, and no checkpoint can be pieced together to stand for the trimmed part.
     Checkpoints,
-    /// A node was asked to cut an entry that it knew to be committed (R7).
+    /// There are two histories. A node was asked to cut an entry that it knew to be committed (R7), or the best chain
+    /// would replace one that a majority hold (R12).
     Diverged,
     /// Nothing need be lost yet, but `caulk recover` has halted the node (R10).
     Fenced,

@@ -7,7 +7,7 @@
 //! | 1 | All the voters, and fewer than a majority from their named directories | `Lost` |
 //! | 2 | *Witnesses*, which are serving voters, who meet every quorum that may have formed | The highest of their logs |
 //! | 3 | Not all the voters | `Waiting` |
-//! | 4 | All, and something shows that an entry beyond the *best chain* may have been committed | `Lost` |
+//! | 4 | All, and something shows that an entry outside the *best chain* may have been committed | `Lost` |
 //! | 5 | All | The best chain: the highest that can be pieced together from everyone's intact entries |
 //!
 //! Who the voters are is read from the log that the row would give, never from the asker's own disk (R11).
