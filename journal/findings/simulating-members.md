@@ -10,6 +10,16 @@ with the timeouts, checkpoints and forced recovery that the model leaves out, an
 | Only such a node had the checkpoint, and a node with no target offers none | `forced_recovery/the_last_checkpoint_is_on_a_learner` |
 | `caulk recover` took nodes at new addresses for voters that were about to elect a leader, and refused | `forced_recovery/nodes_at_new_addresses_can_elect_nobody` |
 
+## Three false alarms
+
+The first long run, at 07efc19, failed in eleven seeds in which caulk was right and the oracle was not.
+
+| The oracle said | What had happened | Script |
+|---|---|---|
+| `recover` brought no service back (8 seeds, such as 50907450) | A removed machine came back at a new address that `--initial-cluster` listed, and handed over the entry that was lost. The cluster served again by itself, so `recover` refused. But once an operator was at work, the oracle counted only writes of a new era | `forced_recovery/a_removed_machine_brings_the_last_copy` |
+| An entry is gone, and no fault is to blame (harsh 52010650, 52018334) | The voters' copies had rotted while a removed machine still had one. Then that machine was switched off, which the oracle did not count as a fault | `members/the_last_copy_leaves_with_a_removed_member` |
+| A write took effect after its client was told that it had not (harsh 52012429) | A deposed leader had logged a put. It was sent again to the next leader, which turned it down, because its lease had ended. Then every disk that knew of that leader was wiped, and `recover` kept the one log that was left. The refusal was part of the history that was given up | None: scripts have no leases |
+
 ## A loss that is no longer reported
 
 A memo used to count as a witness even when its disk had lost the whole log and all the metadata. Such a disk has now lost
