@@ -12,7 +12,7 @@ At 0785927, a killed leader cost 21 ms without writes, and [a silent one](silent
 
 ## Options
 
-None was measured against another.
+Only the last two rows were measured.
 
 | When to give up on a leader | |
 |---|---|
@@ -22,8 +22,8 @@ None was measured against another.
 | How much longer a node that is late itself should wait | |
 |---|---|
 | 16 times its worst recent delay, [as for giving up](overload.md) | One late wake-up of 60 ms would then allow nearly the whole timeout, and hide the gain |
-| 6 times its second-worst, while giving up still goes by the worst | One late wake-up proves little. This was built first, and failed as below |
-| **4 times its second-worst** | Giving up takes 16 times that, or 4 times the worst |
+| 6 times its second-worst, while giving up still goes by the worst | One late wake-up proves little. This was built first (07efc19). A silent leader cost 586, 739 and 436 ms, and later 224, 232 and 159 on the same machine. With a follower silent too, 4.19, 3.96 and 3.09 s |
+| **4 times its second-worst** | Giving up takes 16 times that, or 4 times the worst. 161 to 166 ms in six runs, and 3.33, 3.09 and 3.13 s. The two builds were not run in turn, and the virtual machines were noisier during the first runs, so some of the difference may be theirs |
 
 Two smaller changes came with it.
 
@@ -38,7 +38,9 @@ Two smaller changes came with it.
 - **Giving up still went by the worst delay.** A single delay of 130 ms stretched the election timeout to 2 s, so that a
   silent leader and follower cost up to 4.2 s (fixed in cffd7ab).
 - **An election waited for the follower that had been latest itself,** because that one still denied pre-votes. But the
-  node that asks has missed the leader too. A node's own lateness now delays only its asking, and not its granting.
+  node that asks has missed the leader too. A node's own lateness now delays only its asking, and not its granting. We
+  first took these slow elections for split votes. The logs showed none: the four followers had suspected the leader after
+  134, 146, 171 and 202 ms.
 
 ## Decision
 
