@@ -61,6 +61,11 @@ impl Store {
             Command::Revoke(lease) => execution.revoke(lease, meter)?,
             Command::Renew(lease) => execution.renew(lease),
             Command::TimeToLive { lease, keys } => execution.time_to_live(lease, keys, meter)?,
+            Command::AuthUpdate(_)
+                if command.may_grow() && execution.store.memory_bytes() >= meter.quota_bytes =>
+            {
+                return Err(Error::NoSpace.into());
+            }
             Command::AuthUpdate(ref update) => execution.update_auth(update)?,
             Command::Leases | Command::Hash(_) | Command::AuthQuery(_) => {
                 return Ok((self.read_within(command, views, meter)?, None));

@@ -88,10 +88,10 @@ impl Store {
         self.record_bytes + 32 * self.lease_count()
     }
 
-    /// About what the keys and leases take up in memory. The quota limits this, and not the size of a checkpoint,
-    /// because a key of ten bytes takes up some twenty times that.
+    /// About what the keys, leases, users, roles and tokens take up in memory. The quota limits this, and not the size
+    /// of a checkpoint, because a key of ten bytes takes up some twenty times that.
     pub fn memory_bytes(&self) -> u64 {
-        self.record_memory_bytes + LEASE_MEMORY_BYTES * self.lease_count()
+        self.record_memory_bytes + LEASE_MEMORY_BYTES * self.lease_count() + self.auth.memory_bytes()
     }
 
     /// The lease clock as of the last entry. It counts only the time in which the cluster had a working leader.

@@ -13,6 +13,8 @@ use std::time::Duration;
 const MAX_RECORD_BYTES: usize = 4 << 20;
 /// Several times what five nodes can verify passwords for in a token's default lifetime.
 const MAX_TOKENS: usize = 1 << 18;
+/// A user may always have this many. Otherwise one who hoards tokens could keep out root, who alone can delete them.
+const ASSURED_TOKENS: usize = 256;
 /// Keeps deadlines far from overflowing.
 const MAX_TOKEN_TTL: Duration = Duration::from_secs(1 << 32);
 
@@ -59,7 +61,7 @@ impl Auth {
             IssueToken { user, verified, .. } if self.password_hash(user)? != verified => {
                 return Err(AuthenticationFailed);
             }
-            IssueToken { .. } if self.tokens.len() >= MAX_TOKENS => return Err(TooManyTokens),
+            IssueToken { user, .. } if !self.has_room_for_a_token(user) => return Err(TooManyTokens),
             IssueToken { token, user, ttl, .. } => {
                 Change::PutToken(Token { digest: *token, user: user.clone(), deadline: deadline(ttl) })
             }
@@ -101,6 +103,10 @@ impl Auth {
             return Err(NotEnabled);
         }
         self.user(user).or(Err(AuthenticationFailed))?.password.as_ref().ok_or(NoPasswordUser)
+    }
+
+    fn has_room_for_a_token(&self, user: &Name) -> bool {
+        self.tokens.len() < MAX_TOKENS || self.tokens.count_of(user) < ASSURED_TOKENS
     }
 
     fn add_user(&self, name: &Name, password: &Option<PasswordHash>) -> Result<Change, AuthError> {

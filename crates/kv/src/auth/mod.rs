@@ -22,6 +22,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokens::Tokens;
 
+/// About what a token takes up in memory, in the three trees that hold it.
+const TOKEN_MEMORY_BYTES: u64 = 256;
+
 /// A clone costs O(1).
 #[derive(Clone)]
 pub(crate) struct Auth {
@@ -32,12 +35,14 @@ pub(crate) struct Auth {
     roles: Arc<BTreeMap<Name, Arc<Role>>>,
     /// Each belongs to a user who exists.
     tokens: Tokens,
+    /// What the users and roles take up in memory.
+    record_bytes: u64,
 }
 
 impl Default for Auth {
     fn default() -> Auth {
         let (users, roles, tokens) = Default::default();
-        Auth { enabled: false, revision: 1, users, roles, tokens }
+        Auth { enabled: false, revision: 1, users, roles, tokens, record_bytes: 0 }
     }
 }
 
@@ -45,6 +50,11 @@ impl Auth {
     /// Differs whenever what a user may do could have changed.
     pub fn version(&self) -> (u64, bool) {
         (self.revision, self.enabled)
+    }
+
+    /// What counts towards the quota.
+    pub fn memory_bytes(&self) -> u64 {
+        self.record_bytes + TOKEN_MEMORY_BYTES * self.tokens.len() as u64
     }
 
     pub fn apply(&mut self, change: &Change) {
@@ -59,23 +69,31 @@ impl Auth {
             Change::Disable => (self.enabled, self.tokens) = (false, Tokens::default()),
             Change::PutUser(user) => {
                 let old = Arc::make_mut(&mut self.users).insert(user.name.clone(), user.clone());
+                self.record_bytes += user.memory_bytes();
+                self.record_bytes -= old.as_deref().map_or(0, User::memory_bytes);
                 if old.is_some_and(|old| old.password != user.password) {
                     self.tokens.remove_user(&user.name);
                 }
             }
             Change::DeleteUser(name) => {
-                Arc::make_mut(&mut self.users).remove(name);
+                let old = Arc::make_mut(&mut self.users).remove(name);
+                self.record_bytes -= old.as_deref().map_or(0, User::memory_bytes);
                 self.tokens.remove_user(name);
             }
             Change::PutRole(role) => {
-                _ = Arc::make_mut(&mut self.roles).insert(role.name.clone(), role.clone())
+                let old = Arc::make_mut(&mut self.roles).insert(role.name.clone(), role.clone());
+                self.record_bytes += role.memory_bytes();
+                self.record_bytes -= old.as_deref().map_or(0, Role::memory_bytes);
             }
             Change::DeleteRole(name) => {
-                Arc::make_mut(&mut self.roles).remove(name);
+                let old = Arc::make_mut(&mut self.roles).remove(name);
+                self.record_bytes -= old.as_deref().map_or(0, Role::memory_bytes);
                 for user in
                     Arc::make_mut(&mut self.users).values_mut().filter(|user| user.roles.contains(name))
                 {
+                    self.record_bytes -= user.memory_bytes();
                     Arc::make_mut(user).roles.remove(name);
+                    self.record_bytes += user.memory_bytes();
                 }
             }
             Change::PutToken(token) => self.tokens.insert(token.clone()),

@@ -4,6 +4,10 @@ use crate::api::{Access, Name, PasswordHash, Permission};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 
+/// About what a user or role takes up in memory, and each of its roles or permissions, apart from names and keys.
+const RECORD_MEMORY_BYTES: usize = 256;
+const PART_MEMORY_BYTES: usize = 192;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct User {
     pub(super) name: Name,
@@ -22,7 +26,19 @@ pub struct Role {
     writable: Spans,
 }
 
+impl User {
+    pub(super) fn memory_bytes(&self) -> u64 {
+        let roles: usize = self.roles.iter().map(|role| PART_MEMORY_BYTES + role.len()).sum();
+        (RECORD_MEMORY_BYTES + self.name.len() + roles) as u64
+    }
+}
+
 impl Role {
+    pub(super) fn memory_bytes(&self) -> u64 {
+        let of = |Permission { keys, .. }: &Permission| PART_MEMORY_BYTES + keys.key.len() + keys.end.len();
+        (RECORD_MEMORY_BYTES + self.name.len() + self.permissions.iter().map(of).sum::<usize>()) as u64
+    }
+
     pub(super) fn new(name: Name, mut permissions: Vec<Permission>) -> Role {
         permissions.sort_by(|a, b| a.keys.key.cmp(&b.keys.key));
         let all_but = |access| Spans::merge(permissions.iter().filter(|each| each.access != access));

@@ -2,6 +2,7 @@
 
 use crate::api::{Name, TokenDigest};
 use crate::tree::{Item, Tree};
+use std::ops::Range;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Token {
@@ -13,8 +14,9 @@ pub struct Token {
 #[derive(Clone, Default)]
 pub(super) struct Tokens {
     by_digest: Tree<Token>,
-    /// One item for each token.
+    /// These two have one item for each token.
     by_deadline: Tree<(u64, TokenDigest)>,
+    by_user: Tree<(Name, TokenDigest)>,
     /// The first of `by_deadline`, which every entry is compared with.
     first: Option<(u64, TokenDigest)>,
 }
@@ -39,6 +41,7 @@ impl Tokens {
     pub fn insert(&mut self, token: Token) {
         self.remove(token.digest);
         self.by_deadline.insert((token.deadline, token.digest));
+        self.by_user.insert((token.user.clone(), token.digest));
         self.by_digest.insert(token);
         self.first = self.by_deadline.iter().next().copied();
     }
@@ -50,15 +53,26 @@ impl Tokens {
     }
 
     pub fn remove_user(&mut self, user: &Name) {
-        let theirs = self.by_digest.iter().filter(|token| token.user == *user);
-        for digest in theirs.map(|token| token.digest).collect::<Vec<_>>() {
+        let theirs = self.by_user.slice(self.ranks_of(user));
+        for digest in theirs.map(|&(_, digest)| digest).collect::<Vec<_>>() {
             self.remove(digest);
         }
+    }
+
+    pub fn count_of(&self, user: &Name) -> usize {
+        self.ranks_of(user).len()
+    }
+
+    /// In `by_user`. The name that follows any other is that with a zero byte added.
+    fn ranks_of(&self, user: &Name) -> Range<usize> {
+        let first = |name| self.by_user.rank(&(name, TokenDigest([0; 16])));
+        first(user.clone())..first(format!("{user}\0").into())
     }
 
     fn remove(&mut self, digest: TokenDigest) {
         if let Some(token) = self.by_digest.remove(&digest) {
             self.by_deadline.remove(&(token.deadline, digest));
+            self.by_user.remove(&(token.user, digest));
             self.first = self.by_deadline.iter().next().copied();
         }
     }
@@ -77,7 +91,7 @@ impl Item for Token {
     }
 }
 
-impl Item for (u64, TokenDigest) {
+impl<T: Ord + Clone> Item for (T, TokenDigest) {
     type Key = Self;
     type Separator = Self;
 
@@ -86,6 +100,6 @@ impl Item for (u64, TokenDigest) {
     }
 
     fn separator(&self) -> Self {
-        *self
+        self.clone()
     }
 }

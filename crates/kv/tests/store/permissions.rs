@@ -167,6 +167,10 @@ fn every_verdict_agrees_with_a_model_that_tries_key_by_key() {
             verdicts[usize::from(allowed)] += 1;
         }
         assert!(run.cluster.leader.chunks(64).eq(run.cluster.follower.chunks(64)));
+        assert_eq!(
+            load(run.cluster.leader.chunks(64)).unwrap().memory_bytes(),
+            run.cluster.leader.memory_bytes()
+        );
     }
     assert!(verdicts.iter().all(|&count| count > 5000), "{verdicts:?}");
 }
@@ -231,4 +235,43 @@ fn a_watcher_sees_nothing_of_a_state_that_forbids_it() {
     let news: Vec<_> = std::iter::from_fn(|| watchers.poll()).map(|each| each.response.news).collect();
     let id = WatchId(0);
     assert_eq!(news, [WatchNews::Created(id), WatchNews::Denied(Some(id), AuthError::UserEmpty)]);
+}
+
+fn issue_to(user: &str, number: u128) -> AuthUpdate {
+    let token = TokenDigest(number.to_le_bytes());
+    AuthUpdate::IssueToken { token, user: user.into(), verified: hash("first"), ttl: TTL }
+}
+
+#[test]
+fn a_user_who_hoards_tokens_does_not_keep_root_out() {
+    let mut cluster = Cluster::new();
+    enable(&mut cluster);
+    update(&mut cluster, AuthUpdate::AddUser { user: "eve".into(), password: Some(hash("first")) }).unwrap();
+    let mut store = cluster.leader.clone();
+    let refusal = (1..1 << 20).find_map(|number| store.import_auth(&issue_to("eve", number)).err());
+    assert_eq!(refusal, Some(AuthError::TooManyTokens));
+    store.import_auth(&issue_to(ROOT, 0)).unwrap();
+    store.import_auth(&AuthUpdate::DeleteUser("eve".into())).unwrap();
+    let is_valid =
+        |number: u128| store.grants(&Credential::Token(TokenDigest(number.to_le_bytes()))).require_root();
+    assert_eq!([0, 1].map(is_valid), [Ok(()), Err(AuthError::InvalidToken)]);
+}
+
+#[test]
+fn users_roles_and_tokens_count_towards_the_quota_but_root_can_still_log_in_and_delete() {
+    let mut cluster = Cluster::new();
+    enable(&mut cluster);
+    let mut store = cluster.leader.clone();
+    let quota = store.memory_bytes() + 1000;
+    let mut run = |update| {
+        let context = ExecContext { offset: 0, lease_clock: Duration::ZERO, salt: 0 };
+        let meter = &mut Meter::new(Cost::UNLIMITED).with_quota(quota);
+        store.execute_within(&Command::AuthUpdate(update), &[], context, meter).map(|_| store.memory_bytes())
+    };
+    let long = Name::from("x".repeat(1000));
+    let full = run(AuthUpdate::AddRole(long.clone())).unwrap();
+    assert_eq!(run(AuthUpdate::AddRole("more".into())), Err(Error::NoSpace.into()));
+    assert!(run(issue_to(ROOT, 0)).unwrap() > full);
+    run(AuthUpdate::DeleteRole(long)).unwrap();
+    run(AuthUpdate::AddRole("more".into())).unwrap();
 }
