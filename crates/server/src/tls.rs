@@ -56,9 +56,11 @@ type Contents = [Option<Vec<u8>>; 4];
 pub(crate) struct Credentials(Vec<CertificateDer<'static>>);
 
 impl Credentials {
+    /// Of several, the last, as in etcd and in the authorities that are written in Go. Taking another than the one
+    /// that the authority checked would let a client choose its name.
     pub fn common_name(&self) -> Option<String> {
         let (_, certificate) = x509_parser::parse_x509_certificate(self.0.first()?).ok()?;
-        Some(certificate.subject().iter_common_name().next()?.as_str().ok()?.into())
+        Some(certificate.subject().iter_common_name().last()?.as_str().ok()?.into())
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Kind {
     ExpiredMember(IpAddr),
     Client,
     ExpiredClient,
+    /// Its subject has this second common name, after the first.
+    ClientAlsoNamed(&'static str),
 }
 
 impl Authority {
@@ -53,6 +55,10 @@ impl Authority {
             Kind::Member(ip) | Kind::ExpiredMember(ip) => {
                 params.subject_alt_names = vec![rcgen::SanType::IpAddress(ip)];
                 params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            }
+            // rcgen keeps one value for each type, so the second goes by the same type's number.
+            Kind::ClientAlsoNamed(second) => {
+                params.distinguished_name.push(DnType::CustomDnType(vec![2, 5, 4, 3]), second)
             }
             Kind::Client | Kind::ExpiredClient => {}
         }

@@ -312,3 +312,31 @@ fn a_certificate_names_a_user_and_users_survive_a_forced_recovery() -> Result<()
     succeeds(&format!("recover {operator} --accept-loss"))?;
     check_permissions()
 }
+
+/// etcd, like every authority that is written in Go, goes by the last.
+#[test]
+fn of_two_common_names_the_last_counts() -> Result<()> {
+    let secured = Secured::start_all("")?;
+    let named = |first, last| secured.authority.issue(first, Kind::ClientAlsoNamed(last));
+    secured.wait_until_blank()?;
+    fails(&format!("init {}", secured.showing(&named("root", "app")?)), "administrator's certificate")?;
+    succeeds(&format!("init {}", secured.showing(&named("Users", "root")?))).map(drop)
+}
+
+/// A node with no state cannot know that authentication is on, and a local user need only wait for such a moment.
+#[test]
+fn plain_text_does_not_administer_a_node_that_can_check_certificates() -> Result<()> {
+    let mut secured = Secured::new()?;
+    let plain = format!("http://{}:2381", secured.cluster[0].client_address.ip());
+    secured.start(0, None, &format!("--listen-client-http-urls={plain}"))?;
+    let ask = || {
+        let request = ureq::post(format!("{plain}/admin/recover")).header("content-type", "application/json");
+        match request.send("{}") {
+            Err(ureq::Error::StatusCode(status)) => Some(status),
+            _ => None,
+        }
+    };
+    let status = poll(PROMISED_RECOVERY, ask);
+    ensure!(status == Some(403), "{status:?}");
+    Ok(())
+}

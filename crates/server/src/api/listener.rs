@@ -50,6 +50,8 @@ pub(crate) struct Listener {
     tls: Option<Arc<Tls>>,
     browsers: BrowserPolicy,
     allow_plain_text: bool,
+    /// Whether an administrator has a way to show a certificate.
+    takes_certificates: bool,
     administrators: Vec<String>,
     /// Whether a certificate's common name is taken for a user.
     client_cert_auth: bool,
@@ -124,6 +126,8 @@ impl Listener {
             tls,
             browsers: BrowserPolicy::new(args),
             allow_plain_text: args.security.allow_plain_text,
+            takes_certificates: args.security.trusted_ca_file.is_some()
+                && args.addresses.client_listeners().iter().any(|url| url.tls),
             administrators: args.security.admin_cert_allowed_cn.clone(),
             client_cert_auth: args.security.client_cert_auth,
             anonymous: Caller::anonymous(&args.auth),
@@ -221,6 +225,9 @@ impl Listener {
         if tls {
             let reason = "this needs an administrator's certificate, one named in --admin-cert-allowed-cn";
             is_administrator.then_some(()).ok_or(reason)
+        } else if self.takes_certificates {
+            // Whether authentication is on cannot decide this: a node with no state loaded does not know.
+            Err("this node checks certificates, so this needs https and one named in --admin-cert-allowed-cn")
         } else if self.allow_plain_text || net::is_loopback(from) {
             Ok(())
         } else {
