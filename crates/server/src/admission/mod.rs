@@ -20,7 +20,9 @@ mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
 pub(crate) use files::ConnectionLimits;
-pub(crate) use pools::{Account, Claim, Pools, Resource};
+#[cfg(test)]
+pub(crate) use pools::two_sources;
+pub(crate) use pools::{Account, Claim, HASHING_THREADS, Pools, Resource};
 pub(crate) use refusals::Refusals;
 pub(crate) use source::Source;
 pub(crate) use time_slicer::TimeSlicer;

@@ -23,6 +23,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 /// those of all five members, so a source that floods them all must stay under a fifth of both on each.
 const IN_NODE_BYTES: usize = 12 << 20;
 const LEAST_REQUEST_BYTES: usize = 2 << 10;
+/// How many passwords a node hashes at a time. One source may have as many at the front of that queue.
+pub(crate) const HASHING_THREADS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
@@ -40,10 +42,14 @@ pub(crate) enum Resource {
     LargeAnswerBytes,
     /// Of streams' messages that have not been read.
     StreamedBytes,
+    /// Passwords that wait to be hashed or verified.
+    Passwords,
+    /// Tokens that this node has been shown, and does not yet know to be valid.
+    UncheckedTokens,
 }
 
 impl Resource {
-    const COUNT: usize = Resource::StreamedBytes as usize + 1;
+    const COUNT: usize = Resource::UncheckedTokens as usize + 1;
 
     /// The size of the pool. One source can take half of it.
     fn limit(self) -> usize {
@@ -53,6 +59,7 @@ impl Resource {
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 512 << 20,
             Resource::StreamedBytes => 128 << 20,
+            Resource::Passwords | Resource::UncheckedTokens => 2048,
         }
     }
 
@@ -61,6 +68,7 @@ impl Resource {
             Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
                 OverloadCause::Requests
             }
+            Resource::Passwords | Resource::UncheckedTokens => OverloadCause::Requests,
             Resource::AnswerBytes | Resource::LargeAnswerBytes | Resource::StreamedBytes => {
                 OverloadCause::UnreadAnswers
             }
@@ -89,6 +97,8 @@ pub(crate) struct Account {
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
     in_node: Arc<Semaphore>,
+    /// Its passwords queue for these first, so that sources take turns at the threads that hash them.
+    pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
     pub slicer: TimeSlicer,
 }
@@ -115,11 +125,20 @@ impl Pools {
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released) = Default::default();
             let (in_node, slicer) = (Arc::new(Semaphore::new(IN_NODE_BYTES)), self.slicers.for_new_source());
-            let account = Arc::new(Account { source, pools: self.clone(), held, released, in_node, slicer });
+            let (pools, hashing_turns) = (self.clone(), Semaphore::new(HASHING_THREADS));
+            let account = Arc::new(Account { source, pools, held, released, in_node, hashing_turns, slicer });
             accounts.insert(source, Arc::downgrade(&account));
             account
         })
     }
+}
+
+/// The accounts of two sources that have the pools to themselves.
+#[cfg(test)]
+pub(crate) fn two_sources() -> [Arc<Account>; 2] {
+    let handle = crate::Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+    let pools = Pools::new(handle.refusals().clone());
+    [1, 2].map(|host| pools.account(std::net::SocketAddr::from(([10, 0, 0, host], 1)).into()))
 }
 
 impl Account {

@@ -40,7 +40,7 @@ pub async fn authenticate(
         Err(error) if error.message() == failed.message() => PasswordHash::default(),
         Err(error) => return Err(error),
     };
-    if !backend.caller.hasher.verify(password, &hash).await? {
+    if !backend.caller.hasher.verify(&backend.account, password, &hash).await? {
         return Err(failed);
     }
     let (token, ttl) = (tokens::generate(), backend.caller.tokens.ttl);
@@ -54,6 +54,10 @@ pub async fn user_add(
 ) -> Answer<pb::AuthUserAddResponse> {
     let password = match request.options.is_some_and(|options| options.no_password) {
         true => None,
+        // etcd ignores a hash here, and so gives the user the empty password.
+        false if request.password.is_empty() && !request.hashed_password.is_empty() => {
+            Some(backend.caller.hasher.adopt(&request.hashed_password)?)
+        }
         false => Some(new_hash(&backend, request.password).await?),
     };
     let header = update(&backend, AuthUpdate::AddUser { user: request.name.into(), password }).await?;
@@ -160,7 +164,7 @@ pub async fn role_revoke_permission(
 /// The update is checked again in its turn. This first check only spares the hashing for a caller who would fail.
 async fn new_hash(backend: &Backend, password: String) -> Answer<PasswordHash> {
     query(backend, AuthQuery::RequireRoot).await?;
-    backend.caller.hasher.hash(password).await
+    backend.caller.hasher.hash(&backend.account, password).await
 }
 
 async fn update(backend: &Backend, update: AuthUpdate) -> Answer<Header> {

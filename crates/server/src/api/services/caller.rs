@@ -64,7 +64,7 @@ impl Backend {
         let digest = tokens::digest(token.strip_prefix(b"Bearer ").unwrap_or(token));
         let mut backend = Backend::clone(self);
         backend.caller.credential = Credential::Token(digest);
-        backend.caller._token = self.caller.tokens.note_use(digest, &self.handle);
+        backend.caller._token = self.caller.tokens.note_use(digest, &self.handle, &self.account);
         Arc::new(backend)
     }
 

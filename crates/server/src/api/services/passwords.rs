@@ -1,9 +1,10 @@
 //! Hashing and verifying passwords, with bcrypt as in etcd.
 //!
 //! Each takes some 50 ms on purpose, and anyone who can connect may ask for one. So the work is done on a few
-//! threads apart from the node's, and callers past a bound are turned away.
+//! threads apart from the node's. Sources take turns at them, so a flood of guesses delays another's login by one hash.
 
 use super::{Answer, errors};
+use crate::admission::{Account, HASHING_THREADS, Resource};
 use crate::password::hash_password;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use caulk_node::Error;
@@ -12,9 +13,6 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
-const THREADS: usize = 2;
-/// A caller who gives up leaves the queue at once.
-const MAX_WAITING: usize = 1024;
 /// bcrypt ignores the rest.
 const MAX_PASSWORD_BYTES: usize = 72;
 /// A hash that a client brings may cost this much, about a second, even if the node's own cost less.
@@ -23,26 +21,30 @@ const MAX_FOREIGN_COST: u32 = 14;
 pub struct Hasher {
     cost: u32,
     threads: Arc<Semaphore>,
-    waiting: Semaphore,
 }
 
 impl Hasher {
     pub fn new(cost: u32) -> Hasher {
-        Hasher { cost, threads: Arc::new(Semaphore::new(THREADS)), waiting: Semaphore::new(MAX_WAITING) }
+        Hasher { cost, threads: Arc::new(Semaphore::new(HASHING_THREADS)) }
     }
 
-    pub async fn hash(&self, password: String) -> Answer<PasswordHash> {
+    pub async fn hash(&self, account: &Arc<Account>, password: String) -> Answer<PasswordHash> {
         if password.len() > MAX_PASSWORD_BYTES {
             return Err(Status::unknown("bcrypt: password length exceeds 72 bytes"));
         }
         let cost = self.cost;
-        self.run(move || hash_password(&password, cost)).await
+        self.run(account, move || hash_password(&password, cost)).await
     }
 
     /// Takes as long when there is no hash to match, so that the time does not tell which users exist.
-    pub async fn verify(&self, password: String, hash: &PasswordHash) -> Answer<bool> {
+    pub async fn verify(
+        &self,
+        account: &Arc<Account>,
+        password: String,
+        hash: &PasswordHash,
+    ) -> Answer<bool> {
         let (hash, cost) = (String::from_utf8_lossy(&hash.0).into_owned(), self.cost);
-        self.run(move || {
+        self.run(account, move || {
             bcrypt::verify(&password, &hash).unwrap_or_else(|_| {
                 std::hint::black_box(hash_password(&password, cost));
                 false
@@ -65,8 +67,15 @@ impl Hasher {
         })
     }
 
-    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Answer<T> {
-        let _place = self.waiting.try_acquire().map_err(|_| errors::status(Error::Overloaded))?;
+    /// A caller who gives up leaves the queue at once.
+    async fn run<T: Send + 'static>(
+        &self,
+        account: &Arc<Account>,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Answer<T> {
+        let _place =
+            account.claim(Resource::Passwords, 1).ok_or_else(|| errors::status(Error::Overloaded))?;
+        let _turn = account.hashing_turns.acquire().await;
         // The permit goes with the work, which does not stop when its caller gives up.
         let thread = self.threads.clone().acquire_owned().await;
         let done = tokio::task::spawn_blocking(move || {
@@ -80,14 +89,17 @@ impl Hasher {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::admission::two_sources;
+    use futures_util::{FutureExt, future::join_all};
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     #[tokio::test]
     async fn only_the_right_password_matches_and_none_matches_an_empty_hash() {
-        let hasher = Hasher::new(4);
-        let hash = hasher.hash("secret".into()).await.unwrap();
-        assert!(hasher.verify("secret".into(), &hash).await.unwrap());
-        assert!(!hasher.verify("Secret".into(), &hash).await.unwrap());
-        assert!(!hasher.verify(String::new(), &PasswordHash::default()).await.unwrap());
+        let (hasher, [account, _]) = (Hasher::new(4), two_sources());
+        let hash = hasher.hash(&account, "secret".into()).await.unwrap();
+        assert!(hasher.verify(&account, "secret".into(), &hash).await.unwrap());
+        assert!(!hasher.verify(&account, "Secret".into(), &hash).await.unwrap());
+        assert!(!hasher.verify(&account, String::new(), &PasswordHash::default()).await.unwrap());
     }
 
     #[test]
@@ -99,9 +111,25 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn callers_past_the_bound_are_turned_away() {
-        let hasher = Hasher::new(4);
-        let _all = hasher.waiting.try_acquire_many(MAX_WAITING as u32).unwrap();
-        assert_eq!(hasher.hash("secret".into()).await.unwrap_err().code(), tonic::Code::ResourceExhausted);
+    async fn a_flood_is_turned_away_and_another_source_overtakes_what_is_left_of_it() {
+        let (hasher, [flooder, other]) = (Hasher::new(4), two_sources());
+        let started = Arc::new(AtomicUsize::new(0));
+        let mut jobs = Vec::new();
+        let busy = hasher.threads.acquire_many(HASHING_THREADS as u32).await;
+        let mut refused = 0;
+        for account in std::iter::repeat_n(&flooder, 3000).chain([&other]) {
+            let started = started.clone();
+            let job = hasher.run(account, move || started.fetch_add(1, Relaxed));
+            let mut job = Box::pin(tokio::task::unconstrained(job));
+            match job.as_mut().now_or_never() {
+                Some(result) => refused += usize::from(result.is_err()),
+                None => jobs.push(job),
+            }
+        }
+        assert_eq!((jobs.len(), refused), (1025, 1976));
+        drop(busy);
+        let others_job = jobs.pop().unwrap();
+        let (place, _) = tokio::join!(others_job, join_all(jobs.drain(..100)));
+        assert!(place.unwrap() < 50);
     }
 }

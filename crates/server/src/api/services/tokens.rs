@@ -6,6 +6,7 @@
 //! is in use a few times in its time to live.
 
 use crate::Handle;
+use crate::admission::{Account, Claim, Resource};
 use caulk_node::kv::{AuthUpdate, Command, Credential, TokenDigest};
 use caulk_node::{Error, Request};
 use parking_lot::Mutex;
@@ -42,7 +43,14 @@ impl TokensInUse {
         TokensInUse { ttl, in_use: Mutex::default() }
     }
 
-    pub fn note_use(self: &Arc<Self>, token: TokenDigest, handle: &Handle) -> Option<TokenUse> {
+    /// Anybody can make up tokens, and each costs a request to the leader. So a token is charged to the source that
+    /// showed it, until it has proved valid.
+    pub fn note_use(
+        self: &Arc<Self>,
+        token: TokenDigest,
+        handle: &Handle,
+        account: &Arc<Account>,
+    ) -> Option<TokenUse> {
         let mut in_use = self.in_use.lock();
         if let Some(used) = in_use.get(&token) {
             used.store(true, Relaxed);
@@ -51,18 +59,23 @@ impl TokensInUse {
         if in_use.len() == MAX_IN_USE {
             return None;
         }
-        tokio::spawn(self.clone().keep_alive(token, handle.clone()));
+        // Not a claim, which would report overload: the call itself goes ahead.
+        let has_room = account.has_room(Resource::UncheckedTokens, 1);
+        let unchecked = has_room.then(|| account.charge(Resource::UncheckedTokens, 1))?;
+        tokio::spawn(self.clone().keep_alive(token, handle.clone(), Some(unchecked)));
         Some(in_use.entry(token).or_default().clone())
     }
 
     /// Every use is followed by a renewal, so a token ends no sooner than `ttl` after its last use.
-    async fn keep_alive(self: Arc<Self>, token: TokenDigest, handle: Handle) {
+    async fn keep_alive(self: Arc<Self>, token: TokenDigest, handle: Handle, mut unchecked: Option<Claim>) {
         let command = Command::AuthUpdate(AuthUpdate::RenewToken { token, ttl: self.ttl });
         loop {
             let request = Request::Kv { command: command.clone(), serializable: false };
-            // Other errors are those of an outage, during which the token's time stands still.
-            if let Err(Error::Kv(_)) = handle.request(Credential::Node, request).await {
-                return drop(self.in_use.lock().remove(&token));
+            match handle.request(Credential::Node, request).await {
+                Ok(_) => drop(unchecked.take()),
+                Err(Error::Kv(_)) => return drop(self.in_use.lock().remove(&token)),
+                // An outage, during which the token's time stands still.
+                Err(_) => {}
             }
             // A call that ends during the wait was still a use.
             let was_held = Arc::strong_count(&self.in_use.lock()[&token]) > 1;
@@ -72,5 +85,21 @@ impl TokensInUse {
                 return drop(in_use.remove(&token));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::two_sources;
+
+    #[tokio::test]
+    async fn made_up_tokens_do_not_keep_another_sources_token_from_being_renewed() {
+        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+        let (tokens, [flooder, other]) =
+            (Arc::new(TokensInUse::new(Duration::from_secs(300))), two_sources());
+        let show = |account| tokens.note_use(digest(generate().as_bytes()), &handle, account);
+        assert_eq!((0..MAX_IN_USE).filter_map(|_| show(&flooder)).count(), 1024);
+        assert!(show(&other).is_some());
     }
 }
