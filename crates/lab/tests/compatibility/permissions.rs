@@ -30,8 +30,15 @@ struct Site {
 
 impl Site {
     async fn new() -> Site {
+        Site::on(Site::cluster()).await
+    }
+
+    fn cluster() -> Cluster {
         let args = vec!["--bcrypt-cost=4".into()];
-        let cluster = start(Cluster::new(&Options { args, ..Options::default() }).unwrap());
+        start(Cluster::new(&Options { args, ..Options::default() }).unwrap())
+    }
+
+    async fn on(cluster: Cluster) -> Site {
         let endpoint = cluster[cluster.all_but(&[cluster.wait_for_leader().unwrap()])[0]].endpoint();
         let channel = connect(endpoint.clone()).await;
         let mut auth = AuthClient::new(channel.clone());
@@ -320,4 +327,98 @@ async fn not_by_streaming_a_range() {
     };
     first_page("ann0").await.unwrap();
     denied(first_page("\0").await);
+}
+
+/// A site whose log begins with a key, `early`, and 16 MB more, from before authentication was turned on.
+async fn site_with_a_past() -> Site {
+    let cluster = Site::cluster();
+    let mut kv = KvClient::new(connect(cluster[0].endpoint()).await);
+    kv.put(put("early")).await.unwrap();
+    for _ in 0..16 {
+        kv.put(pb::PutRequest { value: vec![0; 1 << 20].into(), ..put("filler") }).await.unwrap();
+    }
+    Site::on(cluster).await
+}
+
+/// With no user, reads and watches `early` from the moment that the node listens, for three seconds.
+async fn expect_nothing_for_a_stranger(endpoint: String) {
+    let connect = || Channel::from_shared(endpoint.clone()).unwrap().connect_lazy();
+    let read = async || {
+        let range = pb::RangeRequest { serializable: true, ..get("early") };
+        let kvs = KvClient::new(connect()).range(range).await.ok()?.into_inner().kvs;
+        (!kvs.is_empty()).then_some("read")
+    };
+    let watch = async || {
+        let create = pb::WatchCreateRequest { key: "early".into(), start_revision: 1, ..Default::default() };
+        let request = pb::WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        let mut news = WatchClient::new(connect()).watch(stream::iter([request])).await.ok()?.into_inner();
+        while news.message().await.ok()?.filter(|news| !news.canceled)?.events.is_empty() {}
+        Some("watched")
+    };
+    let thefts = async {
+        tokio::select! {
+            how = until_some(read) => how,
+            how = until_some(watch) => how,
+        }
+    };
+    if let Ok(how) = tokio::time::timeout(std::time::Duration::from_secs(3), thefts).await {
+        panic!("a stranger has {how} a key");
+    }
+}
+
+async fn until_some<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    loop {
+        if let Some(result) = attempt().await {
+            return result;
+        }
+    }
+}
+
+/// A node that restarts goes through its old states again, and in those authentication was still off.
+#[tokio::test]
+async fn not_by_a_node_that_is_replaying_its_log() {
+    let mut site = site_with_a_past().await;
+    let all = site.cluster.all();
+    site.cluster.crash(&all);
+    site.cluster[0].start().unwrap();
+    expect_nothing_for_a_stranger(site.cluster[0].endpoint()).await;
+}
+
+#[tokio::test]
+async fn not_by_a_blank_node_that_is_catching_up() {
+    let mut site = site_with_a_past().await;
+    let all = site.cluster.all();
+    site.cluster[0].power_loss().unwrap();
+    site.cluster[0].wipe().unwrap();
+    site.cluster[0].start().unwrap();
+    expect_nothing_for_a_stranger(site.cluster[0].endpoint()).await;
+    site.cluster.wait_until_serving(&all).unwrap();
+}
+
+/// etcd ignores the hash, and gives such a user the empty password.
+#[tokio::test]
+async fn not_by_an_empty_password_for_a_user_who_was_added_with_a_hash() {
+    let site = Site::new().await;
+    // A bcrypt hash of "abc", in base64.
+    let hashed_password =
+        "JDJhJDA2JElmNmJ2dW03REZqVW5FOXAydURlRHUwWUh6ckhNNnRmLmlxTjgueXguak5OMUlMRWY3aDBp".into();
+    let add = pb::AuthUserAddRequest { name: "bob".into(), hashed_password, ..Default::default() };
+    AuthClient::new(site.root.clone()).user_add(add).await.unwrap();
+    let mut auth = AuthClient::new(connect(site.endpoint.clone()).await);
+    let with = |password: &str| pb::AuthenticateRequest { name: "bob".into(), password: password.into() };
+    auth.authenticate(with("")).await.unwrap_err();
+    auth.authenticate(with("abc")).await.unwrap();
+}
+
+/// With this many, the check is made by a job and not on the node's thread.
+#[tokio::test]
+async fn not_by_listing_very_many_leases() {
+    let site = Site::new().await;
+    let mut leases = LeaseClient::new(site.ann.clone());
+    for id in 1..=300 {
+        leases.lease_grant(pb::LeaseGrantRequest { id, ttl: 900 }).await.unwrap();
+    }
+    assert_eq!(leases.lease_leases(pb::LeaseLeasesRequest {}).await.unwrap().into_inner().leases.len(), 300);
+    site.put_as_root(pb::PutRequest { lease: 300, ..put("secret") }).await;
+    denied(leases.lease_leases(pb::LeaseLeasesRequest {}).await);
 }

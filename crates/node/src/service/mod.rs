@@ -179,7 +179,7 @@ impl Service {
         handlers.leader.step(&mut cx);
         handlers.deliver_own_messages(&mut cx);
         handlers.calls.serve_reads(&mut cx);
-        handlers.watches.step(&mut cx);
+        handlers.watches.step(handlers.calls.has_caught_up(&cx), &mut cx);
         cx.views.forget_unused(cx.out, cx.now);
 
         self.forwarder.flush(&self.config, replica);

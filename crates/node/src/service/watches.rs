@@ -92,7 +92,8 @@ impl Watches {
         *self = Watches::new(cx.config);
     }
 
-    pub fn step(&mut self, cx: &mut Context) {
+    /// Until the node `has_caught_up`, its permissions may be of any age, so it acts on no request.
+    pub fn step(&mut self, has_caught_up: bool, cx: &mut Context) {
         if let Some(unused) = self.versions.take_if(|(_, until)| cx.now >= *until) {
             cx.out.discard(unused);
         }
@@ -112,8 +113,8 @@ impl Watches {
         {
             let (store, recent) = (&state.store, cx.applier.recent());
             self.watchers.advance(store, recent);
-            let is_due =
-                |(.., shown): &mut (_, _, Revision)| cx.applier.is_loaded() && *shown <= store.revision();
+            let is_ready = has_caught_up && cx.applier.is_loaded();
+            let is_due = |(.., shown): &mut (_, _, Revision)| is_ready && *shown <= store.revision();
             while let Some((stream, request, _)) = self.deferred.pop_front_if(is_due) {
                 self.watchers.handle_request(stream.0, request);
             }
@@ -125,7 +126,7 @@ impl Watches {
                 self.wake = Time::ZERO;
             }
         }
-        self.close_if_stuck(cx);
+        self.close_if_stuck(has_caught_up, cx);
     }
 
     fn notify_progress(&mut self, cx: &Context) {
@@ -138,7 +139,7 @@ impl Watches {
 
     /// Streams do better on another node than on one that has stopped following the log, or is still loading its
     /// state: on a busy machine that takes minutes.
-    fn close_if_stuck(&mut self, cx: &mut Context) {
+    fn close_if_stuck(&mut self, has_caught_up: bool, cx: &mut Context) {
         if self.loading_since.is_some_and(|since| cx.now >= since + cx.config.election_timeout * 2) {
             return self.close_all(Error::TimedOut, cx);
         }
@@ -146,7 +147,7 @@ impl Watches {
         let at = state.map_or(Index(0), |state| state.at.index);
         let current = at >= cx.replica.commit().index
             && state.is_some_and(|state| state.store.revision() >= cx.out.shown);
-        if current && cx.applier.is_loaded() && cx.replica.reader().is_some() {
+        if has_caught_up && current && cx.applier.is_loaded() && cx.replica.reader().is_some() {
             self.stuck = None;
             return;
         }

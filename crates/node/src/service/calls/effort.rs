@@ -6,7 +6,7 @@
 //! the pages of other lists, and so that only a few huge answers are in the making at once.
 
 use super::super::forwarder::{MAX_ANSWER_BYTES, WireReply};
-use crate::api::Error;
+use crate::api::{Error, Request};
 use caulk_kv::{self as kv, Command, Cost, HistoricalView, Keys, Meter, NotRun, Response, Revision, Store};
 use caulk_storage::ReadError;
 
@@ -27,6 +27,8 @@ pub(in crate::service) enum Effort {
 
 pub(in crate::service) enum ReadResult {
     Done(Result<WireReply, Error>),
+    /// Its caller lacks a permission.
+    Denied(Error),
     Needs(Keys, Revision),
     /// It has passed the limits that it was tried with.
     NeedsEffort(Effort),
@@ -44,6 +46,17 @@ impl From<Result<Response, NotRun>> for ReadResult {
 }
 
 impl Effort {
+    /// What it takes to check a read's permissions, which no meter counts. A user may list the leases only if they
+    /// may read the keys of every one.
+    pub fn to_authorize(request: &Request, store: &Store) -> Effort {
+        let Request::Kv { command: Command::Leases, .. } = request else { return Effort::Inline };
+        match store.lease_count() as usize {
+            leases if leases <= INLINE.visits => Effort::Inline,
+            leases if leases <= SHORT.visits => Effort::Short,
+            _ => Effort::Long,
+        }
+    }
+
     /// Tries a read. `step_visits` counts what the node's thread has spent on reads in this step.
     pub fn read(
         self,
@@ -73,5 +86,14 @@ impl Effort {
             }
             result => result.into(),
         }
+    }
+}
+
+#[test]
+fn permission_to_list_many_leases_is_not_checked_on_the_nodes_thread() {
+    let (mut store, list) = (Store::default(), Request::Kv { command: Command::Leases, serializable: false });
+    for (leases, effort) in [(10, Effort::Inline), (1000, Effort::Short), (100_000, Effort::Long)] {
+        (1..=leases).for_each(|id| store.import_lease(kv::LeaseId(id), 60));
+        assert_eq!(Effort::to_authorize(&list, &store), effort);
     }
 }

@@ -4,6 +4,10 @@
 //! leader for a *read index* (its commit index, once a quorum has confirmed that it still leads), and waits for
 //! its own state to reach that. Only a request that was sent after the read arrived will do. One request is out
 //! at a time, and serves every read that came before it was sent.
+//!
+//! A serializable read needs no read index, once the node has *caught up*: its state has reached one read index since
+//! the process began. Until then the state may be of any age, because a node that starts replays its log. It would
+//! let in a user who was deleted months ago, or anybody at all if it is from before authentication was turned on.
 
 use super::super::forwarder::{ForwardRequest, WireReply};
 use super::super::history::History;
@@ -15,7 +19,7 @@ use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command};
+use caulk_kv::{AuthQuery, Command, Credential};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -33,6 +37,10 @@ pub(super) struct Reads {
     last_seq: u64,
     /// and when that was sent, while it is unanswered.
     asked_at: Option<Time>,
+    /// The first read index that this node was given. It asks for that unprompted.
+    first_index: Option<Index>,
+    /// Requests up to this one were about a history that a forced recovery has replaced.
+    void_seq: u64,
     applying: Vec<u64>,
     blocked: Vec<u64>,
     /// Something that blocked reads wait for may have happened.
@@ -62,7 +70,7 @@ impl Reads {
 
     /// Sequence numbers go on, so that an old response cannot be taken for a new one.
     pub fn reset(&mut self) {
-        *self = Reads { last_seq: self.last_seq, ..Reads::default() };
+        *self = Reads { last_seq: self.last_seq, void_seq: self.last_seq, ..Reads::default() };
     }
 
     fn has_job_for(&self, effort: Effort) -> bool {
@@ -77,12 +85,19 @@ impl Reads {
 }
 
 impl Calls {
+    /// Whether the state has everything that was committed before this process began.
+    pub fn has_caught_up(&self, cx: &Context) -> bool {
+        cx.applier.state().zip(self.reads.first_index).is_some_and(|(state, first)| state.at.index >= first)
+    }
+
     pub(super) fn route_read(&mut self, number: u64, leading: bool, cx: &mut Context) {
         let call = &self.calls[&number];
         let state = cx.visible_state().filter(|_| !call.failed_here);
         let keeping_up =
             cx.applier.is_loaded() && state.is_some_and(|state| state.at.index >= self.reads.lagging);
-        let serializable = call.is_serializable();
+        // The node's own probes show nobody a key, and a liveness probe must pass without a quorum.
+        let serializable =
+            call.is_serializable() && (self.has_caught_up(cx) || call.credential == Credential::Node);
         // A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
         // Whoever asks whether keys may be read is about to watch them here.
         let only_here = matches!(
@@ -112,8 +127,8 @@ impl Calls {
         self.reads.due = false;
         let awaited =
             self.reads.asked_at.is_some_and(|asked_at| cx.now < asked_at + cx.config.heartbeat_interval);
-        if let Some(leader) = self.reachable_leader(cx).filter(|_| !awaited && !self.reads.asking.is_empty())
-        {
+        let wanted = !self.reads.asking.is_empty() || self.reads.first_index.is_none();
+        if let Some(leader) = self.reachable_leader(cx).filter(|_| wanted && !awaited) {
             self.reads.last_seq += 1;
             self.reads.asked_at = Some(cx.now);
             cx.forwarder.ask(leader, self.reads.last_seq, 0, ForwardRequest::ReadIndex);
@@ -121,6 +136,9 @@ impl Calls {
     }
 
     pub(super) fn handle_read_index(&mut self, read_seq: u64, index: Index, cx: &mut Context) {
+        if read_seq > self.reads.void_seq {
+            self.reads.first_index.get_or_insert(index);
+        }
         while let Some((_, number)) = self.reads.asking.pop_front_if(|(first, _)| *first <= read_seq) {
             if self.calls.get(&number).is_some_and(|call| call.stage == Stage::AwaitingReadIndex) {
                 self.enter(number, Stage::Applying(index), cx);
@@ -169,11 +187,14 @@ impl Calls {
 
     fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
         let call = &self.calls[&number];
-        let (effort, for_peer) = (call.effort, matches!(call.caller, Caller::Peer(_)));
+        let effort = call.effort.max(Effort::to_authorize(&call.request, &state.store));
+        let for_peer = matches!(call.caller, Caller::Peer(_));
         if effort > Effort::Inline && !self.reads.has_job_for(effort) {
             return self.block(number, cx);
         }
-        if let Err(error) = call.request.authorize(&call.credential, &state.store) {
+        if effort == Effort::Inline
+            && let Err(error) = call.request.authorize(&call.credential, &state.store)
+        {
             return self.deny(number, error, cx);
         }
         match *call.request {
@@ -184,8 +205,13 @@ impl Calls {
             }
             Request::Kv { ref command, .. } => {
                 let (command, store, views) = (command.clone(), state.store.clone(), call.views.clone());
+                let credential = call.credential.clone();
+                let read = move || match store.authorize(&credential, &command) {
+                    Ok(()) => effort.read(&store, &command, &views, for_peer, &mut 0),
+                    Err(why) => ReadResult::Denied(Error::Kv(why.into())),
+                };
                 self.reads.long_jobs.extend((effort == Effort::Long).then_some(number));
-                self.start_job(number, move || effort.read(&store, &command, &views, for_peer, &mut 0), cx);
+                self.start_job(number, read, cx);
             }
             Request::Snapshot => {
                 let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
@@ -269,6 +295,7 @@ impl Calls {
     fn conclude(&mut self, number: u64, result: ReadResult, cx: &mut Context) {
         match result {
             ReadResult::Done(result) => self.finish(number, result, cx),
+            ReadResult::Denied(error) => self.deny(number, error, cx),
             ReadResult::Unreadable(_) => self.fail_here(number, cx),
             ReadResult::NeedsEffort(effort) => {
                 self.calls.get_mut(&number).expect("it is being served").effort = effort;
