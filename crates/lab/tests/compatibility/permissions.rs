@@ -395,7 +395,6 @@ async fn not_by_a_blank_node_that_is_catching_up() {
     site.cluster.wait_until_serving(&all).unwrap();
 }
 
-/// etcd ignores the hash, and gives such a user the empty password.
 #[tokio::test]
 async fn not_by_an_empty_password_for_a_user_who_was_added_with_a_hash() {
     let site = Site::new().await;

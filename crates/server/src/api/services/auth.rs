@@ -54,7 +54,7 @@ pub async fn user_add(
 ) -> Answer<pb::AuthUserAddResponse> {
     let password = match request.options.is_some_and(|options| options.no_password) {
         true => None,
-        // etcd ignores a hash here, and so gives the user the empty password.
+        // To ignore a hash would give the user the empty password.
         false if request.password.is_empty() && !request.hashed_password.is_empty() => {
             Some(backend.caller.hasher.adopt(&request.hashed_password)?)
         }
