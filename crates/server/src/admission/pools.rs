@@ -136,8 +136,7 @@ impl Pools {
 /// The accounts of two sources that have the pools to themselves.
 #[cfg(test)]
 pub(crate) fn two_sources() -> [Arc<Account>; 2] {
-    let handle = crate::Handle::new(&crate::settings::tests::parse("").roster().unwrap());
-    let pools = Pools::new(handle.refusals().clone());
+    let pools = Pools::new(Arc::new(Refusals::new(Arc::default())));
     [1, 2].map(|host| pools.account(std::net::SocketAddr::from(([10, 0, 0, host], 1)).into()))
 }
 
