@@ -3,7 +3,10 @@
 use super::Consensus;
 use crate::health::Recovery;
 use crate::message::{History, Learn, Note, Reply};
-use crate::{AckBound, Change, ChangeError, Configuration, Event, Member, Term, TermIndex, Time};
+use crate::{
+    AckBound, Change, ChangeError, Configuration, Configurations, Event, LoggedConfiguration, Member, Term,
+    TermIndex, Time,
+};
 use std::sync::Arc;
 
 impl Consensus {
@@ -75,6 +78,25 @@ impl Consensus {
     pub(super) fn tell_of_members(&mut self, peer: Member, theirs: TermIndex) {
         if self.newest_configuration_at() > theirs {
             self.cx.note(peer, Note::Members(self.cx.log.configurations().clone()));
+        }
+    }
+
+    /// An earlier directory can be serving by its own old log. If too many are, nobody is elected, and since serving nodes do
+    /// not survey, nobody would say why. So one that hears that it has been replaced begins to recover.
+    pub(super) fn on_news_of_members(&mut self, theirs: &Configurations) {
+        self.cx.hear_of_members(theirs);
+        let (me, directory) = (self.cx.config.me, self.cx.config.own.directory);
+        let is_replaced = theirs.committed().is_some_and(|LoggedConfiguration { at, configuration }| {
+            at.term_index() > self.cx.log.end().term_index()
+                && configuration.get(me).is_some()
+                && !configuration.names(me, directory)
+        });
+        if is_replaced && self.is_serving() && self.leader().is_none() {
+            self.step_down("another directory has taken its place");
+            self.health.doubt(self.evidence());
+            self.recovery = Some(Recovery::begin(&mut self.cx));
+            self.change_nonce();
+            self.cx.out.save();
         }
     }
 

@@ -186,7 +186,7 @@ impl Consensus {
                 _ = self.cx.aged_permit(Some(trio))
             }
             Note::KnowsMembersAt(theirs) => self.tell_of_members(from, theirs),
-            Note::Members(theirs) => self.cx.hear_of_members(&theirs),
+            Note::Members(theirs) => self.on_news_of_members(&theirs),
             Note::Labels(own) => {
                 if let Some(leader) = self.health.leader_mut() {
                     leader.on_labels(from, own, &self.cx);

@@ -110,11 +110,11 @@ impl Oracle {
         self.nodes.0.iter().map(|known| known.trim).max().unwrap_or_default()
     }
 
-    /// The checkpoints whose every piece is intact on some node, newest first.
-    pub(super) fn whole_checkpoints(&self) -> impl Iterator<Item = Index> {
-        let is_whole = |(name, bytes): &(&String, &bytes::Bytes)| {
+    /// The checkpoints whose every piece is intact on one of `nodes`, newest first.
+    pub(super) fn whole_checkpoints(&self, nodes: NodeSet) -> impl Iterator<Item = Index> {
+        let is_whole = move |(name, bytes): &(&String, &bytes::Bytes)| {
             let mut lacking = format::pieces(bytes, BLOCK_BYTES as usize);
-            for member in self.setup.everyone().iter() {
+            for member in nodes.iter() {
                 raw_disk::visit(self.host(member), |file, copy| {
                     lacking
                         .retain(|piece| file != *name || copy.get(piece.clone()) != bytes.get(piece.clone()));
@@ -126,15 +126,15 @@ impl Oracle {
     }
 
     /// Whether the state up to the trim point can be had from a checkpoint, and the log after it.
-    pub(super) fn can_rebuild(&self) -> bool {
+    pub(super) fn can_rebuild(&self, nodes: NodeSet) -> bool {
         let leads_on = |base: Index| {
             let mut between = self
                 .ledger
                 .committed_after(base)
                 .iter()
                 .take_while(|entry| entry.id.index <= self.highest_trim_heard);
-            base >= self.owed_after() && between.all(|entry| !self.copies(entry).is_empty())
+            base >= self.owed_after() && between.all(|entry| nodes.iter().any(|node| self.holds(node, entry)))
         };
-        self.highest_trim_heard.0 == 0 || leads_on(self.whole_checkpoints().next().unwrap_or_default())
+        self.highest_trim_heard.0 == 0 || leads_on(self.whole_checkpoints(nodes).next().unwrap_or_default())
     }
 }

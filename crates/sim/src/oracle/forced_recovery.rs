@@ -47,7 +47,7 @@ impl Oracle {
         let gap = owed.iter().find(|entry| self.copies(entry).is_empty());
         let reachable = gap.map_or(top, |entry| entry.parent);
         require!(
-            first_lost > reachable.index || !absent.is_empty() || !self.can_rebuild(),
+            first_lost > reachable.index || !absent.is_empty() || !self.can_rebuild(present),
             "recover keeps only {kept:?}, though {reachable:?} can be pieced together"
         );
         Ok(())

@@ -87,7 +87,7 @@ impl Oracle {
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
             || matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)))
                 && wiped.len() >= self.setup.majority()
-            || !self.can_rebuild();
+            || !self.can_rebuild(self.setup.everyone());
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
         let is_local = matches!(cause, Cause::DiskDamage(DiskDamage::At(..) | DiskDamage::Unreadable(_)));
         let is_disguised = |entry: &&Rc<Written>| is_local && !self.shows_fill(member, entry);
@@ -273,7 +273,7 @@ impl Oracle {
         };
         let Some(dropped) = unwitnessed.iter().find(is_traceless) else { return };
         // A disk that goes back in time also takes back the checkpoints for which earlier entries were deleted.
-        let checkpointed = self.whole_checkpoints().next().unwrap_or_default();
+        let checkpointed = self.whole_checkpoints(voters).next().unwrap_or_default();
         let was_deleted = |entry: &&Rc<Written>| {
             checkpointed < entry.id.index && entry.id.index <= self.ledger.trim.index && is_gone(entry)
         };
@@ -319,8 +319,8 @@ impl Oracle {
                 return Some(Stop::Violation(format!("{:?} is gone, and no fault is to blame", gone.id)));
             }
         }
-        if !self.can_rebuild() {
-            return Some(match self.checkpoints_damaged {
+        if !self.can_rebuild(voters) {
+            return Some(match self.checkpoints_damaged || self.voter_sets.len() > 1 {
                 true => Stop::CorrectRefusal("the log is trimmed, and no checkpoint can be pieced together"),
                 false => Stop::Violation(
                     "the log is trimmed with no checkpoint left, and no fault is to blame".into(),
