@@ -9,6 +9,10 @@ with the timeouts, checkpoints and forced recovery that the model leaves out, an
 | `caulk recover` kept entries that only a learner or a removed member held, and left that node out of the new era. It had to be run again, for ever | `forced_recovery/the_last_copy_is_on_a_learner` |
 | Only such a node had the checkpoint, and a node with no target offers none | `forced_recovery/the_last_checkpoint_is_on_a_learner` |
 | `caulk recover` took nodes at new addresses for voters that were about to elect a leader, and refused | `forced_recovery/nodes_at_new_addresses_can_elect_nobody` |
+| `caulk recover` saw nobody missing while the cluster waited for the new voter of an unfinished change | `forced_recovery/a_newcomer_is_gone_in_the_middle_of_a_change` |
+| Earlier directories were serving by their own logs. Nobody could be elected, and nobody surveyed, so nothing was reported | `directories/earlier_directories_that_serve_report_a_loss` |
+| A node that had heard of a member's removal refused it, though its own log needed it after the others were wiped | None: our script did not reach it. Rack seed 53002282 at 07efc19 |
+| A trio inside one rack waited its 10 s again after a split vote | None. Harsh seed 52001076 at 07efc19 |
 
 ## Three false alarms
 
@@ -26,6 +30,12 @@ A memo used to count as a witness even when its disk had lost the whole log and 
 the id of its directory too, and a memo of another directory counts for nothing. So if the rest of the quorum silently
 dropped a write, the cluster goes on without it, where it used to refuse (`regressions/a_ruined_disks_memo_is_no_witness`).
 One segment's name is enough to keep the old outcome (`a_damaged_disks_memo_is_a_witness`).
+
+## A copy from when there was one voter
+
+A lone voter asks nobody. So if a cluster grows from one, and a copy of that first disk is later put back, it starts a
+cluster of its own (usual seed 50800242 at 07efc19). Putting an image back was already outside what caulk assumes, and the
+simulator never did it to a lone member. It now takes no copy of one either.
 
 ## The gap in directory ids
 
