@@ -50,7 +50,9 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
     let trim = highest_trim(answers);
     let best = Chain::piece_together(trim, all(answers).flat_map(Answer::intact).copied());
     let configuration = configurations.at_end_of(&best).map(|logged| &*logged.configuration);
+    let later = voters_beyond(&best, &configurations);
     let voters = configuration.map_or(known, |it| it.voters().union(it.other_voters()));
+    let voters = voters.union(later.unwrap_or_default());
     let silent = voters.filter(|voter| answers[voter].is_none());
     if !silent.is_empty() {
         return Verdict::Waiting(silent);
@@ -63,6 +65,7 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
         Some(configuration) => {
             check_directories(configuration, &best, answers).and_then(|()| match vouched {
                 Some(_) => Ok(None),
+                None if later.is_some() => Err(loss_after(&best, answers, LossCause::MayBeAcked(voters))),
                 None => by_everyone(configuration, trim, &best, answers).map(Some),
             })
         }
@@ -117,6 +120,14 @@ fn by_witnesses<'a>(
         witnesses,
         configuration,
     ))
+}
+
+/// R11: the newest voters, past a gap, that are not those at the end of `best`. The voters change only after that has been
+/// announced and committed. So `best` lacks a commit, and its own voters may know nothing of what came after.
+fn voters_beyond(best: &Chain, configurations: &Configurations) -> Option<Members> {
+    let known = configurations.at_end_of(best)?.configuration.voter_sets();
+    let beyond = configurations.iter().filter(|logged| logged.at.term_index() > best.end().term_index());
+    beyond.map(|logged| logged.configuration.voters()).find(|voters| !known.contains(voters))
 }
 
 /// Row 1. Only a majority on their named directories can admit another directory. Mounting the right disks ends this.
