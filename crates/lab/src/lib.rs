@@ -1,6 +1,7 @@
 //! Chaos runs, drills and benchmarks for caulk, on real processes.
 
 pub mod bench;
+pub mod bulk;
 pub mod cap;
 pub mod change_members;
 pub mod chaos;

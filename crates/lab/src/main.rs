@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use caulk_lab::{
-    Findings, bench, change_members, chaos, compare, demo, failover, full_log, harm, hostile, migration,
-    node, rack, record,
+    Findings, bench, bulk, change_members, chaos, compare, demo, failover, full_log, harm, hostile,
+    migration, node, rack, record,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -25,6 +25,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    Bulk(bulk::Args),
     ChangeMembers(change_members::Args),
     Chaos(chaos::Args),
     Compare(compare::Args),
@@ -49,6 +50,7 @@ fn main() -> Result<ExitCode> {
     let Cli { command, json } = Cli::parse();
     match command {
         Command::Bench(args) => conclude(&bench::run(args)?, json),
+        Command::Bulk(args) => conclude(&bulk::run(args)?, json),
         Command::ChangeMembers(args) => conclude(&change_members::run(&args)?, json),
         Command::Chaos(args) => conclude(&chaos::run(args)?, json),
         Command::Compare(args) => conclude(&compare::run(args)?, json),

@@ -20,6 +20,7 @@ macro_rules! methods {
 methods! {
     "/etcdserverpb.KV/Range": etcd::RangeRequest => etcd::RangeResponse;
     "/etcdserverpb.KV/Put": etcd::PutRequest => etcd::PutResponse;
+    "/etcdserverpb.KV/DeleteRange": etcd::DeleteRangeRequest => etcd::DeleteRangeResponse;
     "/etcdserverpb.KV/Txn": etcd::TxnRequest => etcd::TxnResponse;
     "/etcdserverpb.KV/Compact": etcd::CompactionRequest => etcd::CompactionResponse;
     "/etcdserverpb.Watch/Watch": etcd::WatchRequest => etcd::WatchResponse;

@@ -123,7 +123,7 @@ impl Keys {
         }
     }
 
-    pub(super) fn name(key: u32) -> Bytes {
+    pub(crate) fn name(key: u32) -> Bytes {
         let (mut digits, mut rest) = ([0; DIGITS], key);
         for digit in digits.iter_mut().rev() {
             (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
