@@ -40,7 +40,7 @@ impl Keys {
 
     /// A copy to keep for long. The original shares, and would keep alive, the buffer of the request that
     /// brought it.
-    pub(crate) fn detached(&self) -> Keys {
+    pub fn detached(&self) -> Keys {
         Keys { key: Bytes::copy_from_slice(&self.key), end: Bytes::copy_from_slice(&self.end) }
     }
 

@@ -6,8 +6,8 @@
 //! diverge by executing a request differently.
 //!
 //! etcd also keeps old versions in its database. Here the store holds only the newest version of each key.
-//! Effects say which version they replaced, so the log itself is the history: a [`Rewind`] undoes changes to
-//! make a [`HistoricalView`] of an old revision, and [`Watchers`] that are behind catch up by reading it.
+//! Effects say which version they replaced, so the log itself is the history: a [`Search`] of it
+//! makes a [`HistoricalView`] of an old revision, and [`Watchers`] that are behind catch up by reading it.
 //!
 //! This crate does no I/O. All that it knows of the log is that an entry has a [`LogOffset`].
 
@@ -18,6 +18,7 @@ mod auth;
 mod checkpoint;
 mod codec;
 mod command;
+mod deletions;
 mod effects;
 mod execute;
 mod import;
@@ -28,6 +29,7 @@ mod read;
 mod rebuild;
 mod recent;
 mod record;
+mod search;
 mod store;
 mod tree;
 mod trim_units;
@@ -39,6 +41,7 @@ pub use api::*;
 pub use auth::Grants;
 pub use checkpoint::Loader;
 pub use codec::Malformed;
+pub use deletions::Deletions;
 pub use effects::{Action, Effects, PrevVersion};
 pub use execute::ExecContext;
 pub use meter::{Cost, Meter};
@@ -46,6 +49,7 @@ pub use read::NotRun;
 pub use rebuild::NotRebuilt;
 pub use recent::Recent;
 pub use record::{Change, LogOffset, Record};
+pub use search::Search;
 pub use store::Store;
 pub use trim_units::TrimUnit;
 pub use view::{HistoricalView, Rewind};

@@ -1,6 +1,6 @@
 //! The replicated state, and the only code that changes it.
 
-use crate::api::{AuthError, Command, Credential, Error, LeaseId, Revision};
+use crate::api::{AuthError, Command, Credential, Error, Keys, LeaseId, Revision};
 use crate::auth::{Auth, Grants};
 use crate::codec::Malformed;
 use crate::effects::{Action, Effects, PrevVersion};
@@ -76,6 +76,11 @@ impl Store {
     /// How many keys exist.
     pub fn key_count(&self) -> u64 {
         self.keys.len() as u64
+    }
+
+    /// How many of `keys` exist.
+    pub fn count(&self, keys: &Keys) -> usize {
+        keys.ranks(&self.keys).len()
     }
 
     /// How many leases exist.

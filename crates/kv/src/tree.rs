@@ -150,6 +150,39 @@ impl<T: Item> Tree<T> {
         leaves.flatten().map(|(_, item)| item)
     }
 
+    /// A snapshot that holds the items with these ranks, and few others. Unlike a clone, it does not keep the rest of
+    /// the tree alive when that changes. It shares whole nodes, so its cost does not grow with the number of items.
+    pub fn excerpt(&self, ranks: Range<usize>) -> Tree<T> {
+        let mut level = match &*self.root {
+            _ if ranks.is_empty() => return Tree::default(),
+            Node::Branch(root) if ranks.len() < self.len => root.children.clone(),
+            _ => return self.clone(),
+        };
+        // Downwards, until the two nodes at the edges are a small part of those that hold the items.
+        let mut first = 0;
+        loop {
+            let mut next = first;
+            level.retain(|child| {
+                let start = next;
+                next += child.len;
+                if next <= ranks.start {
+                    first = next;
+                }
+                next > ranks.start && start < ranks.end
+            });
+            if level.len() >= WIDTH || level[0].children().is_empty() {
+                break;
+            }
+            level = level.iter().flat_map(Child::children).cloned().collect();
+        }
+        while level.len() > 1 {
+            let (count, parents, mut rest) = (level.len(), level.len().div_ceil(WIDTH), level.into_iter());
+            let parent = |at| Branch::new(rest.by_ref().take((count + at) / parents).collect());
+            level = (0..parents).map(parent).map(|branch| Node::Branch(branch).into_child()).collect();
+        }
+        Tree { root: level[0].node.clone(), len: level[0].len }
+    }
+
     /// Lets go of each part as it is passed, so that a snapshot keeps alive only what is still to come.
     pub fn into_items(self) -> impl Iterator<Item = T> {
         let mut to_come = vec![self.root];
@@ -389,6 +422,11 @@ impl<T: Item> Branch<T> {
 }
 
 impl<T: Item> Child<T> {
+    /// None, if it is a leaf.
+    fn children(&self) -> &[Child<T>] {
+        if let Node::Branch(branch) = &*self.node { &branch.children } else { &[] }
+    }
+
     fn sort_bytes(&self) -> &[u8] {
         T::sort_bytes(self.separator.borrow())
     }
@@ -448,6 +486,28 @@ mod tests {
     #[test]
     fn so_it_does_with_keys_that_have_no_spelling() {
         compare_with_a_set(|number| (u64::from(number), LeaseId(0)), |_, _| ());
+    }
+
+    #[test]
+    fn an_excerpt_is_a_sound_tree_that_holds_its_range_and_little_else() {
+        let (mut rng, mut tree) = (fastrand::Rng::with_seed(1), Tree::default());
+        (0..u16::MAX).for_each(|number| _ = tree.insert(key(number)));
+        for _ in 0..300 {
+            let (start, most) = (rng.usize(..tree.len()), 1 << rng.u8(..17));
+            let ranks = start..tree.len().min(start + rng.usize(..=most));
+            let mut excerpt = tree.excerpt(ranks.clone());
+            check_shape(&excerpt.root, true);
+            assert!(excerpt.len() <= ranks.len() * 5 / 4 + 2 * WIDTH);
+            assert!(tree.slice(ranks).all(|item| excerpt.get(item) == Some(item)));
+            let mut set: BTreeSet<Key> = excerpt.iter().cloned().collect();
+            for item in (0..200).map(|_| key(rng.u16(..))) {
+                match set.take(&item) {
+                    Some(item) => assert_eq!(excerpt.remove(&item), Some(item)),
+                    None => assert!(set.insert(item.clone()) && excerpt.insert(item).is_none()),
+                }
+            }
+            assert!(excerpt.iter().eq(&set));
+        }
     }
 
     fn compare_with_a_set<T: Item + Ord + Debug>(key: fn(u16) -> T, check_present: fn(&Tree<T>, &T)) {

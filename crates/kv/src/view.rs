@@ -10,8 +10,8 @@ use std::sync::Arc;
 #[derive(Clone)]
 pub struct HistoricalView {
     pub(crate) revision: Revision,
-    keys: Keys,
-    /// Right only within `keys`.
+    pub(crate) keys: Keys,
+    /// Right only within `keys`, and holds little else.
     pub(crate) tree: Tree<Record>,
 }
 
@@ -20,32 +20,35 @@ impl HistoricalView {
     pub fn covers(&self, keys: &Keys, revision: Revision) -> bool {
         self.revision == revision && self.keys.covers(keys)
     }
+
+    /// The most that it can keep alive. It shares with the store whatever has not changed. This looks at each key.
+    pub fn bytes(&self) -> u64 {
+        self.tree.iter().map(Record::bytes).sum()
+    }
 }
 
-/// Makes a [`HistoricalView`]. Show it every change after the old revision, oldest first: a key's first change tells
-/// what the key was, and the rest do not matter.
+/// A [`HistoricalView`] in the making, for a [`Search`](crate::Search) or [`Recent`](crate::Recent) to finish. Of a
+/// key's changes after the old revision, the first tells what the key was, and the rest do not matter.
 pub struct Rewind {
-    view: HistoricalView,
+    pub(crate) view: HistoricalView,
     undone: Tree<Arc<[u8]>>,
 }
 
 impl Rewind {
     /// Starts from `store`, to find `keys` as they were at `revision`.
     pub fn new(store: &Store, keys: &Keys, revision: Revision) -> Rewind {
-        Rewind {
-            view: HistoricalView { revision, keys: keys.detached(), tree: store.keys.clone() },
-            undone: Tree::default(),
-        }
+        let tree = store.keys.excerpt(keys.ranks(&store.keys));
+        Rewind { view: HistoricalView { revision, keys: keys.detached(), tree }, undone: Tree::default() }
     }
 
     /// Whether a change to `key` matters: the key is in the range, and no earlier change to it has been undone.
-    pub fn wants(&self, key: &[u8]) -> bool {
+    pub(crate) fn wants(&self, key: &[u8]) -> bool {
         self.view.keys.contains(key) && self.undone.get(key).is_none()
     }
 
     /// Sets a key that it `wants` back to `previous`. May be called again for the same key, if `previous` was
     /// not at hand the first time.
-    pub fn undo(&mut self, key: &[u8], previous: Option<Record>) {
+    pub(crate) fn undo(&mut self, key: &[u8], previous: Option<Record>) {
         self.undone.insert(key.into());
         match previous {
             Some(previous) => self.view.tree.insert(previous),
@@ -54,12 +57,12 @@ impl Rewind {
     }
 
     /// Whether no later change can matter.
-    pub fn is_done(&self) -> bool {
+    pub(crate) fn is_done(&self) -> bool {
         self.view.keys.is_single() && self.undone.len() == 1
     }
 
     /// The view, once every change has been shown.
-    pub fn finish(self) -> HistoricalView {
+    pub(crate) fn finish(self) -> HistoricalView {
         self.view
     }
 }

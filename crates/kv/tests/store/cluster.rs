@@ -10,6 +10,7 @@ pub struct Cluster {
     pub follower: Store,
     /// The follower's.
     pub recent: Recent,
+    pub deletions: Deletions,
     pub log: BTreeMap<LogOffset, Vec<u8>>,
     pub end: LogOffset,
     pub lease_clock: Duration,
@@ -24,7 +25,16 @@ pub fn load(chunks: impl IntoIterator<Item = Vec<u8>>) -> Result<Store, Malforme
 impl Cluster {
     pub fn new() -> Cluster {
         let (leader, follower, recent) = (Store::default(), Store::default(), Recent::new(Revision(1)));
-        Cluster { leader, follower, recent, log: BTreeMap::new(), end: 0, lease_clock: Duration::ZERO }
+        let deletions = Deletions::new(Revision(1), 200);
+        Cluster {
+            leader,
+            follower,
+            recent,
+            deletions,
+            log: BTreeMap::new(),
+            end: 0,
+            lease_clock: Duration::ZERO,
+        }
     }
 
     fn exec_context(&self) -> ExecContext {
@@ -101,7 +111,11 @@ impl Cluster {
         effects.encode(&mut payload);
         let decoded = Effects::decode(&payload).unwrap();
         assert!(decoded == effects);
-        self.follower.apply(&decoded, |change| self.recent.push(change)).unwrap();
+        let observe = |change| {
+            self.deletions.note(&change);
+            self.recent.push(change);
+        };
+        self.follower.apply(&decoded, observe).unwrap();
         let offset = self.end;
         self.end += payload.len() as u64;
         self.log.insert(offset, payload);
@@ -125,15 +139,35 @@ impl Cluster {
         changes.collect()
     }
 
+    /// The ways through the log are mixed differently each time: only forwards, only backwards, or both.
     fn view(&self, keys: &Keys, revision: Revision) -> HistoricalView {
-        self.recent.rewind(&self.follower, keys, revision).unwrap_or_else(|| {
-            let mut rewind = Rewind::new(&self.follower, keys, revision);
-            for change in self.changes_from(Revision(revision.0 + 1)) {
-                if rewind.wants(change.record.key()) {
-                    rewind.undo(change.record.key(), change.previous);
-                }
+        let mut rng = fastrand::Rng::with_seed(self.end);
+        let backwards_share = rng.u8(..=4);
+        let from_log = || self.search(keys, revision, || rng.u8(..4) < backwards_share).0;
+        self.recent.rewind(&self.follower, keys, revision).unwrap_or_else(from_log)
+    }
+
+    /// From the log. Also returns how many entries it took.
+    pub fn search(
+        &self,
+        keys: &Keys,
+        revision: Revision,
+        mut goes_backwards: impl FnMut() -> bool,
+    ) -> (HistoricalView, usize) {
+        let read = |payload: &Vec<u8>| Effects::decode(payload).unwrap();
+        let later = self.log.values().filter(|payload| Effects::revision_of(payload).unwrap() > revision);
+        let mut forwards = later.map(read).filter(|effects| !effects.changes().is_empty());
+        let (mut search, mut reads) =
+            (Search::new(Rewind::new(&self.follower, keys, revision), &self.deletions), 0);
+        while search.next_forwards().is_some() {
+            reads += 1;
+            match search.next_backwards().filter(|_| goes_backwards()) {
+                Some(offset) => search.step_backwards(&read(&self.log[&offset])).unwrap(),
+                None => search.step_forwards(&forwards.next().unwrap()).unwrap(),
             }
-            rewind.finish()
-        })
+        }
+        let located = search.located();
+        located.iter().for_each(|offset| search.take_versions(&read(&self.log[offset])));
+        (search.finish().unwrap(), reads + located.len())
     }
 }

@@ -4,6 +4,7 @@ mod cluster;
 mod commands;
 mod limits;
 mod model;
+mod old_revisions;
 mod permissions;
 mod random;
 mod stories;

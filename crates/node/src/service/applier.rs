@@ -165,7 +165,7 @@ impl Applier {
         }
         if self.state.is_none() && self.loading.is_none() && replica.rebuild_from() == Some(EntryId::GENESIS)
         {
-            self.adopt(State::new(Store::default(), EntryId::GENESIS));
+            self.adopt(State::new(Store::default(), EntryId::GENESIS, config.io_unit_bytes));
         }
         let follows = self.apply_from_memory(config, replica, out, known);
         if follows {
@@ -380,7 +380,10 @@ impl Loading {
                 Some(Err(error)) => return failed(Failure::Unreadable(error)),
                 None => {
                     let Ok(store) = self.loader.finish() else { return failed(Failure::Malformed(at)) };
-                    return Progress { state: Some(Box::new(State::new(store, at))), ..Progress::default() };
+                    return Progress {
+                        state: Some(Box::new(State::new(store, at, io_unit))),
+                        ..Progress::default()
+                    };
                 }
             };
             // Claim a whole io unit at a time. Between small claims, less urgent work would take most of the

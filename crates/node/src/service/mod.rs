@@ -33,14 +33,13 @@ use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
-use caulk_kv::{Credential, HistoricalView, WatchRequest};
-use caulk_storage::ReadError;
+use caulk_kv::{Credential, WatchRequest};
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
 use outbox::Outbox;
 use proposer::BatchBuilder;
 use state::State;
-use views::ViewCache;
+use views::{Rewound, ViewCache};
 use watches::{CaughtUp, Watches};
 
 pub struct Service {
@@ -72,7 +71,7 @@ enum Finished {
     Applying(Progress),
     Batch(Box<BatchBuilder>),
     Read { call: u64, result: ReadResult },
-    HistoricalView(Result<HistoricalView, ReadError>),
+    HistoricalView(Rewound),
     Search(Searched),
     CatchUp(CaughtUp),
 }
@@ -151,8 +150,8 @@ impl Service {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.calls.finish_read(call, result, &mut cx);
             }
-            Some(Finished::HistoricalView(result)) => {
-                self.views.finish(result, &self.config, replica);
+            Some(Finished::HistoricalView(rewound)) => {
+                self.views.finish(rewound, &self.config, replica);
                 self.calls.handle_view();
                 self.leader.unblock();
             }
@@ -180,7 +179,7 @@ impl Service {
         handlers.deliver_own_messages(&mut cx);
         handlers.calls.serve_reads(&mut cx);
         handlers.watches.step(handlers.calls.has_caught_up(&cx), &mut cx);
-        cx.views.forget_unused(cx.out, cx.now);
+        cx.views.forget_unused(cx.applier.state().map_or(0, |state| state.store.bytes()), cx.out, cx.now);
 
         self.forwarder.flush(&self.config, replica);
         self.applier.shrink_recent(&self.config, &mut self.out);

@@ -1,16 +1,20 @@
 //! The store as of one committed entry, and what each kind of entry does to it.
 
 use caulk_consensus::{EntryId, Index, LeaderId};
-use caulk_kv::{Change, Effects, Malformed, Store};
+use caulk_kv::{Change, Deletions, Effects, Malformed, Store};
 use caulk_storage::{Content, Entry};
 use std::collections::VecDeque;
 
 /// How many past leaderships a deposed leader may look back over.
 const LEADERSHIPS_KEPT: usize = 16;
+/// Some 150,000 deletions of keys of 40 bytes.
+const IO_UNITS_OF_DELETIONS: u64 = 8;
 
 #[derive(Clone)]
 pub(super) struct State {
     pub store: Store,
+    /// Ends where `store` stands.
+    pub deletions: Deletions,
     /// The last entry applied.
     pub at: EntryId,
     /// No record of the log service lies after this entry.
@@ -36,8 +40,9 @@ pub(super) enum Fate {
 }
 
 impl State {
-    pub fn new(store: Store, at: EntryId) -> State {
-        State { store, at, last_record: at.index, leadership_ends: VecDeque::new() }
+    pub fn new(store: Store, at: EntryId, io_unit: u64) -> State {
+        let deletions = Deletions::new(store.revision(), IO_UNITS_OF_DELETIONS * io_unit);
+        State { store, deletions, at, last_record: at.index, leadership_ends: VecDeque::new() }
     }
 
     /// Stops before the first entry that cannot be applied, and names it. `known` spares the leader decoding its
@@ -75,7 +80,7 @@ impl State {
         entry: &Entry,
         effects: Option<Effects>,
         tasks: &mut LogTasks,
-        observe: impl FnMut(Change),
+        mut observe: impl FnMut(Change),
     ) -> Result<(), Malformed> {
         assert_eq!(entry.parent, self.at, "the log does not lead on from what was applied");
         match &entry.content {
@@ -87,7 +92,10 @@ impl State {
             }
             Content::Data(_) => {
                 let effects = effects.ok_or(Malformed)?;
-                self.store.apply(&effects, observe)?;
+                self.store.apply(&effects, |change| {
+                    self.deletions.note(&change);
+                    observe(change);
+                })?;
                 if effects.calls_for_checkpoint() {
                     tasks.checkpoint = Some((entry.id, self.store.clone()));
                 }

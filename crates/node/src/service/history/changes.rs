@@ -6,7 +6,7 @@
 
 use super::{History, effects};
 use caulk_consensus::Offset;
-use caulk_kv::{CatchUp, Change, Effects, HistoricalView, LogOffset, PrevVersion, Record, Revision, Rewind};
+use caulk_kv::{CatchUp, Change, Effects, LogOffset, PrevVersion, Record, Revision};
 use caulk_storage::{Content, Entry, ReadError};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,34 +27,10 @@ impl Versions {
     }
 }
 
-/// Versions still to be read: for each key, its offset and whatever its reader needs to know.
-type Missing<T> = BTreeMap<Box<[u8]>, (LogOffset, T)>;
+/// Versions still to be read: for each key, its offset and the place of the change that replaced it.
+type Missing = BTreeMap<Box<[u8]>, (LogOffset, usize)>;
 
 impl History {
-    /// Undoes every change after `revision`.
-    pub fn rewind(&self, mut rewind: Rewind, revision: Revision) -> Result<HistoricalView, ReadError> {
-        let mut missing = Missing::new();
-        for found in self.revisions_from(Revision(revision.0 + 1))? {
-            for (record, prev) in found?.1.changes() {
-                if rewind.wants(record.key()) {
-                    rewind.undo(record.key(), inline(prev)?);
-                    if let PrevVersion::At(offset) = *prev {
-                        missing.insert(record.key().into(), (offset, ()));
-                    }
-                }
-            }
-            if rewind.is_done() {
-                break;
-            }
-        }
-        self.fetch(missing, self.io_unit / 8, |record, wanted| {
-            if wanted.is_some() {
-                rewind.undo(record.key(), Some(record.clone()));
-            }
-        })?;
-        Ok(rewind.finish())
-    }
-
     /// Some of the changes that `catch_up` wants, and the revision to go on from.
     pub fn changes(
         &self,
@@ -110,23 +86,15 @@ impl History {
         Ok((changes, next))
     }
 
-    /// Shows `visit` every missing version, and the other puts that it reads on the way. It reads all the log
-    /// between them if they lie less than `gap` apart on average.
-    fn fetch<T>(
+    /// Shows `visit` every missing version, and the other puts that it reads on the way.
+    fn fetch(
         &self,
-        mut missing: Missing<T>,
+        mut missing: Missing,
         gap: u64,
-        mut visit: impl FnMut(&Record, Option<T>),
+        mut visit: impl FnMut(&Record, Option<usize>),
     ) -> Result<(), ReadError> {
-        let offsets: BTreeSet<LogOffset> = missing.values().map(|&(offset, _)| offset).collect();
-        let (Some(&first), Some(&last)) = (offsets.first(), offsets.last()) else { return Ok(()) };
-        let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (offsets.len() as u64 - 1) {
-            Box::new(self.entries_after(self.reader.entry_at(first)?.parent))
-        } else {
-            Box::new(offsets.iter().map(|&offset| self.entry_written_at(offset)))
-        };
-        for entry in entries {
-            let Some(effects) = effects(&entry?.content)? else { continue };
+        let offsets = missing.values().map(|&(offset, _)| offset).collect();
+        self.visit_entries(&offsets, gap, |effects| {
             for (record, _) in effects.changes().iter().filter(|(record, _)| !record.is_deletion()) {
                 let wanted = missing.get(record.key()).is_some_and(|&(offset, _)| offset == record.offset());
                 visit(
@@ -134,22 +102,44 @@ impl History {
                     wanted.then(|| missing.remove(record.key())).flatten().map(|(_, wanted)| wanted),
                 );
             }
-            if missing.is_empty() {
-                return Ok(());
+        })?;
+        if missing.is_empty() { Ok(()) } else { Err(ReadError::Absent) }
+    }
+
+    /// Shows `visit` the entries at `offsets`. If they lie less than `gap` apart on average, it reads and shows all
+    /// the log between them.
+    pub(super) fn visit_entries(
+        &self,
+        offsets: &BTreeSet<LogOffset>,
+        gap: u64,
+        mut visit: impl FnMut(&Effects),
+    ) -> Result<(), ReadError> {
+        let (Some(&first), Some(&last)) = (offsets.first(), offsets.last()) else { return Ok(()) };
+        let entries: Box<dyn Iterator<Item = _>> = if last - first < gap * (offsets.len() as u64 - 1) {
+            Box::new(self.entries_after(self.reader.entry_at(first)?.parent))
+        } else {
+            Box::new(offsets.iter().map(|&offset| self.entry_written_at(offset)))
+        };
+        for entry in entries {
+            let Entry { id, content, .. } = entry?;
+            let Some(effects) = effects(&content)? else { continue };
+            visit(&effects);
+            if id.end > last {
+                break;
             }
         }
-        Err(ReadError::Absent)
+        Ok(())
     }
 
     /// An entry that did not fit into its segment begins the next one, and a seal lies at the offset that it
     /// names.
-    fn entry_written_at(&self, offset: LogOffset) -> Result<Entry, ReadError> {
+    pub(super) fn entry_written_at(&self, offset: LogOffset) -> Result<Entry, ReadError> {
         let entry = self.reader.entry_at(offset)?;
         if matches!(entry.content, Content::Seal) { self.reader.entry_at(entry.id.end) } else { Ok(entry) }
     }
 
     /// The entries of revision `first` and every later one, and where they end. It fails rather than skip one.
-    fn revisions_from(
+    pub(super) fn revisions_from(
         &self,
         first: Revision,
     ) -> Result<impl Iterator<Item = Result<(Offset, Effects), ReadError>>, ReadError> {

@@ -3,6 +3,7 @@
 //! There is no index: every entry says its own index and revision, so a search bisects the log's bytes.
 
 mod changes;
+mod rewind;
 mod writes;
 
 pub(super) use changes::Versions;

@@ -1,0 +1,164 @@
+//! Finds in the log what a range of keys was at an old revision, without reading all that was written since.
+//!
+//! Memory tells which keys of the range differ from then: those with a newer revision, and those among the
+//! [`Deletions`]. The log has two ways to the version that such a key had:
+//!
+//! - **Backwards.** Every change points at the version that it replaced. This takes one read for each change to the
+//!   key, and nothing for other keys. It is quick for a key that seldom changes.
+//! - **Forwards** from the old revision, to the key's first change. This reads every key's changes, but in large
+//!   reads. It is quick for a key that often changes, and when nearly all have.
+//!
+//! The caller may mix the two as it likes. Only if the list of deletions does not reach back far enough must it go
+//! forwards, as far as where the list begins.
+
+use crate::api::Revision;
+use crate::codec::Malformed;
+use crate::deletions::Deletions;
+use crate::effects::{Effects, PrevVersion};
+use crate::record::{LogOffset, Record};
+use crate::view::{HistoricalView, Rewind};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Makes a [`HistoricalView`] from entries of the log. Every error means that the log does not hold what it should.
+pub struct Search {
+    rewind: Rewind,
+    /// The keys whose old versions are still to be found, and the entry to read next for each.
+    sought: BTreeMap<Arc<[u8]>, LogOffset>,
+    /// The same by entry. The first is for keys that the way forwards has not met. For the others, the entry is known
+    /// to hold the old version.
+    trails: BTreeSet<(LogOffset, Arc<[u8]>)>,
+    located: BTreeSet<(LogOffset, Arc<[u8]>)>,
+    /// The way forwards has seen every change up to here, and must go on at least to `floor`.
+    reached: Revision,
+    floor: Revision,
+}
+
+impl Search {
+    /// `deletions` must end where the store stood that `rewind` was made from. This looks at each key of the range.
+    pub fn new(rewind: Rewind, deletions: &Deletions) -> Search {
+        let HistoricalView { revision, keys, tree } = rewind.view.clone();
+        let (sought, trails, located) = Default::default();
+        let mut search =
+            Search { rewind, sought, trails, located, reached: revision, floor: deletions.floor };
+        for record in keys.select(&tree).filter(|record| record.revision() > revision) {
+            if record.header().created > revision {
+                // An earlier key of this name may have existed then. If so, it is found as a deleted one.
+                search.rewind.view.tree.remove(record.key());
+            } else {
+                search.follow(record.key().into(), record.offset());
+            }
+        }
+        for (key, offset) in deletions.since(&keys, revision) {
+            search.follow(key.into(), offset);
+        }
+        if keys.is_single() && !search.sought.is_empty() {
+            search.floor = revision;
+        }
+        search
+    }
+
+    /// The revision that the way forwards needs next, unless nothing is left for it to find.
+    pub fn next_forwards(&self) -> Option<Revision> {
+        let may_lack_deletions = self.reached < self.floor && !self.rewind.is_done();
+        (may_lack_deletions || !self.trails.is_empty()).then_some(Revision(self.reached.0 + 1))
+    }
+
+    /// Takes the entry that made the revision of [`Search::next_forwards`].
+    pub fn step_forwards(&mut self, effects: &Effects) -> Result<(), Malformed> {
+        assert_eq!(effects.revision.0, self.reached.0 + 1, "no revision may be skipped");
+        self.reached = effects.revision;
+        for (record, prev) in &effects.changes {
+            if !self.rewind.wants(record.key()) {
+                continue;
+            }
+            match prev {
+                PrevVersion::None => self.settle(record.key(), None),
+                PrevVersion::Inline(old) => self.settle(record.key(), Some(old.clone())),
+                PrevVersion::At(offset) => {
+                    self.settle(record.key(), None);
+                    let key = Arc::<[u8]>::from(record.key());
+                    self.located.insert((*offset, key.clone()));
+                    self.sought.insert(key, *offset);
+                }
+                PrevVersion::Forgotten => return Err(Malformed),
+            }
+        }
+        Ok(())
+    }
+
+    /// For how many keys it is not yet known which entry holds the old version.
+    pub fn trail_count(&self) -> usize {
+        self.trails.len()
+    }
+
+    /// The entry that the way backwards needs next. It is the newest, so that no entry is needed twice.
+    pub fn next_backwards(&self) -> Option<LogOffset> {
+        self.trails.last().map(|&(offset, _)| offset)
+    }
+
+    /// Takes the entry of [`Search::next_backwards`].
+    pub fn step_backwards(&mut self, effects: &Effects) -> Result<(), Malformed> {
+        let revision = self.rewind.view.revision;
+        if self.next_backwards() != Some(effects.offset) {
+            return Err(Malformed);
+        }
+        if effects.revision <= revision {
+            self.take_versions(effects);
+        }
+        // If an entry changed a key twice, the first change tells what came before, and moves the trail on.
+        for (record, prev) in effects.changes.iter().filter(|_| effects.revision > revision) {
+            if self.sought.get(record.key()) != Some(&effects.offset) {
+                continue;
+            }
+            match prev {
+                PrevVersion::Inline(old) if old.revision() <= revision => {
+                    self.settle(record.key(), Some(old.clone()))
+                }
+                PrevVersion::Inline(old) => self.follow(record.key().into(), old.offset()),
+                PrevVersion::At(offset) => self.follow(record.key().into(), *offset),
+                PrevVersion::None | PrevVersion::Forgotten => return Err(Malformed),
+            }
+        }
+        if self.next_backwards() < Some(effects.offset) { Ok(()) } else { Err(Malformed) }
+    }
+
+    /// The entries that are known to hold old versions, in order. Read them last, when they can be read together.
+    pub fn located(&self) -> BTreeSet<LogOffset> {
+        self.located.iter().map(|&(offset, _)| offset).collect()
+    }
+
+    /// Takes the old versions that it seeks from an entry at or before the old revision. Any such entry may be shown.
+    pub fn take_versions(&mut self, effects: &Effects) {
+        for (record, _) in effects.changes.iter().rev() {
+            if !record.is_deletion() && self.sought.get(record.key()) == Some(&effects.offset) {
+                self.settle(record.key(), Some(record.clone()));
+            }
+        }
+    }
+
+    /// The view, if everything has been found.
+    pub fn finish(self) -> Result<HistoricalView, Malformed> {
+        let is_whole = self.sought.is_empty() && self.next_forwards().is_none();
+        if is_whole { Ok(self.rewind.finish()) } else { Err(Malformed) }
+    }
+
+    fn follow(&mut self, key: Arc<[u8]>, offset: LogOffset) {
+        self.stop_seeking(&key);
+        self.trails.insert((offset, key.clone()));
+        self.sought.insert(key, offset);
+    }
+
+    fn settle(&mut self, key: &[u8], old: Option<Record>) {
+        self.stop_seeking(key);
+        self.rewind.undo(key, old);
+    }
+
+    fn stop_seeking(&mut self, key: &[u8]) {
+        if let Some((key, offset)) = self.sought.remove_entry(key) {
+            let item = (offset, key);
+            self.trails.remove(&item);
+            self.located.remove(&item);
+        }
+    }
+}

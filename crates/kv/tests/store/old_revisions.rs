@@ -1,0 +1,52 @@
+//! A search of the log finds any old revision, and reads only what the range's own changes call for.
+
+use crate::cluster::Cluster;
+use crate::commands::{delete, keys, put};
+use crate::random::Run;
+use caulk_kv::*;
+
+fn range_at(keys: &Keys, revision: Revision) -> Command {
+    Command::Op(Op::Range(Range { keys: keys.clone(), revision, ..Range::default() }))
+}
+
+#[test]
+fn every_way_through_the_log_finds_the_models_keys_however_many_deletions_are_remembered() {
+    for seed in 0..60 {
+        let mut run = Run::new(seed);
+        run.cluster.deletions = Deletions::new(Revision(1), [0, 100, 1000, 1 << 20][seed as usize % 4]);
+        for _ in 0..800 {
+            run.step();
+            let rng = &mut run.random.rng;
+            let revision = Revision(rng.i64(run.model.compacted.max(1)..=run.model.revision().0));
+            let keys = if rng.bool() { Keys::all() } else { run.random.keys() };
+            let (command, cluster) = (range_at(&keys, revision), &run.cluster);
+            if !matches!(cluster.follower.read(&command, &[]), Err(NotRun::Needs(..))) {
+                continue;
+            }
+            let due = run.model.run(&command).unwrap();
+            for backwards_share in [0, 1, 2] {
+                let (view, _) = cluster.search(&keys, revision, || run.random.rng.u8(..2) < backwards_share);
+                assert_eq!(cluster.follower.read(&command, &[view]).as_ref(), Ok(&due), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_search_reads_nothing_of_other_keys_changes_until_the_deletions_are_forgotten() {
+    let mut cluster = Cluster::new();
+    ["a1", "a2", "a3", "b"].into_iter().for_each(|key| _ = cluster.op(put(key, "old")));
+    let revision = cluster.follower.revision();
+    (0..500).for_each(|_| _ = cluster.op(put("z", "")));
+    for op in [put("a1", "new"), put("a1", "newer"), delete("a2", ""), put("a2", "again"), put("a4", "")] {
+        cluster.op(op).unwrap();
+    }
+    let reads = |cluster: &Cluster, key, end| cluster.search(&keys(key, end), revision, || true).1;
+    assert_eq!(reads(&cluster, "b", "c"), 0);
+    assert_eq!(reads(&cluster, "a4", ""), 0);
+    assert_eq!(reads(&cluster, "a", "b"), 3 + 2);
+
+    cluster.deletions = Deletions::new(cluster.follower.revision(), 200);
+    assert_eq!(reads(&cluster, "a1", ""), 3);
+    assert_eq!(reads(&cluster, "b", "c"), 505);
+}

@@ -1,0 +1,41 @@
+//! Reads the entries that a [`Search`] for an old revision asks for, and chooses between its two ways.
+//!
+//! Nothing tells beforehand which way is quicker: that depends on how often each key has changed. So they take
+//! turns, with about equal time for each. That costs at most twice the better one, and a range that has both busy and
+//! quiet keys gets the better way for each.
+
+use super::{History, effects};
+use caulk_kv::{HistoricalView, Malformed, Search};
+use caulk_storage::ReadError;
+
+/// The way forwards begins with a bisection of the log, which takes about as long as this many steps backwards.
+const STEPS_OF_HEAD_START: u64 = 32;
+
+impl History {
+    pub fn rewind(&self, mut search: Search) -> Result<HistoricalView, ReadError> {
+        let absent = |Malformed| ReadError::Absent;
+        // Time is counted in bytes of log read in order. A read at a random place is worth a short read of those.
+        let step_bytes = self.short_read();
+        let (mut credit, mut forwards, mut reached) = (STEPS_OF_HEAD_START * step_bytes, None, None);
+        while let Some(revision) = search.next_forwards() {
+            // Each key takes at least one step backwards. If even that is more than the rest of the log, none is taken.
+            let rest = self.end.end - reached.unwrap_or(self.trim.end);
+            let is_promising = credit >= step_bytes && search.trail_count() as u64 * step_bytes <= rest;
+            if let Some(offset) = search.next_backwards().filter(|_| is_promising) {
+                let entry = self.entry_written_at(offset)?;
+                credit = credit.saturating_sub(step_bytes + entry.id.end - entry.parent.end);
+                search.step_backwards(&effects(&entry.content)?.ok_or(ReadError::Absent)?).map_err(absent)?;
+                continue;
+            }
+            let entries = match &mut forwards {
+                Some(entries) => entries,
+                None => forwards.insert(self.revisions_from(revision)?),
+            };
+            let (end, effects) = entries.next().ok_or(ReadError::Absent)??;
+            credit += end - reached.replace(end).unwrap_or(end);
+            search.step_forwards(&effects).map_err(absent)?;
+        }
+        self.visit_entries(&search.located(), self.io_unit / 8, |effects| search.take_versions(effects))?;
+        search.finish().map_err(absent)
+    }
+}
