@@ -184,8 +184,9 @@ impl Watchers {
         }
     }
 
-    /// Ends a stream and all its watches.
+    /// Ends a stream and all its watches, and drops its messages that have not been polled.
     pub fn close(&mut self, stream: u64) {
+        self.out.retain(|delivery| delivery.stream != stream);
         self.asking.remove(&stream);
         for number in
             self.streams.remove(&stream).into_iter().flat_map(|stream| stream.watchers.into_values())

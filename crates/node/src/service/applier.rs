@@ -125,11 +125,17 @@ impl Applier {
         self.wake
     }
 
+    /// Later changes are kept afresh.
+    pub fn take_recent(&mut self) -> Recent {
+        let revision = self.state.as_ref().map(|state| state.store.revision()).unwrap_or_default();
+        std::mem::replace(&mut self.recent, Recent::new(revision))
+    }
+
     pub fn shrink_recent(&mut self, config: &Config, out: &mut Outbox) {
         let bytes = IO_UNITS_OF_RECENT_CHANGES * config.io_unit_bytes;
         // After a bulk entry nearly all must go, and freeing that takes as long as applying it did.
-        if let Some(state) = self.state.as_ref().filter(|_| self.recent.bytes() > 4 * bytes) {
-            out.discard(std::mem::replace(&mut self.recent, Recent::new(state.store.revision())));
+        if self.recent.bytes() > 4 * bytes {
+            out.discard(self.take_recent());
         }
         self.recent.shrink_to(bytes);
     }

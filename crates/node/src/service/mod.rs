@@ -16,6 +16,7 @@ mod forwarder;
 mod history;
 mod leader;
 mod lease_clock;
+mod lent_watchers;
 mod load_meter;
 mod outbox;
 mod proposer;
@@ -33,7 +34,7 @@ use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
-use caulk_kv::{Credential, WatchRequest};
+use caulk_kv::{Credential, WatchRequest, Watchers};
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
 use outbox::Outbox;
@@ -74,6 +75,7 @@ enum Finished {
     HistoricalView(Rewound),
     Search(Searched),
     CatchUp(CaughtUp),
+    Watchers(Box<Watchers>),
 }
 
 /// The parts that act on requests.
@@ -163,6 +165,10 @@ impl Service {
                 let (handlers, mut cx) = self.enter(replica);
                 handlers.watches.finish_catch_up(caught_up, &mut cx);
             }
+            Some(Finished::Watchers(watchers)) => {
+                let (handlers, mut cx) = self.enter(replica);
+                handlers.watches.take_back(watchers, &mut cx);
+            }
         }
     }
 
@@ -171,6 +177,7 @@ impl Service {
         if !(self.has_urgent_work(replica) && self.applier.defer(replica)) {
             self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
         }
+        self.lend_watchers_if_busy(replica);
 
         let (mut handlers, mut cx) = self.enter(replica);
         handlers.calls.step(&mut cx);
@@ -184,6 +191,16 @@ impl Service {
         self.forwarder.flush(&self.config, replica);
         self.applier.shrink_recent(&self.config, &mut self.out);
         self.out.has_replied = false;
+    }
+
+    /// The job takes the changes in memory with it. After so many, few of them would be kept anyway.
+    fn lend_watchers_if_busy(&mut self, replica: &mut Replica) {
+        let (handlers, cx) = self.enter(replica);
+        if handlers.watches.has_bulk_work(&cx) {
+            let recent = self.applier.take_recent();
+            let (handlers, mut cx) = self.enter(replica);
+            handlers.watches.advance_in_background(recent, &mut cx);
+        }
     }
 
     /// Whether a reply, an acknowledgement or a batch goes out when this step ends. If so, applying entries now

@@ -2,27 +2,32 @@
 //! the log, and when a stream is closed so that its client tries another node.
 
 use super::history::{History, Versions};
+use super::lent_watchers::LendableWatchers;
 use super::{Context, Finished};
 use crate::api::{Error, Output, StreamId};
 use crate::config::Config;
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{CatchUp, Change, Delivery, Revision, WatchRequest, Watchers};
+use caulk_kv::{CatchUp, Change, Delivery, Recent, Revision, WatchRequest, Watchers};
 use caulk_storage::ReadError;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How much a stream may have unsent before its watchers become unsynced.
 const IO_UNITS_PER_STREAM: u64 = 4;
+/// The node's thread shows watchers at most one change at a time for this many bytes of an io unit: 8,192 as a rule.
+const IO_UNIT_BYTES_PER_CHANGE: u64 = 128;
 const MAX_DEFERRED: usize = 1 << 16;
 const KEEP_VERSIONS: Duration = Duration::from_secs(3);
 
 pub(super) struct Watches {
-    watchers: Watchers,
+    watchers: LendableWatchers,
     /// Each request waits for the state to reach the revision that this node had shown when it came. Otherwise
     /// a watch "from now on" could begin before something that its client has already seen.
     deferred: VecDeque<(StreamId, WatchRequest, Revision)>,
     reading: bool,
+    /// What was read from the log while the watchers were lent.
+    caught_up: Option<CaughtUp>,
     /// What the last catch-up left for the next, and until when it is kept.
     versions: Option<(Versions, Time)>,
     /// The catch-up from this revision has been failing since then.
@@ -45,9 +50,12 @@ pub(super) struct CaughtUp {
 impl Watches {
     pub fn new(config: &Config) -> Watches {
         Watches {
-            watchers: Watchers::new(IO_UNITS_PER_STREAM * config.io_unit_bytes),
+            watchers: LendableWatchers::Here(Box::new(Watchers::new(
+                IO_UNITS_PER_STREAM * config.io_unit_bytes,
+            ))),
             deferred: VecDeque::new(),
             reading: false,
+            caught_up: None,
             versions: None,
             failing: None,
             retry_at: Time::ZERO,
@@ -67,7 +75,7 @@ impl Watches {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let Delivery { stream, response, weight } = self.watchers.poll()?;
+        let Delivery { stream, response, weight } = self.watchers.here()?.poll()?;
         Some(Output::Watch { stream: StreamId(stream), response, weight })
     }
 
@@ -92,6 +100,27 @@ impl Watches {
         *self = Watches::new(cx.config);
     }
 
+    /// Whether the watchers have more of the changes in memory to go through than the node's thread has time for.
+    pub fn has_bulk_work(&mut self, cx: &Context) -> bool {
+        let watchers = self.watchers.here().filter(|watchers| watchers.count() > 0);
+        cx.visible_state().is_some()
+            && watchers.is_some_and(|it| is_bulk(cx.applier.recent().count_after(it.revision()), cx.config))
+    }
+
+    /// Has a job do the work that `has_bulk_work` found. `recent` must end where the state stands.
+    pub fn advance_in_background(&mut self, recent: Recent, cx: &mut Context) {
+        let store = cx.visible_state().expect("there is no work without it").store.clone();
+        cx.out.shown = cx.out.shown.max(store.revision());
+        self.watchers.lend(cx.out, move |watchers| watchers.advance(&store, &recent));
+    }
+
+    pub fn take_back(&mut self, watchers: Box<Watchers>, cx: &mut Context) {
+        self.watchers.take_back(watchers);
+        if let Some(caught_up) = self.caught_up.take() {
+            self.finish_catch_up(caught_up, cx);
+        }
+    }
+
     /// Until the node `has_caught_up`, its permissions may be of any age, so it acts on no request.
     pub fn step(&mut self, has_caught_up: bool, cx: &mut Context) {
         if let Some(unused) = self.versions.take_if(|(_, until)| cx.now >= *until) {
@@ -108,33 +137,30 @@ impl Watches {
         if cx.replica.is_lost() {
             return self.close_all(Error::Lost, cx);
         }
-        if let Some(state) =
-            cx.visible_state().filter(|state| state.store.revision() >= self.watchers.revision())
+        if let Some(watchers) = self.watchers.here()
+            && let Some(state) =
+                cx.visible_state().filter(|state| state.store.revision() >= watchers.revision())
         {
             let (store, recent) = (&state.store, cx.applier.recent());
-            self.watchers.advance(store, recent);
+            watchers.advance(store, recent);
             let is_ready = has_caught_up && cx.applier.is_loaded();
             let is_due = |(.., shown): &mut (_, _, Revision)| is_ready && *shown <= store.revision();
             while let Some((stream, request, _)) = self.deferred.pop_front_if(is_due) {
-                self.watchers.handle_request(stream.0, request);
+                watchers.handle_request(stream.0, request);
             }
-            self.watchers.advance(store, recent);
+            watchers.advance(store, recent);
             cx.out.shown = cx.out.shown.max(store.revision());
+            if self.progress_at.take_if(|at| cx.now >= *at).is_some() {
+                watchers.notify_progress();
+            }
+            self.wake =
+                self.wake.min(*self.progress_at.get_or_insert(cx.now + cx.config.watch_progress_interval));
             self.start_catch_up(cx);
-            self.notify_progress(cx);
-            if self.watchers.has_more_to_do() {
+            if self.watchers.here().is_some_and(|watchers| watchers.has_more_to_do()) {
                 self.wake = Time::ZERO;
             }
         }
         self.close_if_stuck(has_caught_up, cx);
-    }
-
-    fn notify_progress(&mut self, cx: &Context) {
-        let next = cx.now + cx.config.watch_progress_interval;
-        if self.progress_at.take_if(|at| cx.now >= *at).is_some() {
-            self.watchers.notify_progress();
-        }
-        self.wake = self.wake.min(*self.progress_at.get_or_insert(next));
     }
 
     /// Streams do better on another node than on one that has stopped following the log, or is still loading its
@@ -166,7 +192,7 @@ impl Watches {
             return;
         }
         if !self.reading
-            && let Some(catch_up) = self.watchers.start_catch_up()
+            && let Some(catch_up) = self.watchers.here().and_then(Watchers::start_catch_up)
         {
             self.reading = true;
             let mut versions = self.versions.take().unwrap_or_default().0;
@@ -178,7 +204,9 @@ impl Watches {
         }
     }
 
-    pub fn finish_catch_up(&mut self, CaughtUp { catch_up, versions, result }: CaughtUp, cx: &mut Context) {
+    pub fn finish_catch_up(&mut self, caught_up: CaughtUp, cx: &mut Context) {
+        let Some(watchers) = self.watchers.here() else { return self.caught_up = Some(caught_up) };
+        let CaughtUp { catch_up, versions, result } = caught_up;
         self.reading = false;
         self.versions = Some((versions, cx.now + KEEP_VERSIONS));
         let first = catch_up.first;
@@ -197,14 +225,17 @@ impl Watches {
             let (from, since) = *self.failing.get_or_insert((first, cx.now));
             if from == first && cx.now >= since + patience {
                 self.failing = None;
-                self.close(
-                    self.watchers.streams_of(&catch_up).into_iter().map(StreamId),
-                    Error::TimedOut,
-                    cx,
-                );
+                let streams = watchers.streams_of(&catch_up);
+                self.close(streams.into_iter().map(StreamId), Error::TimedOut, cx);
             }
         }
-        self.watchers.finish_catch_up(*catch_up, changes.iter(), next);
+        let is_bulk = is_bulk(changes.len(), cx.config);
+        let deliver =
+            move |watchers: &mut Watchers| watchers.finish_catch_up(*catch_up, changes.iter(), next);
+        match self.watchers.here() {
+            Some(watchers) if !is_bulk => deliver(watchers),
+            _ => self.watchers.lend(cx.out, deliver),
+        }
     }
 
     fn close_all(&mut self, error: Error, cx: &mut Context) {
@@ -223,4 +254,8 @@ impl Watches {
             cx.out.push(Output::WatchClosed { stream, error: error.clone() });
         }
     }
+}
+
+fn is_bulk(changes: usize, config: &Config) -> bool {
+    changes as u64 > config.io_unit_bytes / IO_UNIT_BYTES_PER_CHANGE
 }
