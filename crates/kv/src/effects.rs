@@ -133,13 +133,33 @@ impl Effects {
     /// Reads an entry's payload.
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
+        let mut effects = Effects::decode_head(from)?;
+        while !from.is_empty() {
+            let record = Record::decode_body(from, effects.revision, effects.offset)?;
+            effects.changes.push((record, PrevVersion::decode(from)?));
+        }
+        Ok(effects)
+    }
+
+    /// All that comes before the changes.
+    fn decode_head(from: &mut Source) -> Result<Effects, Malformed> {
         let (revision, clock, offset) = (Revision(from.natural()?), from.number()?, from.number()?);
         let (write_tag, action) = (WriteTag::decode(from)?, Action::decode(from)?);
-        let mut changes = Vec::new();
-        while !from.is_empty() {
-            changes.push((Record::decode_body(from, revision, offset)?, PrevVersion::decode(from)?));
+        Ok(Effects { revision, clock, offset, write_tag, action, changes: Vec::new() })
+    }
+
+    /// Whether a payload has more than `limit` changes. It copies no key or value, and reads no further than that.
+    pub fn has_more_changes_than(payload: &[u8], limit: usize) -> Result<bool, Malformed> {
+        let from = &mut Source(payload);
+        Effects::decode_head(from)?;
+        for _ in 0..limit {
+            if from.is_empty() {
+                break;
+            }
+            Record::skip_body(from)?;
+            PrevVersion::skip(from)?;
         }
-        Ok(Effects { revision, clock, offset, write_tag, action, changes })
+        Ok(!from.is_empty())
     }
 
     /// A payload's revision, without the cost of decoding it.
@@ -208,6 +228,14 @@ impl PrevVersion {
                 record.encode(out);
             }
             PrevVersion::Forgotten => out.number(3),
+        }
+    }
+
+    fn skip(from: &mut Source) -> Result<(), Malformed> {
+        match from.number()? {
+            1 => from.number().map(drop),
+            2 => Record::skip(from),
+            _ => Ok(()),
         }
     }
 

@@ -209,6 +209,19 @@ impl Record {
         Ok(Record::new(header, key, from.bytes()?))
     }
 
+    pub(crate) fn skip_body(from: &mut Source) -> Result<(), Malformed> {
+        let (_key, version) = (from.bytes()?, from.natural()?);
+        if version != 0 {
+            let (_created, _lease, _value) = (from.natural()?, from.signed()?, from.bytes()?);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn skip(from: &mut Source) -> Result<(), Malformed> {
+        let (_modified, _offset) = (from.natural()?, from.number()?);
+        Record::skip_body(from)
+    }
+
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.signed(self.revision().0);
         out.number(self.header().offset);

@@ -111,6 +111,9 @@ impl Cluster {
         effects.encode(&mut payload);
         let decoded = Effects::decode(&payload).unwrap();
         assert!(decoded == effects);
+        for limit in 0..4 {
+            assert_eq!(Effects::has_more_changes_than(&payload, limit), Ok(effects.changes().len() > limit));
+        }
         let observe = |change| {
             self.deletions.note(&change);
             self.recent.push(change);

@@ -3,6 +3,7 @@
 use super::prefix::{Prefix, Version, revision_of};
 use super::{Bench, timed};
 use crate::grpc::Pool;
+use crate::load::Keys;
 use anyhow::{Result, ensure};
 use caulk_server::proto::etcdserverpb::RangeRequest;
 use futures_util::future::try_join_all;
@@ -38,7 +39,10 @@ pub async fn lists(bench: &mut Bench, between_changes: Option<Duration>) -> Resu
         let is_right = due.len() as i64 == *count && due.iter().take(PAGE_KEYS).eq(versions);
         ensure!(is_right, "the page from key {first} at revision {revision} is wrong");
     }
-    Ok(lists.iter().flatten().map(|page| page.took).max().unwrap_or_default())
+    let mut times: Vec<Duration> = lists.iter().flatten().map(|page| page.took).collect();
+    times.sort_unstable();
+    eprintln!("the median page: {:.1?}", times[times.len() / 2]);
+    Ok(times[times.len() - 1])
 }
 
 /// As Kubernetes lists: the first page is of the present, and the others are at the first one's revision.
@@ -83,7 +87,7 @@ pub async fn old_read(bench: &mut Bench) -> Result<Duration> {
     let mut prefix = Prefix::empty("listed", LISTED_KEYS, VALUE_BYTES);
     prefix.fill(bench.node(0)).await?;
     let one = |key| RangeRequest { key, ..Default::default() };
-    let loaded = |number| crate::load::Keys::name(number);
+    let loaded = Keys::name;
     let requests = [
         ("a quiet key", one(prefix.key(7))),
         ("a key that never existed", one(prefix.key(LISTED_KEYS))),

@@ -31,9 +31,10 @@ use caulk_storage::{Content, Entry, ReadError, Reader, entries};
 /// The most that is applied in one step on the node's thread, and in one job.
 const IO_UNITS_PER_STEP: u64 = 4;
 const IO_UNITS_PER_JOB: u64 = 32;
-/// An entry is applied by a job if it is larger than this, or if it restarts more leases than this.
+/// An entry is applied by a job if it is larger than this, or if it restarts more leases or changes more keys.
 const IO_UNITS_OF_A_BULK_ENTRY: u64 = 2;
 const LEASES_OF_A_BULK_ENTRY: u64 = 16_384;
+const CHANGES_OF_A_BULK_ENTRY: usize = 2048;
 /// A job keeps the priority that it began with. So while there is no leader it is short, or the node that is elected
 /// would go on at a low priority, and all the others at too high a one.
 const IO_UNITS_PER_LEADERLESS_JOB: u64 = 2;
@@ -134,7 +135,7 @@ impl Applier {
     pub fn shrink_recent(&mut self, config: &Config, out: &mut Outbox) {
         let bytes = IO_UNITS_OF_RECENT_CHANGES * config.io_unit_bytes;
         // After a bulk entry nearly all must go, and freeing that takes as long as applying it did.
-        if self.recent.bytes() > 4 * bytes {
+        if self.recent.bytes() > 2 * bytes {
             out.discard(self.take_recent());
         }
         self.recent.shrink_to(bytes);
@@ -410,7 +411,13 @@ impl Loading {
 
 fn is_bulk(entry: &Entry, leases: u64, config: &Config) -> bool {
     match &entry.content {
-        Content::Data(payload) => payload.len() as u64 > IO_UNITS_OF_A_BULK_ENTRY * config.io_unit_bytes,
+        Content::Data(payload) if payload.len() as u64 > IO_UNITS_OF_A_BULK_ENTRY * config.io_unit_bytes => {
+            true
+        }
+        // A change takes at least four bytes, so most entries need no look.
+        Content::Data(payload) if payload.len() > 4 * CHANGES_OF_A_BULK_ENTRY => {
+            Effects::has_more_changes_than(payload, CHANGES_OF_A_BULK_ENTRY) == Ok(true)
+        }
         Content::Opening => leases > LEASES_OF_A_BULK_ENTRY,
         _ => false,
     }
