@@ -77,3 +77,37 @@ impl LendableWatchers {
         *self = Self::Here(watchers);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use caulk_kv::{Keys, Recent, Revision, Store, Watch, WatchNews, WatchRequest};
+
+    #[test]
+    fn what_happens_to_streams_while_the_watchers_are_lent_counts_when_they_are_back() {
+        let (store, recent) = (Store::default(), Recent::new(Revision(1)));
+        // The news of a watch's creation fills so small a window, and an answer to `Progress` waits for room.
+        let mut watchers = Box::new(Watchers::new(1));
+        watchers.advance(&store, &recent);
+        for stream in [1, 2, 3] {
+            watchers.handle_request(
+                stream,
+                WatchRequest::Create(Watch { keys: Keys::all(), ..Watch::default() }),
+            );
+            watchers.handle_request(stream, WatchRequest::Progress);
+        }
+        let first = watchers.poll().unwrap();
+        let mut lendable = LendableWatchers::Lent { count: 3, streams: [(1, 0), (2, 0), (3, 0)].into() };
+        lendable.handle_sent(first.stream, first.weight);
+        lendable.close(2);
+        assert!(lendable.streams().eq([1, 3]));
+
+        lendable.take_back(watchers);
+        let watchers = lendable.here().unwrap();
+        watchers.advance(&store, &recent);
+        assert_eq!(watchers.count(), 2);
+        let told: Vec<_> =
+            std::iter::from_fn(|| watchers.poll()).map(|it| (it.stream, it.response.news)).collect();
+        assert!(matches!(told[..], [(3, WatchNews::Created(_)), (1, WatchNews::Progress(None))]), "{told:?}");
+    }
+}
