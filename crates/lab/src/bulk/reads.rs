@@ -41,7 +41,9 @@ pub async fn lists(bench: &mut Bench, between_changes: Option<Duration>) -> Resu
     }
     let mut times: Vec<Duration> = lists.iter().flatten().map(|page| page.took).collect();
     times.sort_unstable();
-    eprintln!("the median page: {:.1?}", times[times.len() / 2]);
+    // A first page is of the present, so it shows what any read costs on this machine.
+    let first = lists.iter().map(|pages| pages[0].took).max().unwrap_or_default();
+    eprintln!("the median page: {:.1?}; the slowest first page: {first:.1?}", times[times.len() / 2]);
     Ok(times[times.len() - 1])
 }
 
@@ -67,18 +69,19 @@ async fn list(node: &Pool, prefix: &Prefix, delay: Duration) -> Result<Vec<Page>
 
 /// Changes keys for as long as a list should take. One change in five is a deletion.
 async fn change(node: &Pool, prefix: &Prefix, pause: Option<Duration>) -> Result<Vec<(u32, i64, bool)>> {
-    let (mut changes, began) = (Vec::new(), Instant::now());
-    let Some(pause) = pause else { return Ok(changes) };
+    let (Some(pause), began) = (pause, Instant::now()) else { return Ok(Vec::new()) };
     let length = BETWEEN_PAGES * (LISTED_KEYS / PAGE_KEYS as u32);
-    for turn in 0..length.div_duration_f64(pause) as u32 {
+    let turns = (0..length.div_duration_f64(pause) as u32).map(async |turn| {
         sleep_until(began + pause * turn).await;
         let (number, is_put) = (fastrand::u32(prefix.all()), turn % 5 != 0);
         let header = match is_put {
             true => node.call(&prefix.put(number)).await?.header,
             false => node.call(&prefix.delete(number..number + 1)).await?.header,
         };
-        changes.push((number, revision_of(&header), is_put));
-    }
+        anyhow::Ok((number, revision_of(&header), is_put))
+    });
+    let mut changes = try_join_all(turns).await?;
+    changes.sort_by_key(|&(_, revision, _)| revision);
     Ok(changes)
 }
 
