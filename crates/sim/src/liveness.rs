@@ -8,7 +8,7 @@ use super::trace::{note, standing};
 use super::world::World;
 use crate::disk::Remains;
 use crate::nodes::{NodeId, NodeSet};
-use caulk_node::{Role, State};
+use caulk_node::{Loss, Role, State};
 use std::time::Duration;
 
 /// Promise 5.
@@ -273,7 +273,7 @@ impl World {
             return Ok(());
         }
         let (reports, nodes) = (self.reports_refusal(), self.describe(group));
-        let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
+        let loss = self.reported_loss(group);
         match self.oracle.why_refuse() {
             Some(reason) if reports => Err(self.oracle.judge_refusal(reason, loss, &nodes)),
             Some(reason) => {
@@ -288,9 +288,15 @@ impl World {
 
     /// Reads that failed for a while may have widened it. It has the usual time to be put right.
     fn is_report_too_wide(&self, group: NodeSet) -> bool {
-        let loss = group.iter().find_map(|member| self.status(member)?.loss.as_ref());
+        let loss = self.reported_loss(group);
         let verdict = self.oracle.why_refuse().map(|reason| self.oracle.judge_refusal(reason, loss, ""));
         self.oracle.has_misread() && matches!(verdict, Some(Stop::NeedlessRefusal(_)))
+    }
+
+    /// A removed member is refused by those who know of that, so it may miss copies that the voters can see.
+    fn reported_loss(&self, group: NodeSet) -> Option<&Loss> {
+        let mut losses = group.iter().filter_map(|member| self.status(member)?.loss.as_ref());
+        if self.is_changing_members { losses.max_by_key(|loss| loss.first) } else { losses.next() }
     }
 
     fn reports_refusal(&self) -> bool {
