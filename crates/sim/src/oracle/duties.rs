@@ -26,6 +26,8 @@ struct Duty {
     voted_in: Option<u32>,
     /// Its term when this process began to recover. It may have voted in that one and forgotten, so it never may again.
     recovering_in: Option<u32>,
+    /// The term that it showed when its disk last failed. The disk may have forgotten that one, but the status never falls.
+    failed_in: Option<u32>,
 }
 
 impl Duties {
@@ -46,6 +48,9 @@ impl Duties {
     /// Raft: a vote is synced before it is sent, and a node that crashes still knows that it has voted.
     pub fn check_vote(&mut self, member: NodeId, seen: &Observation, status: &Status) -> Check {
         let (old, new, term) = (&seen.before.counters, &status.counters, status.term);
+        if matches!(status.damage.first(), Some(Damage::Disk { .. })) {
+            self.0[member].failed_in = Some(term);
+        }
         if !status.proven || !seen.before.proven || new.recoveries > old.recoveries {
             let duty = &mut self.0[member];
             duty.voted_in = duty.recovering_in.filter(|_| status.proven && new.recoveries > old.recoveries);
@@ -53,13 +58,14 @@ impl Duties {
             duty.recovering_in = duty.recovering_in.or(Some(term)).filter(|_| is_recovering);
         } else if new.votes_cast + new.campaigns > old.votes_cast + old.campaigns {
             require!(seen.synced, "{member:?} voted in term {term}, and synced nothing");
-            let last = self.0[member].voted_in.take();
+            let is_true_term = self.0[member].failed_in < Some(term);
+            let last = self.0[member].voted_in.take().filter(|_| is_true_term);
             require!(
                 last != Some(term),
                 "{member:?} votes in term {term}, in which it may have voted already"
             );
             // A second message may have raised the term after the vote, which was then not of this term.
-            self.0[member].voted_in = Some(term).filter(|_| seen.messages <= 1);
+            self.0[member].voted_in = Some(term).filter(|_| seen.messages <= 1 && is_true_term);
         }
         Ok(())
     }
