@@ -8,7 +8,7 @@ Somebody who had not written the users and roles read them, and their callers, a
 The first four were reproduced on real processes before they were fixed. The rest have unit tests.
 
 1. **A node that restarts lets in whoever was allowed in the past.** It replays its log, and answered serializable reads
-   and watches from whichever state it had reached. With its peers down it stayed there. A client with no user read a key
+   and watches from whichever state it had reached. After an absence, with its peers down, it stayed there. A client with no user read a key
    from before `auth enable`; a deleted user's certificate would have done as well. "A request is checked against the
    state that it runs on" was true, but nobody had asked how old that state could be.
 

@@ -329,15 +329,15 @@ async fn not_by_streaming_a_range() {
     denied(first_page("\0").await);
 }
 
-/// A site whose log begins with a key, `early`, and 16 MB more, from before authentication was turned on.
-async fn site_with_a_past() -> Site {
+/// Its log begins with a key, `early`, and 16 MB more. Authentication is still off.
+async fn cluster_with_a_past() -> Cluster {
     let cluster = Site::cluster();
     let mut kv = KvClient::new(connect(cluster[0].endpoint()).await);
     kv.put(put("early")).await.unwrap();
     for _ in 0..16 {
         kv.put(pb::PutRequest { value: vec![0; 1 << 20].into(), ..put("filler") }).await.unwrap();
     }
-    Site::on(cluster).await
+    cluster
 }
 
 /// With no user, reads and watches `early` from the moment that the node listens, for three seconds.
@@ -377,16 +377,30 @@ async fn until_some<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
 /// A node that restarts goes through its old states again, and in those authentication was still off.
 #[tokio::test]
 async fn not_by_a_node_that_is_replaying_its_log() {
-    let mut site = site_with_a_past().await;
+    let mut site = Site::on(cluster_with_a_past().await).await;
     let all = site.cluster.all();
     site.cluster.crash(&all);
     site.cluster[0].start().unwrap();
     expect_nothing_for_a_stranger(site.cluster[0].endpoint()).await;
 }
 
+/// With no peer to tell it better, the node stays in a state in which authentication is off.
+#[tokio::test]
+async fn not_by_a_node_that_starts_after_a_long_absence() {
+    let mut cluster = cluster_with_a_past().await;
+    let (all, absent) = (cluster.all(), 4);
+    // A node saves its commit index a little later.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    cluster[absent].stop();
+    let mut site = Site::on(cluster).await;
+    site.cluster.crash(&all[..absent]);
+    site.cluster[absent].start().unwrap();
+    expect_nothing_for_a_stranger(site.cluster[absent].endpoint()).await;
+}
+
 #[tokio::test]
 async fn not_by_a_blank_node_that_is_catching_up() {
-    let mut site = site_with_a_past().await;
+    let mut site = Site::on(cluster_with_a_past().await).await;
     let all = site.cluster.all();
     site.cluster[0].power_loss().unwrap();
     site.cluster[0].wipe().unwrap();
