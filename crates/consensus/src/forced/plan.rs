@@ -75,7 +75,7 @@ pub fn plan_recovery(
     let mut remains = Remains::new(all().collect());
     let mut call = call_roll(present, &remains.reports, seeds);
     let held = remains.ranges.clone();
-    remains.drop_dead_branches();
+    remains.drop_dead_branches(call.needed);
     // The voters fetch only from members. So the others are either not relied on, or are made learners.
     let is_stranger = |own: &Introduction| call.strangers.contains(&own.name);
     let of_voters = present.iter().filter(|(own, _)| !is_stranger(own)).flat_map(|(_, report)| report);
@@ -195,14 +195,15 @@ impl<'a> Remains<'a> {
 
     /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
     /// told that they failed, so they must not take the place of what was lost.
-    fn drop_dead_branches(&mut self) {
+    fn drop_dead_branches(&mut self, majority: usize) {
         // A leader whose entries begin before a commit, in a later term than that entry's, did not have it. So that
         // leader was deposed, and its entries never counted.
-        let commits = self.binding_commits();
+        let (commits, forgotten) = (self.binding_commits(), self.forgotten_leaders(majority));
         let is_deposed = |range: &EntryRange| {
-            commits
-                .iter()
-                .any(|commit| range.leader_id().term > commit.leader_id.term && range.after.end < commit.end)
+            forgotten.contains(&range.leader_id())
+                || commits.iter().any(|commit| {
+                    range.leader_id().term > commit.leader_id.term && range.after.end < commit.end
+                })
         };
         self.ranges.retain(|range| !is_deposed(range));
         let base = self.best_base().0;
@@ -239,6 +240,33 @@ impl<'a> Remains<'a> {
             self.commits().filter(|&commit| highest.contains(commit)).map(|commit| commit.term_index());
         let reached = reached.fold(highest.start().term_index(), Ord::max);
         self.commits().filter(|commit| commit.term_index() >= reached).collect()
+    }
+
+    /// An old directory can return with terms that the others have forgotten (R12). If the highest chain would replace an
+    /// entry that a `majority` hold, that entry was probably committed, though nobody saved that it was. Returns the leaders
+    /// that outrank it, unless one of them is known to have committed something.
+    fn forgotten_leaders(&self, majority: usize) -> Vec<LeaderId> {
+        let highest = self.chain_from(self.best_base().0);
+        let holds = |report: &MemberReport, entry| report.answer.intact().any(|range| range.contains(entry));
+        let holders = |entry| self.reports.iter().filter(|report| holds(report, entry)).count();
+        let replaced = self.ranges.iter().map(|range| range.last).filter(|&entry| highest.replaces(entry));
+        let Some(held) =
+            replaced.filter(|&entry| holders(entry) >= majority).map(|entry| entry.leader_id).min()
+        else {
+            return Vec::new();
+        };
+        let term = held.term;
+        let leaders = Vec::from_iter(
+            highest
+                .ranges()
+                .map(|range| range.leader_id())
+                .filter(|leader| *leader != held && leader.term >= term),
+        );
+        let has_committed = self
+            .commits()
+            .chain([highest.start()])
+            .any(|commit| commit.leader_id.term > term || leaders.contains(&commit.leader_id));
+        if has_committed { Vec::new() } else { leaders }
     }
 
     /// For when nobody can name the part of the log in which a later leader took over, so the last entries before it

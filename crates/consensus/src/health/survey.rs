@@ -180,10 +180,9 @@ fn outranked_commit(configuration: &Configuration, best: &Chain, answers: &Answe
             .iter()
             .any(|voters| voters.filter(|voter| holders.contains(voter)).len() >= voters.majority())
     };
-    let is_replaced = |entry: EntryId| entry.term_index() < best.end().term_index() && !best.allows(entry);
     let outranked = all(answers)
         .flat_map(Answer::intact)
-        .filter(|range| is_replaced(range.last) && is_on_a_majority(range.last));
+        .filter(|range| best.replaces(range.last) && is_on_a_majority(range.last));
     outranked
         .map(|range| Index(best.overlap(range).map_or(range.after, |shared| shared.last).index.0 + 1))
         .min()
