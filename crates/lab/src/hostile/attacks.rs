@@ -61,6 +61,9 @@ impl Attacker {
     pub async fn channel(self, to: SocketAddr) -> Result<Channel> {
         Ok(Endpoint::from_shared(format!("http://{to}"))?
             .local_address(Some(self.0.into()))
+            // The HTTP/2 library hangs up when the small frames that it has yet to read outgrow a share of this window. On a
+            // busy machine that ended an attack before the server had to. Each stream's window stays as it is.
+            .initial_connection_window_size(1 << 30)
             .connect()
             .await?)
     }
