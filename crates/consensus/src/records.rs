@@ -162,6 +162,11 @@ impl RecordKeeper {
             || !drop.is_done(now) && before.has_permit(trio)
     }
 
+    /// Whether a permit for just this trio has been recorded, and not dropped since.
+    pub fn has_given(&self, trio: Members) -> bool {
+        self.find(trio).is_some()
+    }
+
     pub fn is_aged(&self, trio: Members, now: Time) -> bool {
         self.find(trio).is_some_and(|permit| permit.recorded.is_done(now)) || self.is_every_permit_aged(now)
     }

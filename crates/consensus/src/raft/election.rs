@@ -229,8 +229,10 @@ impl Campaign {
         let soonest = self.permits_from.max(self.began_at + cx.config.heartbeat_interval);
         let ask_at = match self.standing_trio_at(cx) {
             Some(at) => at,
-            // R13: the rack's switch may have died, and its power may be next.
+            // R13: the rack's switch may have died, and its power may be next. The wait is to spare it new permits, so a
+            // trio that has them already, and has only lost its leader, does not wait again.
             None if cx.voters().share_a_rack(willing)
+                && !cx.hard.records().has_given(willing)
                 && !others.iter().all(|peer| cx.peers.has_closed(peer)) =>
             {
                 three_since + RACK_PATIENCE
