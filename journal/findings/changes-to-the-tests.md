@@ -116,3 +116,9 @@ are in [the glossary](../../docs/internals/glossary.md).
 | The old tests of the rack drill and of chaos pass `--no-labels` | The defaults now have labels and silence, and have tests of their own | Not yet checked |
 | The three tests in `faults/replacement.rs`, and that of a wiped machine at a new address after a forced recovery, move a member through etcd's calls. A second machine with a member's name must now stay out even when that member is down | Seats are gone | Not yet checked |
 | The test of an interrupted `init` founds with the configuration that the nodes' answers make | The request changed | Not yet checked |
+
+## In the simulator, during an interrupted `recover`
+
+| The change | Why | Verdict |
+|---|---|---|
+| Of the machines that lose power then, those that would complete a majority of the voters keep their synced writes. Just as many lose power as before, and seeds with fixed members are unchanged | The test always meant that no whole quorum forgets, but it counted machines. With two voters among six machines, both dropped their last second, which [the limits](../../docs/operating/limits.md) allow to lose commits (harsh seed 84900642 at 643cc39) | Not yet checked |

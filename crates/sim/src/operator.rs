@@ -113,11 +113,20 @@ impl World {
     fn interrupted_recover(&mut self, present: NodeSet) -> Check {
         self.start_all(present)?;
         self.run_and_ask(self.patience(), present)?;
-        // No more than a minority, for a whole quorum that forgets is beyond any protocol.
         let size = self.rng.usize(..=(self.setup.size() / 2).max(1));
         let victims = self.rng.subset(present, size);
+        let mut forgetful = NodeSet::default();
         for member in victims.iter() {
-            let (calls, kill) = (self.rng.u32(..60), self.draw_kill());
+            let (calls, mut kill) = (self.rng.u32(..60), self.draw_kill());
+            // A whole quorum that forgets is beyond any protocol, and a minority of the machines can be most of the voters.
+            if let Kill::PowerLoss { forget, .. } = &mut kill
+                && !forget.is_zero()
+            {
+                match self.may_be_quorum(forgetful.with(member)) {
+                    true => *forget = Duration::ZERO,
+                    false => forgetful = forgetful.with(member),
+                }
+            }
             self.light_fuse(member, calls, kill);
         }
         let steps = self.rng.usize(1..=present.len() * 3);
@@ -129,6 +138,12 @@ impl World {
         victims
             .iter()
             .try_for_each(|member| self.put_out_fuse(member).map_or(Ok(()), |kill| self.kill(member, kill)))
+    }
+
+    fn may_be_quorum(&self, nodes: NodeSet) -> bool {
+        let is_majority_of =
+            |voters: &NodeSet| voters.filter(|it| nodes.contains(it)).len() >= voters.majority();
+        self.oracle.voter_sets().iter().any(is_majority_of)
     }
 
     /// Runs `recover` whenever it is willing. Returns false if these members have nothing to keep.
