@@ -34,4 +34,4 @@ After 3 s, a trio that does not stand calls one of its two silent members away. 
 this rule (`TrioAway`), and `scripts/away/an_outage_ends_with_two_members_down` tells the story.
 
 One case remains. With racks of two, two and one, if a whole rack of two is down and the other then loses power, the
-cluster waits until a member of the first is back.
+cluster waits until the first is back.
