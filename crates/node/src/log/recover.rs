@@ -7,7 +7,7 @@
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
     self as consensus, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId, MAX_PEERS,
-    Manifest, MemberReport, Offset, RecoveryPlan, TermIndex,
+    Manifest, MemberReport, Members, Offset, RecoveryPlan, TermIndex,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::ClusterId;
@@ -79,6 +79,8 @@ pub struct RecoverReply {
     /// The answer to [`RecoverStep::Preview`].
     pub preview: Option<Preview>,
     outlook: Outlook,
+    /// Those whose answers its survey waits for.
+    awaited: Members,
     /// `None` from a blank node.
     report: Option<(ClusterId, MemberReport)>,
 }
@@ -167,13 +169,16 @@ impl Plan {
         let plan = Plan::for_era(replies, consensus::next_era(reports, clocks[clocks.len() / 2]))?;
         let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
         let has_blank = replies.iter().any(|reply| reply.report.is_none());
-        let lacks_someone = has_blank || !plan.recovery.absent.is_empty() || !plan.recovery.moved.is_empty();
         // A node at another address or on another directory may be serving by its own log, and counts for nobody else.
-        let RecoveryPlan { moved, strangers, needed, forced_recovery, .. } = &plan.recovery;
+        let RecoveryPlan { absent, moved, strangers, needed, forced_recovery, .. } = &plan.recovery;
         let votes =
             |reply: &&RecoverReply| !moved.contains(&reply.own.name) && !strangers.contains(&reply.own.name);
         let voters = replies.iter().filter(votes).filter(|reply| reply.outlook == Outlook::Serving).count();
         let can_elect = voters >= forced_recovery.configuration.voters().majority().max(*needed);
+        // The plan goes by the newest voters. A log that breaks off earlier has others, and a survey waits for those too.
+        let present = Members::from_iter(replies.iter().map(|reply| reply.own.member()));
+        let waits_in_vain = replies.iter().filter(votes).any(|reply| !present.contains_all(reply.awaited));
+        let lacks_someone = has_blank || !absent.is_empty() || !moved.is_empty() || waits_in_vain;
         let stuck = count(Outlook::Lost) > 0 || lacks_someone && !can_elect && count(Outlook::Repairing) == 0;
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
     }
@@ -322,6 +327,10 @@ impl Replica {
             clock: None,
             preview,
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
+            awaited: match self.consensus().map(Consensus::condition) {
+                Some(Condition::Waiting(members)) => members,
+                _ => Members::default(),
+            },
             report: self.opened().map(|open| (open.storage.cluster(), open.consensus.report(applied))),
         })
     }
