@@ -73,17 +73,33 @@ impl System {
         if setting == Setting::Tls {
             tls::secure(&mut cluster)?;
         }
-        let started = self.found(&mut cluster).await;
+        let started = System::found(&mut cluster).await;
         cluster.keep_on_error(started).map(|()| cluster)
     }
 
-    async fn found(self, cluster: &mut Cluster) -> Result<()> {
+    async fn found(cluster: &mut Cluster) -> Result<()> {
         cluster.start(&cluster.all())?;
         let dial = tls::dial_args(cluster)?;
         let endpoints = Endpoint::all(&dial)?;
         load::gather(&endpoints, PROMISED_RECOVERY).await?;
-        if self != System::Etcd {
-            admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?;
+        match &cluster[0].program {
+            Program::Etcd(_) => {}
+            // Another build may be founded in another way, which only its own `init` knows.
+            Program::CaulkAt(path) => {
+                let mut init = Command::new(path);
+                init.args(["init", "--endpoints", &cluster.endpoints().join(",")]);
+                for (flag, file) in [("--cacert", &dial.cacert), ("--cert", &dial.cert), ("--key", &dial.key)]
+                {
+                    init.args(file.iter().flat_map(|file| [flag.as_ref(), file.as_os_str()]));
+                }
+                let output = init.output()?;
+                ensure!(
+                    output.status.success(),
+                    "its init failed: {}",
+                    String::from_utf8_lossy(&output.stderr)
+                );
+            }
+            _ => drop(admin::init(&dial.dialer()?, &dial.endpoints, PROMISED_RECOVERY).await?),
         }
         load::leader(&endpoints).await.map(drop)
     }
