@@ -70,6 +70,7 @@ The entries assume that you know Raft and etcd, and these four things.
 ## Keys and clients
 
 - [Entries record effects, and history lives in the log](history.md)
+- [Reading an old revision without reading all that was written since](reading-old-revisions.md)
 - [Lease renewals are logged, on a clock that stops](leases.md)
 - [A write outlives its leader](writes-in-flight.md)
 - [A token is a random number, and the log says whose it is](tokens.md)
@@ -135,4 +136,5 @@ These are diaries, not decisions.
 - [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
 - [When to tell a client that there is no leader](require-leader.md)
 - [Bounding what a request may cost](metering-requests.md)
+- [Keeping bulk work off the node's thread](pauses-for-bulk-work.md)
 - [A quota that counts memory, and lifts itself](quota.md)

@@ -51,6 +51,6 @@ never have caught up.
 Entries hold effects, pointers reach back two more units, and they are followed in sweeps. The price:
 
 - History begins two units after the trim point, so it covers 14/16 of `--retain-bytes`.
-- A read at a revision that is minutes old costs a scan of the log since then. Only the later pages of that list are
-  cheap.
+- A read at an old revision reads the disk. At first it scanned all the log since then; now it
+  [reads what has changed in its range](reading-old-revisions.md).
 - One deletion whose old values exceed 64 MB ends history at that revision, as a compaction would.
