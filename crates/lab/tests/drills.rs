@@ -146,3 +146,23 @@ fn a_rack_whose_switch_dies_first_and_whose_disks_all_forget_loses_no_write() ->
     assert_eq!(fleet_outage("--clusters 6 --switch-first 8s --all-drop-fsyncs")?["correct_refusals"], 0);
     Ok(())
 }
+
+/// A rack takes permits only after 10 s alone, so the test above never sees it commit. These switches die up to 22 s
+/// early, and what those racks acknowledge must have aged first.
+#[test]
+fn a_rack_that_has_gone_on_alone_and_whose_disks_all_forget_loses_no_write() -> Result<()> {
+    assert_eq!(fleet_outage("--clusters 8 --switch-first 25s --all-drop-fsyncs")?["correct_refusals"], 0);
+    Ok(())
+}
+
+/// The stated limit, which shows that the judge of the two tests above can see a lost write.
+#[test]
+fn without_labels_the_same_outage_loses_writes_and_the_drill_fails() -> Result<()> {
+    // A drill that fails keeps its logs.
+    let dir = tempfile::tempdir()?;
+    let flags = format!("--clusters 6 --switch-first 8s --all-drop-fsyncs --dir {}", dir.path().display());
+    let drill = format!("rack-outage --no-labels --log-size 8MB --rate 100 --patience 60s {flags}");
+    let (succeeded, printed, report) = lab_whether_it_succeeds(&drill)?;
+    ensure!(!succeeded && report["lost_writes"].as_u64() > Some(0), "{printed}");
+    Ok(())
+}

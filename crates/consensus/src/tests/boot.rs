@@ -156,6 +156,21 @@ fn what_lies_past_a_tear_is_remembered_as_a_bound_but_not_by_a_lone_member() {
 }
 
 #[test]
+fn a_corrupt_entry_beyond_a_gap_may_have_been_acknowledged_if_disks_can_drop_writes() {
+    let found = || Found { corrupt: AckBound::of(e(5)), ..disk() };
+    assert_eq!(bound(&boot(found(), None)), AckBound::of(e(5)));
+    assert_eq!(bound(&boot_with(honest(), found(), None)), AckBound::of(e(3)));
+}
+
+#[test]
+fn a_crash_in_mid_recovery_does_not_raise_the_bound_but_a_power_loss_may() {
+    let half_refilled = || Found { tail: AckBound::of(e(5)), ..disk() };
+    let file = MemoFile { memo: None, acked_at_most: Some(AckBound::of(e(3))), term: Term(1) };
+    assert_eq!(bound(&boot(half_refilled(), Some(FoundMemo { file, ..memo(0) }))), AckBound::of(e(3)));
+    assert_eq!(bound(&boot(half_refilled(), None)), AckBound::of(e(5)));
+}
+
+#[test]
 fn a_memo_of_newer_files_is_evidence_of_more_but_one_of_another_directory_is_none() {
     assert_eq!(bound(&boot(disk(), of_another_run(memo(7)))), AckBound::of(e(7)));
     let mut node = boot(disk(), of_another_directory(memo(7)));
