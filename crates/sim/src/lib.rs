@@ -49,8 +49,8 @@
 //! not admitted. The report must name no committed entry, except that of two histories, which has two excuses of its own. The
 //! seed is then run again, and `caulk recover` with every member present must keep every commit.
 //!
-//! While the members are being changed, these conditions need hold only for one of the sets of voters that some log has had
-//! since the changes began. That is more lenient than the protocol, which knows which set is in force.
+//! While the members are being changed, these conditions need hold only for one of the sets of voters that a recovery could
+//! find in force: those of the last configuration that is safely committed, and of any later one.
 //!
 //! # The other modules
 //!
@@ -138,9 +138,10 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
         let episodes = world.rng.pick(climate.episodes());
         let result = match climate {
             Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),
-            Climate::Rack => world
-                .suffer_rack_outages(episodes)
-                .map_err(|stop| stop.excusing_no_lost_write(world.may_lose_to_damage)),
+            Climate::Rack => world.suffer_rack_outages(episodes).map_err(|stop| {
+                let is_damage = world.may_lose_to_damage && !world.oracle.has_lost_a_commit_to_drops_alone();
+                stop.excusing_no_lost_write(is_damage)
+            }),
         };
         if result.as_ref().is_err_and(Stop::is_due_refusal) {
             operator(&mut world)?;

@@ -26,7 +26,22 @@ impl Oracle {
         stated.chain(self.founding.clone().filter(|_| last.is_none())).collect()
     }
 
-    /// For each of those, its voters, and which of them are on another directory or are vacant.
+    /// The sets of voters of those. A set that a safely committed change has ended excuses nothing any more.
+    pub(super) fn possible_voter_sets(&self) -> Vec<NodeSet> {
+        if self.voter_sets.len() == 1 {
+            return self.voter_sets.clone();
+        }
+        let possible = self.possible_configurations();
+        let is_in = |voters: NodeSet, configuration: &Configuration| {
+            [configuration.voters(), configuration.other_voters()].iter().any(|members| {
+                voters == self.setup.everyone().filter(|node| members.contains(Member::at(&address(node))))
+            })
+        };
+        let sets = self.voter_sets.iter().copied();
+        sets.filter(|&voters| possible.iter().any(|configuration| is_in(voters, configuration))).collect()
+    }
+
+    /// For each of those configurations, its voters, and which of them are on another directory or are vacant.
     pub(super) fn unnamed_voters(&self) -> Vec<(NodeSet, NodeSet)> {
         let everyone = self.setup.everyone();
         let directories: Vec<_> = everyone.iter().map(|node| (node, self.directory(node))).collect();

@@ -254,7 +254,7 @@ impl Oracle {
 
     /// Finds the committed entries of which a silent disk has left neither a copy nor a witness.
     pub(super) fn find_excusable_loss(&mut self) {
-        self.voter_sets.clone().into_iter().for_each(|voters| self.find_excusable_loss_among(voters));
+        self.possible_voter_sets().into_iter().for_each(|voters| self.find_excusable_loss_among(voters));
     }
 
     fn find_excusable_loss_among(&mut self, voters: NodeSet) {
@@ -297,9 +297,18 @@ impl Oracle {
             && before.any(|earlier| earlier.fate.get().dropped && self.shows_fill(member, earlier))
     }
 
+    /// Whether a commit has no copy left, though no damage ever touched it.
+    pub fn has_lost_a_commit_to_drops_alone(&self) -> bool {
+        let mut owed = self.ledger.committed_after(self.owed_after()).iter();
+        owed.any(|entry| {
+            entry.fate.get().extinct && !entry.fate.get().destroyed && self.copies(entry).is_empty()
+        })
+    }
+
     /// Why the cluster may refuse even with every member there. `None` if it must recover.
     pub fn why_refuse(&self) -> Option<Stop> {
-        let reasons = self.voter_sets.iter().filter_map(|&voters| self.why_refuse_among(voters));
+        let reasons =
+            self.possible_voter_sets().into_iter().filter_map(|voters| self.why_refuse_among(voters));
         reasons.min_by_key(|reason| (reason.is_failure(), matches!(reason, Stop::Excused(_))))
     }
 
@@ -320,7 +329,7 @@ impl Oracle {
             }
         }
         if !self.can_rebuild(voters) {
-            return Some(match self.checkpoints_damaged || self.voter_sets.len() > 1 {
+            return Some(match self.checkpoints_damaged || self.can_rebuild(self.setup.everyone()) {
                 true => Stop::CorrectRefusal("the log is trimmed, and no checkpoint can be pieced together"),
                 false => Stop::Violation(
                     "the log is trimmed with no checkpoint left, and no fault is to blame".into(),
