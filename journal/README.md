@@ -126,7 +126,7 @@ These are diaries, not decisions.
 - [What reading found that the simulator had not](findings/what-reading-found.md), and [what it found in the membership code](findings/reading-the-membership-code.md)
 - [Looking for a way round a permission](findings/ways-round-a-permission.md)
 - [What following the runbook found](findings/following-the-runbook.md)
-- [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict
+- [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, and [a review of those since 0785927](findings/reviewing-the-changed-tests.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Earlier results](findings/earlier-results.md)
 

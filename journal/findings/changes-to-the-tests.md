@@ -109,16 +109,18 @@ are in [the glossary](../../docs/internals/glossary.md).
 
 | The change | Why | Verdict |
 |---|---|---|
-| The recorded clients, and three helpers of the fault tests, use the load's gRPC client in place of tonic | There were two. A call that was never sent now counts as refused. A lease's renewal has 1 s in all, where it had 1 s to begin and 1 s to be answered | Not yet checked |
-| Both kinds of watcher share one check of order. The recorded ones are still compared with the final history | There were two | Not yet checked |
-| The rack drill's proxies run outside its nodes, so under `--no-labels` a call to a dead node is accepted and closed, where it was refused | [They must outlive the cut](../silent-failures.md) | Not yet checked |
-| The rack drill's judge counts survivors and members with readable metadata | Members may be down beforehand. With two survivors it is meant to decide as before | Not yet checked |
-| The old tests of the rack drill and of chaos pass `--no-labels` | The defaults now have labels and silence, and have tests of their own | Not yet checked |
-| The three tests in `faults/replacement.rs`, and that of a wiped machine at a new address after a forced recovery, move a member through etcd's calls. A second machine with a member's name must now stay out even when that member is down | Seats are gone | Not yet checked |
-| The test of an interrupted `init` founds with the configuration that the nodes' answers make | The request changed | Not yet checked |
+| The recorded clients, and three helpers of the fault tests, use the load's gRPC client in place of tonic | There were two. A call that was never sent now counts as refused. A lease's renewal has 1 s in all, where it had 1 s to begin and 1 s to be answered | As strict. More errors count as refusals, which must have had no effect |
+| Both kinds of watcher share one check of order. The recorded ones are still compared with the final history | There were two | Stricter: the recorded watchers gain the check of order |
+| The rack drill's proxies run outside its nodes, so under `--no-labels` a call to a dead node is accepted and closed, where it was refused | [They must outlive the cut](../silent-failures.md) | As strict. Either way a peer learns at once that the node is gone |
+| The rack drill's judge counts survivors and members with readable metadata | Members may be down beforehand. With two survivors it is meant to decide as before | As strict with two survivors. See [the review](reviewing-the-changed-tests.md) |
+| The old tests of the rack drill and of chaos pass `--no-labels` | The defaults now have labels and silence, and have tests of their own | As strict. Limits, seeds and the chances of each fault are the same. Chaos gains hostile clients |
+| The three tests in `faults/replacement.rs`, and that of a wiped machine at a new address after a forced recovery, move a member through etcd's calls. A second machine with a member's name must now stay out even when that member is down | Seats are gone | Stricter |
+| The test of an interrupted `init` founds with the configuration that the nodes' answers make | The request changed | As strict |
 
 ## In the simulator, during an interrupted `recover`
 
 | The change | Why | Verdict |
 |---|---|---|
 | Of the machines that lose power then, those that would complete a majority of the voters keep their synced writes. Just as many lose power as before, and seeds with fixed members are unchanged | The test always meant that no whole quorum forgets, but it counted machines. With two voters among six machines, both dropped their last second, which [the limits](../../docs/operating/limits.md) allow to lose commits (harsh seed 84900642 at 643cc39) | Not yet checked |
+
+The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).
