@@ -11,6 +11,7 @@ with the timeouts, checkpoints and forced recovery that the model leaves out, an
 | `caulk recover` took nodes at new addresses for voters that were about to elect a leader, and refused | `forced_recovery/nodes_at_new_addresses_can_elect_nobody` |
 | A trio inside one rack that had its permits waited another 10 s whenever its leader stepped down (harsh seed 84202923 at 643cc39) | `racks/a_rack_that_has_its_permits_does_not_wait_again` |
 | The log broke off where there were other voters, and the survey waited for one of those, who had moved. `caulk recover` missed none of the newest voters, and refused for ever (harsh seed 83305314 at 643cc39) | `forced_recovery/a_former_voter_is_waited_for` |
+| A node keeps three unfinished checkpoints. With three that nobody could complete, it dropped the older one that a peer had whole, as soon as it took that on (seed 70605154 at 643cc39) | `forced_recovery/an_older_checkpoint_is_not_crowded_out` |
 | `caulk recover` saw nobody missing while the cluster waited for the new voter of an unfinished change | `forced_recovery/a_newcomer_is_gone_in_the_middle_of_a_change` |
 | Earlier directories were serving by their own logs. Nobody could be elected, and nobody surveyed, so nothing was reported | `directories/earlier_directories_that_serve_report_a_loss` |
 | A node that had heard of a member's removal refused it, though its own log needed it after the others were wiped | None: our script did not reach it. Rack seed 53002282 at 07efc19 |

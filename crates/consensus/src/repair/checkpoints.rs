@@ -7,7 +7,7 @@ use crate::message::{Note, Offer, Pin};
 use crate::{Checkpoint, ChunkSet, EntryId, FetchRequest, Log, Member, Stage, Task, Write};
 use std::ops::Range;
 
-/// Unfinished checkpoints that are kept for their chunks, or repaired at a time.
+/// Unfinished checkpoints that are repaired at a time. As many hopeless ones may be kept besides, for their chunks.
 pub(super) const MAX_UNFINISHED: usize = 3;
 
 impl Repair {
@@ -118,7 +118,12 @@ impl Repair {
                     let is_hopeless = is_reached && self.hopeless.contains(&at);
                     at.end < base.end || is_hopeless || !cx.log.chain().contains(at)
                 }
-                None => unfinished.len() - older > MAX_UNFINISHED,
+                // Those that nobody can complete must not crowd out an older one that a peer has whole.
+                None => {
+                    let is_rival =
+                        |newer: &&EntryId| self.hopeless.contains(&at) || !self.hopeless.contains(newer);
+                    unfinished[older + 1..].iter().filter(is_rival).count() >= MAX_UNFINISHED
+                }
             };
             if is_needless {
                 self.wants_rebuild |= base.is_some_and(|base| base.end < at.end);

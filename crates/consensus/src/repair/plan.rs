@@ -22,8 +22,9 @@ impl Repair {
         let mut requests = Vec::from_iter(self.lacks_a_base(log).then_some(FetchRequest::AnyCheckpoint));
         let units = self.fetcher.window(config.io_unit_bytes);
         let in_chain = log.checkpoints().iter().rev().filter(|held| log.chain().contains(held.at));
-        for (at, lacking) in in_chain.filter_map(|held| Some((held.at, held.lacking()?))).take(MAX_UNFINISHED)
-        {
+        let mut unfinished = Vec::from_iter(in_chain.filter_map(|held| Some((held.at, held.lacking()?))));
+        unfinished.sort_by_key(|(at, _)| self.hopeless.contains(at));
+        for (at, lacking) in unfinished.into_iter().take(MAX_UNFINISHED) {
             requests.extend(chunk_requests(at, lacking, units * u64::from(config.io_unit_chunks)));
         }
         let holes = log.unreadable().yet_to_come(self.wanted_holes(log));
