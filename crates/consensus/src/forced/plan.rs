@@ -116,7 +116,7 @@ pub fn plan_recovery(
         rival: remains.rival_of(&chain),
         open_ended: present
             .iter()
-            .filter(|(_, report)| is_unbounded(report))
+            .filter(|(own, report)| is_unbounded(report) || call.on_other_directories.contains(own.member()))
             .map(|(own, _)| own.name.clone())
             .collect(),
         must_age: call.absent.len() + call.moved.len() > 0 && all().any(|report| report.may_forget_fence),

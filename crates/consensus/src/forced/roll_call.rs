@@ -15,6 +15,8 @@ pub struct RollCall {
     pub absent: Vec<String>,
     /// Voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
+    /// Those of them that are on another directory, which knows nothing of what the one on record acknowledged.
+    pub on_other_directories: Members,
     /// Nodes that answered, and are no voters.
     pub strangers: Vec<String>,
     /// The absent must be too few to carry the old history on, so `answered` must reach `needed`. During a change of
@@ -72,6 +74,9 @@ pub fn call_roll(
             Some(own) if own.address == info.address && Some(own.directory) == info.directory => {}
             Some(own) => call.moved.push(own.name.clone()),
             None => call.absent.push(info.name.clone()),
+        }
+        if let Some(own) = node_of(info).filter(|own| Some(own.directory) != info.directory) {
+            call.on_other_directories = call.on_other_directories.with(own.member());
         }
         // A change that is under way is ended with the voters that are in force. The cluster may be waiting for the other.
         if known.voters().contains(info.member()) {
