@@ -15,6 +15,8 @@ with the timeouts, checkpoints and forced recovery that the model leaves out, an
 | `caulk recover` saw nobody missing while the cluster waited for the new voter of an unfinished change | `forced_recovery/a_newcomer_is_gone_in_the_middle_of_a_change` |
 | Earlier directories were serving by their own logs. Nobody could be elected, and nobody surveyed, so nothing was reported | `directories/earlier_directories_that_serve_report_a_loss` |
 | A node that had heard of a member's removal refused it, though its own log needed it after the others were wiped | None: our script did not reach it. Rack seed 53002282 at 07efc19 |
+| The same, when it had heard of the removal from a node that was then wiped, and the old voters were on a peer's earlier directory. Everyone waited, and no loss was reported (harsh seed 84405646 at 643cc39) | `members/hearsay_does_not_hide_a_voter_that_a_survey_needs` |
+| `caulk recover` took an earlier directory's word for what its member had acknowledged, and so gave up commits with no warning (harsh seed 84012110 at 643cc39) | `forced_recovery/recover_warns_of_what_replaced_directories_held` |
 | A trio inside one rack waited its 10 s again after a split vote | None. Harsh seed 52001076 at 07efc19 |
 
 ## Three false alarms
@@ -39,6 +41,12 @@ One segment's name is enough to keep the old outcome (`a_damaged_disks_memo_is_a
 A lone voter asks nobody. So if a cluster grows from one, and a copy of that first disk is later put back, it starts a
 cluster of its own (usual seed 50800242 at 07efc19). Putting an image back was already outside what caulk assumes, and the
 simulator never did it to a lone member. It now takes no copy of one either.
+
+A copy from *before* that time is no better (harsh seed 84506878 at 643cc39). The voters went from n1 and n4 to n1 alone, and
+later to n7 alone. n4 was left running, and knew only that its removal had been announced. Then n1 got back a copy from when
+both voted. The two were all the voters that either knew of, and n7 refused both, so they elected a leader of their own. The
+entry that removed n4 had been committed by n1 alone, and the copy took it back. A disk that has merely moved looks the same,
+so this is not fixed. It is now among the limits, and the simulator puts no copy back on a member that has been the lone voter.
 
 ## The gap in directory ids
 

@@ -12,6 +12,8 @@ const PENDING_HEARD: usize = 4;
 #[derive(Default)]
 pub struct AddressBook {
     hearsay: Configurations,
+    /// What a survey goes by, if that is older than the hearsay: whoever told of the newer ones has lost them since.
+    surveyed: Configurations,
     /// Without this node.
     entries: Vec<(Member, String)>,
     members: Members,
@@ -39,8 +41,13 @@ impl AddressBook {
         self.hearsay.retain_pending(|at| kept.contains(&at));
     }
 
+    /// Keeps the members of `theirs` in the book, whatever the hearsay says, until this node has a newer configuration.
+    pub fn keep_for_survey(&mut self, theirs: Configurations) {
+        self.surveyed = theirs;
+    }
+
     pub fn forget_hearsay(&mut self) {
-        self.hearsay = Configurations::default();
+        (self.hearsay, self.surveyed) = Default::default();
     }
 
     /// Works the book out again, from this node's `own` configurations. Returns whether it has changed.
@@ -49,9 +56,12 @@ impl AddressBook {
         known.merge(&self.hearsay);
         self.committed = known.committed().map(|logged| logged.configuration.clone());
         // Hearsay only adds. Whoever held a newer configuration may have been wiped since, and the old voters are then needed.
+        let mut surveyed = own.clone();
+        surveyed.merge(&self.surveyed);
         let on_record = known
             .iter()
             .chain(own.iter())
+            .chain(surveyed.iter())
             .flat_map(|logged| logged.configuration.members())
             .map(|info| &info.address);
         let is_removed =

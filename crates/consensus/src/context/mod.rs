@@ -181,6 +181,12 @@ impl Context {
         self.update_book();
     }
 
+    /// A survey that goes by `theirs` waits for someone whom this node does not talk to.
+    pub fn keep_for_survey(&mut self, theirs: Configurations) {
+        self.book.keep_for_survey(theirs);
+        self.update_book();
+    }
+
     /// Follows any change of the log's configurations.
     pub fn review_members(&mut self) {
         if self.log.take_news_of_members() {

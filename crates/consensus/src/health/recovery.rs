@@ -201,6 +201,9 @@ impl Recovery {
                 // Answers get a moment to arrive before anyone is named.
                 let is_settled =
                     survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
+                if is_settled && !known.contains_all(members) {
+                    cx.keep_for_survey(survey::configurations(&survey.answers));
+                }
                 if is_settled && self.loss.is_none() && self.waiting_for.replace(members) != Some(members) {
                     cx.out.tell(Event::Waiting(members));
                 }
