@@ -123,4 +123,10 @@ are in [the glossary](../../docs/internals/glossary.md).
 |---|---|---|
 | Of the machines that lose power then, those that would complete a majority of the voters keep their synced writes. Just as many lose power as before, and seeds with fixed members are unchanged | The test always meant that no whole quorum forgets, but it counted machines. With two voters among six machines, both dropped their last second, which [the limits](../../docs/operating/limits.md) allow to lose commits (harsh seeds 84900642, 83309746 and 84009046 at 643cc39) | Not yet checked |
 
+## In the simulator, when an older copy is put back
+
+| The change | Why | Verdict |
+|---|---|---|
+| A member that has been the lone voter is wiped where it would have got an older copy back. Seeds with two or more fixed members are unchanged | That is [beyond what caulk assumes](simulating-members.md#a-copy-from-when-there-was-one-voter) | Not yet reviewed |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

@@ -369,7 +369,9 @@ impl World {
                 }
             }
             if self.rng.percent(wipe) && self[member].process.is_none() {
-                let can_restore = self[member].backup.is_some() && !self.setup.trusts_disks();
+                // What a lone voter committed is on no other voter's disk, so nobody need tell an earlier copy that it is old.
+                let was_lone = self.oracle.voter_sets().contains(&NodeSet::default().with(member));
+                let can_restore = self[member].backup.is_some() && !self.setup.trusts_disks() && !was_lone;
                 let disk_damage = match self.rng.u32(..3) {
                     0 => DiskDamage::AllMetadata,
                     1 if can_restore => DiskDamage::OlderCopy,
