@@ -129,4 +129,10 @@ are in [the glossary](../../docs/internals/glossary.md).
 |---|---|---|
 | A member that has been the lone voter is wiped where it would have got an older copy back. Seeds with two or more fixed members are unchanged | That is [beyond what caulk assumes](simulating-members.md#a-copy-from-when-there-was-one-voter) | Not yet reviewed |
 
+## In the simulator's rack climate, during a change of members
+
+| The change | Why | Verdict |
+|---|---|---|
+| Before each cut of a rack's power, and not only before a series of them, the test asks whether that rack may hold every voter, and if so spares it. Nothing more is excused, and seeds with fixed members are unchanged | Labels protect writes only if they name two racks or more. The last voter outside the rack was removed while its switch was dead, after the test had asked (rack seed 92801932 at a0d5c1f) | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

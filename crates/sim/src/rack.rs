@@ -48,15 +48,19 @@ impl World {
         }
     }
 
-    /// It is always the first rack, so that no outage meets a cluster that another has weakened. Nothing can be done
-    /// for voters that are all in one rack, so the outage is left out once some log has had such a set.
+    /// It is always the first rack, so that no outage meets a cluster that another has weakened.
     fn suffer_outage_during_change(&mut self) -> Check {
         let rack = self.setup.rack_mates(NodeId::new(0));
-        if self.oracle.voter_sets().iter().any(|voters| voters.except(rack).is_empty()) {
+        if self.may_have_every_voter(rack) {
             return Ok(());
         }
         self.may_lose_to_damage = true;
         self.rack_fails_repeatedly(rack)
+    }
+
+    /// Nothing can be done for voters that are all in one rack, so it loses no power once some log has had such a set.
+    fn may_have_every_voter(&self, rack: NodeSet) -> bool {
+        self.oracle.voter_sets().iter().any(|voters| voters.except(rack).is_empty())
     }
 
     /// The rack is cut off, in silence, and has a while to go on by itself.
@@ -83,6 +87,11 @@ impl World {
         }
         for _ in 0..self.rng.pick(&[1, 1, 2, 4]) {
             self.work()?;
+            // A change goes on while the switch is dead, and between two outages.
+            if self.may_have_every_voter(rack) {
+                self.network.heal();
+                break;
+            }
             self.cut_power_of(rack)?;
             self.network.heal();
             self.damage_disks(rack, self.setup.hazards.rot, self.setup.hazards.wipe);
