@@ -38,15 +38,18 @@ The longest gap in writes, in ms, in three turns with 0785927 on a machine with 
 | 1,800 leases expire | 36; 27; 21 | 36; 42; 44 |
 | Lists, deletions and 1,000 watchers | 57; 278; 128 | 58; 54; 67 |
 | A million keys deleted and watched (not in turns) | Timed out, after a gap of 6,860 | 743; 475 |
+| Later, at a load of 50 to 70: 1,800 leases expire | 19; 12; 15 | 17; 9; 16 |
+| The same: lists, deletions and 1,000 watchers | 60; 80; 47 | 30; 24; 40 |
 
 ## What failed
 
-- **We cannot show that the gaps are halved.** Expiry cannot be told from the load alone in either build, so we did not reproduce its 40 ms,
-  and changed nothing for it. In the mixed scenario the steps that apply a deletion are gone, but single stretches of 8 to 13 ms remain.
+- **Only the mixed scenario's gap is halved, and only in the median** of three turns. The steps that apply a deletion are gone, but single
+  stretches of 8 to 13 ms remain. Expiry cannot be told from the load alone in either build, so we did not reproduce its 40 ms, and changed
+  nothing for it.
 - **After the watched deletion, each node's thread is still busy once for 90 to 140 ms,** some two seconds later, when the events have been
   made. That is too near to 150. It strikes inside a step on some nodes and between steps on others, so we suspect the allocator, taking back
   memory that other threads have freed. We have not confirmed that.
-- **The 1,000 watchers take longer to replay than at 0785927:** 6.4, 8.4 and 16 s for the slowest round, against 1.8, 3.4 and 1.7 s. One run
+- **The 1,000 watchers take longer to replay than at 0785927:** 4.6 to 5.1 s for the slowest round against 1.0 to 1.3 s, and up to 16 s on the busier machine. One run
   just before this change took 5.4 s. The likely cause is the budget of a pass over the watchers: one that it leaves behind reads the
   log again. A job could afford a larger budget, which we have not tried.
 

@@ -45,10 +45,18 @@ so a read of the present could itself take over 100 ms. "Timeout" is a page that
 | Six reads at a revision 480,000 writes old | 4,443; 3,221; 4,711 | 265; 2,025; 128 |
 | Of those, a key that has not changed, which needs no disk in either | 21; 44; 140 | 181; 89; 23 |
 
+Three more turns, when the load had fallen to 50 to 75:
+
+| Slowest, ms | 0785927 | Now |
+|---|---|---|
+| A page of the quiet prefix | 6,763; 4,395; 5,117 | 182; 52; 73 |
+| The same runs' peak memory, MB | 350; 244; 239 | 129; 124; 126 |
+| Six reads at a revision 480,000 writes old | 1,091; 1,692; 1,196 | 84; 47; 78 |
+
 ## What failed
 
-**These runs do not show the 100 ms that we require.** They show a gain of twenty times or more for lists, and a slowest page that is
-about as slow as the same run's slowest write (102, 289 and 88 ms). The command must be run again on a quiet machine.
+**Of six runs of lists, only two were within the 100 ms that we require.** In the others the slowest page was about as slow as the
+run's slowest write (102, 289, 88 and 131 ms), so we blame the machine. The command must be run again on a quiet one.
 
 The old read of 2,025 ms came when the machine's load was over 200. The load's own calls then waited for up to 42 s, and 427,000 failed. A run of
 lists at the same time collapsed in the same way. An earlier turn of lists, at a load of 130, gave 348 ms, against a timeout.
