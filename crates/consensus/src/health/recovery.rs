@@ -105,7 +105,7 @@ impl Recovery {
 
     /// A leader says that this node is a learner. Returns whether that is news.
     pub fn on_taught(&mut self, cx: &Context) -> bool {
-        (self.loss, self.waiting_for) = (None, None);
+        self.withdraw_report();
         std::mem::replace(&mut self.learns_until, cx.now + cx.patience()) <= cx.now
     }
 
@@ -183,7 +183,7 @@ impl Recovery {
         survey.answers[cx.config.me] = Some(own);
         match survey::decide(&cx.config, known, &survey.answers) {
             Verdict::NotAdmitted => {
-                (self.loss, self.waiting_for) = (None, None);
+                self.withdraw_report();
                 Decision::Wait
             }
             Verdict::Target { chain, grounds } => {
@@ -209,6 +209,15 @@ impl Recovery {
                 }
                 Decision::Wait
             }
+        }
+    }
+
+    /// The suspicion goes with the report. Otherwise the answers that are still at hand would bring the report back,
+    /// however old they are by then.
+    fn withdraw_report(&mut self) {
+        (self.loss, self.waiting_for) = (None, None);
+        if let Some(survey) = &mut self.survey {
+            survey.suspected = None;
         }
     }
 

@@ -8,6 +8,7 @@ mod messages;
 mod names;
 mod quorums;
 mod records;
+mod recovery;
 mod revision;
 mod survey;
 

@@ -47,7 +47,7 @@ fn corrupt_after(last: u64) -> Answer {
     Answer { acked_at_most: AckBound::of(e(last + 1)), ..whole(last) }
 }
 
-fn wiped() -> Answer {
+pub fn wiped() -> Answer {
     Answer { acked_at_most: AckBound::OPEN_ENDED, ..whole(0) }
 }
 
