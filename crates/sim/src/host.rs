@@ -38,6 +38,8 @@ pub struct HostState {
     pub stuck_file: Option<String>,
     /// The next read of just this block fails, and so does each longer one that covers it until then.
     pub flaky_block: Option<(u64, u64)>,
+    /// The next opening of each of these files fails.
+    pub flaky_files: Vec<String>,
     pub fuse: Option<u32>,
     /// How many blocks land of a write that the fuse cuts short, unless chance decides.
     pub blocks_landed: Option<u64>,
@@ -87,6 +89,7 @@ impl Host {
             bad_file: None,
             stuck_file: None,
             flaky_block: None,
+            flaky_files: Vec::new(),
             fuse: None,
             blocks_landed: None,
             bytes_undone: None,
@@ -191,6 +194,11 @@ impl HostState {
         {
             self.flaky_block.take_if(|_| bytes <= BLOCK_BYTES);
             return Fate::Botched(0);
+        }
+        if let Call::Open(name) = call
+            && self.flaky_files.extract_if(.., |flaky| flaky == name).count() > 0
+        {
+            return Fate::Refused(io::ErrorKind::Other);
         }
         match call {
             Call::Read { inode, offset, bytes: BLOCK_BYTES } => self.last_read = Some((inode, offset)),

@@ -61,3 +61,11 @@ pub trait Memory: Send {
     /// Leaves no memo, as after a power loss.
     fn delete(&mut self) -> io::Result<()>;
 }
+
+/// Opens a file whose absence would count as damage. An error may pass, so like a read it gets a second try.
+pub(crate) fn open_with_retry(disk: &dyn Disk, name: &str) -> io::Result<Box<dyn File>> {
+    match disk.open(name) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => disk.open(name),
+        opened => opened,
+    }
+}

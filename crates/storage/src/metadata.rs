@@ -9,6 +9,7 @@
 //! permits it gave, and whom it counts as away. So a copy may rest only if its records would mislead nobody, should it
 //! be the only one to survive.
 
+use crate::disk::open_with_retry;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
@@ -83,7 +84,7 @@ pub fn name(copy: usize) -> String {
 }
 
 pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
-    let file = disk.open(&name(copy)).ok()?;
+    let file = open_with_retry(disk, &name(copy)).ok()?;
     let bytes = envelope::read(&*file, 0, disk.block_bytes())?;
     let stored: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(stored.origin);

@@ -3,6 +3,7 @@
 //! A segment has no header that could be damaged. Its name says which cluster and which directory it is of, and which of the log's bytes
 //! it holds.
 
+use crate::disk::open_with_retry;
 use crate::failure::{Failure, sync_file};
 use crate::{ClusterId, Disk, File};
 use caulk_consensus::{DirectoryId, Offset};
@@ -175,7 +176,7 @@ impl Segments {
         into.resize(base + (span.end - span.start) as usize, UNREADABLE);
         for segment in self.within(span.clone()) {
             let (start, end) = (span.start.max(segment.start), span.end.min(segment.end));
-            let Ok(file) = self.disk.open(&self.name(&segment)) else { continue };
+            let Ok(file) = open_with_retry(&*self.disk, &self.name(&segment)) else { continue };
             let part = &mut into[base + (start - span.start) as usize..base + (end - span.start) as usize];
             self.read_what_can_be_read(&*file, start - segment.start, part);
             self.bytes_read.fetch_add(end - start, Relaxed);

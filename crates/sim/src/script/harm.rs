@@ -25,6 +25,7 @@ impl Story {
                 segments.map(|(file, _)| DiskDamage::At(Harm::Remove, Spot { file, offset: 0 })).collect()
             }
             "ruin-metadata" => vec![DiskDamage::AllMetadata],
+            "remove-file" => at_each(Harm::Remove)?,
             "mount-empty" => vec![DiskDamage::Remount(None)],
             "mount-earlier" => vec![DiskDamage::Remount(Some(0))],
             "wipe" => vec![DiskDamage::Wipe],
@@ -67,6 +68,10 @@ impl Story {
                 let host = &self.world[member].host;
                 let inode = host.disk.open(&spot.file)?.origin()?.inode;
                 host.state().flaky_block = Some((inode, spot.offset / BLOCK_BYTES * BLOCK_BYTES));
+            }
+            "opens-fail-once" => {
+                let files = world[member].host.disk.list()?;
+                world[member].host.state().flaky_files = files.into_iter().map(|(name, _)| name).collect();
             }
             "readable" => world[member].host.state().unreadable.clear(),
             "unwrite" => {
