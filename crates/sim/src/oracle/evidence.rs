@@ -110,6 +110,16 @@ impl Oracle {
         self.nodes.0.iter().map(|known| known.trim).max().unwrap_or_default()
     }
 
+    /// Whether a fault took this commit from the voters, and only others have heard that it is trimmed. Nobody waits for a
+    /// learner, so the voters may report it until one answers.
+    pub(super) fn is_trimmed_unknown_to_voters(&self, index: Index) -> bool {
+        let Some(entry) = self.ledger.committed(index) else { return false };
+        let misses_it = |voter| self.nodes[voter].trim < index && !self.holds(voter, entry);
+        index <= self.owed_after()
+            && entry.fate.get().destroyed
+            && self.voter_sets.iter().any(|voters| voters.iter().all(misses_it))
+    }
+
     /// The checkpoints whose every piece is intact on one of `nodes`, newest first.
     pub(super) fn whole_checkpoints(&self, nodes: NodeSet) -> impl Iterator<Item = Index> {
         let is_whole = move |(name, bytes): &(&String, &bytes::Bytes)| {

@@ -119,6 +119,9 @@ impl Oracle {
         if let Cause::DiskDamage(DiskDamage::OlderCopy) = cause {
             let highest = lost.iter().map(|entry| entry.id.term_index()).max().unwrap_or_default();
             known.left_in_memo = known.left_in_memo.map(|left| left.max(highest));
+            // This machine's memo also names the entries that damage took before the copy came.
+            let here = &mut known.left_in_memo[self.hosts[member.position()].state().machine];
+            *here = known.reached.max(*here);
         }
         for entry in lost {
             let fate = entry.fate.get();
@@ -418,6 +421,10 @@ impl Oracle {
         if hidden.len() >= voters.majority() {
             return Some(Excuse::MajorityWiped);
         }
+        // An earlier directory can be made a learner and admitted in one step, and so never be seen as one.
+        let learners =
+            voters.filter(|member| self.nodes[member].may_be_learner && self.nodes[member].end_hidden);
+        let hidden = hidden.union(learners);
         // Another directory knows nothing of what the named one acknowledged, and only a majority can admit it.
         let is_stuck = |&(of, unnamed): &(NodeSet, NodeSet)| {
             of == voters

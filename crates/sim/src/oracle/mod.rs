@@ -82,6 +82,8 @@ struct NodeHistory {
     /// The same, if it has come back to that memo in the middle of a recovery. Its disk then cannot show that it had
     /// finished an earlier one elsewhere, and rightly cut those entries.
     in_old_memo: TermIndex,
+    /// For each machine, whether its disk left there while it could not tell where its log ended. The memo still says so.
+    left_with_end_hidden: [bool; 2],
     /// The highest entry that a tear has left looking like damage, since it last served.
     torn_unseen: TermIndex,
     /// Since it last served, it has lost its memo, or come back with another disk.
@@ -246,6 +248,7 @@ impl Oracle {
             known.in_old_memo = known.in_old_memo.max(known.end_when_it_left[host.machine]);
         }
         known.end_when_it_left[host.machine] = TermIndex::default();
+        let memo_hides_end = std::mem::take(&mut known.left_with_end_hidden[host.machine]) && host.has_memo();
         drop(host);
         known.damaged_while_running = false;
         known.memo_lost |= known.recovering && known.lost_metadata;
@@ -254,6 +257,8 @@ impl Oracle {
         // With no metadata it begins to recover, even if it dies before it is seen to.
         known.recovering |= known.unproven || copies == Some(0);
         known.fell_back |= copies == Some(1);
+        // Only the metadata could show that the disk has run elsewhere since, and is not an older copy.
+        known.end_hidden |= memo_hides_end && copies == Some(0);
         self.nodes[member].intact_at_start = known.damaged.then(|| self.intact_entries(member).len());
         self.look_for_metadata(member);
     }
@@ -262,6 +267,7 @@ impl Oracle {
     pub fn handle_move(&mut self, member: NodeId) {
         let (machine, known) = (self.hosts[member.position()].state().machine, &mut self.nodes[member]);
         known.end_when_it_left[machine] = known.end_when_it_left[machine].max(known.proven_end);
+        known.left_with_end_hidden[machine] |= known.recovering && known.end_hidden;
         self.handle_memo_lost(member);
     }
 
@@ -447,7 +453,9 @@ impl Oracle {
         let fits = |reason| {
             reason != Stop::Excused(Excuse::MajorityOutranked) || loss.cause == LossCause::TwoHistories
         };
-        let is_founded = self.has_misread() || self.why_refuse().is_some_and(fits);
+        let is_founded = self.has_misread()
+            || self.why_refuse().is_some_and(fits)
+            || self.is_trimmed_unknown_to_voters(Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
 }
