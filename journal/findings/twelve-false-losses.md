@@ -10,11 +10,13 @@ it when a leader began to teach it. When the leader fell silent, it weighed the 
 its old suspicion, so it reported the loss anew, although the others had recovered. The suspicion now goes with the report,
 so another report needs a new round (the unit test `a_report_that_was_withdrawn_needs_fresh_answers`).
 
-**One failed `open` made a file count as gone** (83012436, and 83207891 by the same signs). A read is tried twice, but
-opening was tried once. With one call in twenty failing, a start gave up on all four intact copies of its metadata. It wrote
-new ones, which said for good that it could not tell where its log had ended. Metadata and segments now get a second try
-(`regressions/a_file_is_opened_twice_before_it_counts_as_gone`). That makes the case far rarer, and does not end it: errors
-that last through both tries on all four copies do the same. The oracle does not excuse that.
+**One failed call made a copy of the metadata count as gone** (83012436, 83207891). A block of the log is read twice, but
+the metadata was opened and read only once. With one call in twenty failing, a start gave up on all four intact copies. It
+wrote new ones, which said for good that it could not tell where its log had ended. Each copy now gets a second try, and so
+does the opening of a segment (`regressions/a_file_is_opened_twice_before_it_counts_as_gone` and
+`one_read_error_loses_no_metadata`). That makes the case far rarer, and does not end it: errors that last through both tries
+on all four copies do the same. The oracle does not excuse that. The extra calls change these two seeds' course, so only the
+scripts show the fix.
 
 ## Five gaps in the oracle
 

@@ -9,7 +9,6 @@
 //! permits it gave, and whom it counts as away. So a copy may rest only if its records would mislead nobody, should it
 //! be the only one to survive.
 
-use crate::disk::open_with_retry;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
@@ -83,8 +82,13 @@ pub fn name(copy: usize) -> String {
     format!("meta-{copy}")
 }
 
+/// Tries twice. An error may pass, and a start that finds no copy writes new ones over them.
 pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
-    let file = open_with_retry(disk, &name(copy)).ok()?;
+    read_once(disk, copy).or_else(|| read_once(disk, copy))
+}
+
+fn read_once(disk: &dyn Disk, copy: usize) -> Option<Copy> {
+    let file = disk.open(&name(copy)).ok()?;
     let bytes = envelope::read(&*file, 0, disk.block_bytes())?;
     let stored: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(stored.origin);
