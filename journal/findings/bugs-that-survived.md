@@ -46,3 +46,13 @@ deleted the check, since it could not fail.
 Our first check was wrong. It demanded that a node which knows of a commit be in at least the term in which the oracle
 had first seen it. But a deposed leader can rightly commit its own entry later, by acknowledgements that were delayed.
 We think that is why it fired on correct code, and did not trace those seeds.
+
+## Three more, once members could change
+
+These survived a run at a0d5c1f. Each now has a test that catches it every time.
+
+| Bug | Why it survived | Its test |
+|---|---|---|
+| `any-directory-votes` | Since d817383, an earlier directory that hears of its replacement stops serving. In the script it now does so before its vote could count | `only_the_named_directory_votes`, in which it has not heard |
+| `wiped-node-denies` | A wiped disk is now another directory, whose denial is ignored anyway. The rule still matters for a named directory that has lost the end of its log | `row_4_three_who_may_have_acked_may_have_been_a_quorum`, which was there already |
+| `forwarded-read-goes-back` | It needs a new leader that has missed a commit, and a read in the moment before it commits. Seven minutes of random seeds did not meet that | The script `regressions/a_forwarded_read_does_not_go_back` |

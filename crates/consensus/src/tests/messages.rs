@@ -3,10 +3,10 @@
 use super::boot::{boot, disk, memo};
 use super::{chain, e, founded, founders, logged, n, node};
 use crate::answer::Answer;
-use crate::message::{Append, AppendPayload, Body, History, Learn, Note, Pin, Reply, Request};
+use crate::message::{Append, AppendPayload, Body, History, Learn, Note, Pin, Reply, Request, VoteRequest};
 use crate::{
-    Batch, Condition, Configurations, Consensus, EntryId, EntryRange, FetchRequest, FetchResponse, LeaderId,
-    Message, Term, Time,
+    Batch, Condition, Configurations, Consensus, DirectoryId, EntryId, EntryRange, FetchRequest,
+    FetchResponse, LeaderId, Message, Term, Time,
 };
 
 /// Hands n1 a message from `peer`, syncs its disk, and returns all that it then says to that peer.
@@ -81,6 +81,20 @@ fn a_recovered_log_ages_from_the_end_of_the_recovery() {
         other => panic!("{other:?} is no acknowledgement"),
     };
     assert_eq!([6, 7].map(aged), [e(0), e(4)]);
+}
+
+/// R12. n1 is serving by its own log, and has yet to hear that another directory has taken its place.
+#[test]
+fn only_the_named_directory_votes() {
+    let mut n1 = boot(disk(), Some(memo(3)));
+    for pre_vote in [true, false] {
+        let mut replies = |directory| {
+            let (last, fitness, attendance) = (e(9).term_index(), Default::default(), Default::default());
+            let request = Request::Vote(VoteRequest { pre_vote, directory, last, fitness, attendance });
+            ask(&mut n1, Time::ZERO, request).is_some()
+        };
+        assert_eq!([replies(DirectoryId(99)), replies(node(1).directory)], [false, true]);
+    }
 }
 
 fn heartbeat(after: EntryId) -> Request {

@@ -8,7 +8,7 @@ use crate::nodes::{NodeId, NodeSet};
 use crate::process::Input;
 use bytes::Bytes;
 use caulk_consensus::Change;
-use caulk_node::kv::{Keys, Op, Outcome, Put, Range};
+use caulk_node::kv::{Command, Keys, Op, Outcome, Put, Range};
 use caulk_node::{Reply, Request, RequestId};
 use std::fmt::Write;
 use std::time::Duration;
@@ -129,11 +129,13 @@ impl Story {
         Ok(())
     }
 
+    /// With `serializable`, the node may answer from an old state.
     pub fn get(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (mut output, member) = (String::new(), self.server(nodes)?);
-        for key in args.words().filter(|&word| word != format!("{member:?}")) {
+        for key in args.words().filter(|&word| word != format!("{member:?}") && word != "serializable") {
             let keys = Keys { key: key.to_owned().into(), end: Bytes::new() };
-            let id = self.call(member, linearizable(Op::Range(Range { keys, ..Range::default() })))?;
+            let command = Command::Op(Op::Range(Range { keys, ..Range::default() }));
+            let id = self.call(member, Request::Kv { command, serializable: args.has("serializable") })?;
             let text = match self.world.clients.answer(id).ok_or("no answer")? {
                 Ok(Reply::Kv(caulk_node::kv::Response { outcome: Outcome::Range { kvs, .. }, .. })) => {
                     let value = kvs.first().map(|kv| String::from_utf8_lossy(&kv.value));
