@@ -8,7 +8,7 @@ pub struct Run {
     pub window: Window,
     /// Of the nodes that no fault struck.
     pub usage: Usage,
-    /// The leader's, the followers' and the generator's. One that nears a whole core is a limit.
+    /// The leaders', the followers' and the generator's. One that nears a whole core is a limit.
     pub threads: [Busiest; 3],
     /// A run from which the machine's host took much is a measure of the host.
     pub stolen_cores: f64,

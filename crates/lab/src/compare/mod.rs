@@ -1,6 +1,8 @@
 //! `caulk-lab compare`: caulk and a fairly tuned etcd, in turn, at the same work on the same machine.
 
 mod figure;
+mod layout;
+mod machine;
 mod scenario;
 mod summary;
 mod system;
@@ -11,6 +13,7 @@ use crate::load::Threads;
 use anyhow::{Context, Result, ensure};
 use caulk_server::units::parse_size;
 use clap::ValueEnum;
+use machine::Machine;
 use scenario::Scenario;
 use std::fs;
 use std::path::PathBuf;
@@ -26,6 +29,9 @@ pub struct Args {
     /// Leave the other systems out
     #[arg(long, value_enum, value_delimiter = ',', requires_if("baseline", "baseline"))]
     only: Vec<System>,
+    /// The build of `caulk` to measure [default: the one beside this program]
+    #[arg(long, value_name = "PROGRAM")]
+    caulk: Option<PathBuf>,
     /// Another build of `caulk`, to measure in turn with the other two
     #[arg(long, value_name = "PROGRAM")]
     baseline: Option<PathBuf>,
@@ -48,6 +54,13 @@ pub struct Args {
     /// What caulk retains. Its log is filled this far before the steady scenario
     #[arg(long, default_value = "2GB", value_parser = parse_size)]
     log_size: u64,
+    /// How many clusters share the machine in the full-machine scenario
+    #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..))]
+    clusters: u32,
+    /// The most that their files may take together. Logs are shorter than --log-size if they must be [default: three
+    /// quarters of what is free]
+    #[arg(long, value_parser = parse_size)]
+    disk_space: Option<u64>,
     /// Where the nodes keep their data: a real disk, with room for five logs
     #[arg(long, default_value = "/var/tmp", env = "TMPDIR")]
     dir: PathBuf,
@@ -85,18 +98,19 @@ pub async fn run(args: Args) -> Result<Report> {
         let takes_part = |system: &&System| match system {
             System::Caulk => true,
             System::Baseline => args.baseline.is_some(),
-            System::Etcd => scenario != Scenario::Overload,
+            System::Etcd => !matches!(scenario, Scenario::Overload | Scenario::FullMachine),
         };
+        let layout = scenario.layout(&args)?;
         for run in 1..=args.runs {
             for &system in systems.iter().filter(takes_part) {
                 let name = format!("{scenario}, run {run}, {system}");
-                let mut cluster = system.start(scenario.setting(), &args).await.context(name.clone())?;
-                let measured = scenario.measure(&mut cluster, system, &args, &threads).await;
-                let run = cluster.keep_on_error(measured).context(name.clone())?;
+                let mut machine = Machine::start(system, layout, &args).await.context(name.clone())?;
+                let measured = scenario.measure(&mut machine, system, &args, &threads).await;
+                let run = machine.keep_on_error(measured).context(name.clone())?;
                 eprintln!("== {name}\n{run}");
                 report.add(scenario, system, &run);
                 // Or the next system would pay for the removal of this one's files.
-                drop(cluster);
+                drop(machine);
                 rustix::fs::syncfs(fs::File::open(&args.dir)?)?;
             }
         }

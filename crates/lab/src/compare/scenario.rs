@@ -2,13 +2,16 @@
 
 use super::Args;
 use super::figure::{Figure, Goal, Run};
-use super::system::{Setting, System};
+use super::layout::{Layout, Setting};
+use super::machine::Machine;
+use super::system::System;
 use crate::cluster::Cluster;
 use crate::cluster::tls;
 use crate::grpc::Endpoint;
 use crate::load::{self, Checks, Keys, Load, Mix, Pace, Plan, State, Threads};
 use crate::usage::{ThreadTimes, Usage, stolen_seconds};
 use anyhow::Result;
+use futures_util::future::join_all;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -24,6 +27,8 @@ const SLOW_CYCLE: (Duration, Duration) = (Duration::from_millis(20), Duration::f
 pub enum Scenario {
     /// The usual mix at --rate. caulk's log is full; etcd is spared that, and holds only the state
     Steady,
+    /// The same in each of --clusters clusters at once, on one disk. Not for etcd, which would need more processors
+    FullMachine,
     /// The usual mix in a closed loop
     Saturation,
     /// At a quarter of --rate
@@ -49,6 +54,18 @@ pub enum Scenario {
     Overload,
 }
 
+/// One cluster that is ready for its load.
+struct Subject {
+    keys: Arc<Keys>,
+    victims: Vec<usize>,
+    leader_pid: Option<u32>,
+    /// The nodes that no fault will strike.
+    spared_pids: Vec<u32>,
+    spared: Vec<Endpoint>,
+    /// The nodes that clients call.
+    called: Vec<Endpoint>,
+}
+
 impl std::fmt::Display for Scenario {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         serde::Serialize::serialize(self, f)
@@ -56,12 +73,15 @@ impl std::fmt::Display for Scenario {
 }
 
 impl Scenario {
-    pub fn setting(self) -> Setting {
-        match self {
-            Scenario::SlowFsync => Setting::SlowFsync,
-            Scenario::Tls => Setting::Tls,
-            _ => Setting::Usual,
-        }
+    pub fn layout(self, args: &Args) -> Result<Layout> {
+        let shape = self.mix().shape(State::Usual);
+        let alone = Layout { clusters: 1, setting: Setting::Usual, log_bytes: args.log_size, shape };
+        Ok(match self {
+            Scenario::FullMachine => alone.shared_by(args.clusters, args.disk_space, &args.dir)?,
+            Scenario::SlowFsync => Layout { setting: Setting::SlowFsync, ..alone },
+            Scenario::Tls => Layout { setting: Setting::Tls, ..alone },
+            _ => alone,
+        })
     }
 
     /// The figures that say something about it. They are few, so that a summary fits a screen.
@@ -69,6 +89,7 @@ impl Scenario {
         use {Figure::*, Scenario::*};
         match self {
             Steady => &[P99Ms, P50Ms, CpuUs, DiskBytes, Failed],
+            FullMachine => &[WritesPerS, P99Ms, P50Ms, CpuUs, DiskBytes, MemoryMb, Failed],
             Saturation => &[WritesPerS, EventP99Ms, Failed],
             ReadHeavy => &[P99Ms, ReadP99Ms, CpuUs, MemoryMb, Failed],
             Watchers => &[P99Ms, EventP99Ms, CpuUs, MemoryMb, Failed],
@@ -128,15 +149,55 @@ impl Scenario {
 
     pub async fn measure(
         self,
-        cluster: &mut Cluster,
+        machine: &mut Machine,
         system: System,
         args: &Args,
         threads: &Threads,
     ) -> Result<Run> {
+        let mut subjects = Vec::new();
+        for (number, cluster) in (0..).zip(&machine.clusters) {
+            subjects.push(self.prepare(cluster, number, machine.layout, system, args).await?);
+        }
+        let plan = Plan { workload: self.mix().workload(), ..Plan::new(self.pace(args)) };
+        let mut loads = Vec::new();
+        for Subject { called, keys, .. } in &subjects {
+            loads.push(Load::start(called, keys, plan, threads).await);
+        }
+        sleep(WARM_UP).await;
+
+        let leaders: Vec<_> = subjects.iter().flat_map(|subject| subject.leader_pid).collect();
+        let pids: Vec<_> = subjects.iter().flat_map(|subject| subject.spared_pids.clone()).collect();
+        let (length, before) = (Duration::from_secs(args.seconds), Usage::of_all(pids.clone())?);
+        let (leading, following) = pids.iter().partition(|&pid| leaders.contains(pid));
+        let threads = [leading, following, vec![std::process::id()]].map(ThreadTimes::of);
+        let stolen = stolen_seconds()?;
+        Load::take_joint_window(&mut loads);
+        tokio::join!(sleep(length), self.strike(&mut machine.clusters[0], &subjects[0].victims, length));
+        let window = Load::take_joint_window(&mut loads);
+        let (usage, threads) = (Usage::of_all(pids)?.since(&before), threads.map(ThreadTimes::busiest_since));
+        let stolen_cores = (stolen_seconds()? - stolen) / window.seconds;
+
+        join_all(loads.iter_mut().map(Load::finish_calls)).await;
+        let mut checks = Checks::default();
+        for (load, Subject { spared, keys, .. }) in loads.into_iter().zip(&subjects) {
+            checks.add(&Checks::conclude(load, spared, keys).await?);
+        }
+        Ok(Run { window, usage, threads, stolen_cores, checks })
+    }
+
+    /// Fills the log of the machine's cluster with this `number`, and creates its keys.
+    async fn prepare(
+        self,
+        cluster: &Cluster,
+        number: u32,
+        layout: Layout,
+        system: System,
+        args: &Args,
+    ) -> Result<Subject> {
         let mut endpoints = Endpoint::all(&tls::dial_args(cluster)?)?;
-        let keys = Arc::new(Keys::new(self.mix().shape(State::Usual)));
-        if self == Scenario::Steady && system != System::Etcd {
-            load::fill_log(&endpoints, args.log_size).await?;
+        let keys = Arc::new(Keys::new(layout.shape));
+        if matches!(self, Scenario::Steady | Scenario::FullMachine) && system != System::Etcd {
+            load::fill_log(&endpoints, layout.fill_bytes(number)).await?;
         }
         if args.with_user && system != System::Baseline {
             endpoints = load::require_user(&endpoints).await?;
@@ -146,27 +207,10 @@ impl Scenario {
         let leader = load::leader(&endpoints).await?;
         let victims = self.victims(leader, &cluster.all_but(&[leader]));
         let spared = cluster.all_but(&victims);
-        let pids: Vec<_> = spared.iter().filter_map(|&i| cluster[i].pid()).collect();
+        let spared_pids = spared.iter().filter_map(|&i| cluster[i].pid()).collect();
         let spared: Vec<_> = spared.iter().map(|&i| endpoints[i].clone()).collect();
-        let used = if self == Scenario::LeaderKilled { &endpoints } else { &spared };
-        let plan = Plan { workload: self.mix().workload(), ..Plan::new(self.pace(args)) };
-        let mut load = Load::start(used, &keys, plan, threads).await;
-        sleep(WARM_UP).await;
-
-        let (length, before) = (Duration::from_secs(args.seconds), Usage::of_all(pids.clone())?);
-        let (leading, following) = pids.iter().partition(|&&pid| Some(pid) == cluster[leader].pid());
-        let threads = [leading, following, vec![std::process::id()]].map(ThreadTimes::of);
-        let stolen = stolen_seconds()?;
-        let (window, ()) = tokio::join!(load.measure(length), self.strike(cluster, &victims, length));
-        let (usage, threads) = (Usage::of_all(pids)?.since(&before), threads.map(ThreadTimes::busiest_since));
-        let stolen_cores = (stolen_seconds()? - stolen) / window.seconds;
-        Ok(Run {
-            window,
-            usage,
-            threads,
-            stolen_cores,
-            checks: Checks::conclude(load, &spared, &keys).await?,
-        })
+        let called = if self == Scenario::LeaderKilled { endpoints } else { spared.clone() };
+        Ok(Subject { keys, victims, leader_pid: cluster[leader].pid(), spared_pids, spared, called })
     }
 
     async fn strike(self, cluster: &mut Cluster, victims: &[usize], length: Duration) {

@@ -117,13 +117,21 @@ impl Load {
 
     /// The figures since the last window was taken.
     pub fn take_window(&mut self) -> Window {
-        let mut total = Tally::default();
-        for client in &self.clients {
-            let tally = std::mem::take(&mut *client.tally.lock());
-            total.add(tally);
+        Load::take_joint_window(std::slice::from_mut(self))
+    }
+
+    /// The figures of several loads as one: percentiles are of all their calls, and the gap is the longest of any load.
+    pub fn take_joint_window(loads: &mut [Load]) -> Window {
+        let (mut total, mut length, mut gap) = (Tally::default(), Duration::ZERO, Duration::ZERO);
+        for load in loads {
+            for client in &load.clients {
+                let tally = std::mem::take(&mut *client.tally.lock());
+                total.add(tally);
+            }
+            length = length.max(std::mem::replace(&mut load.window_began, Instant::now()).elapsed());
+            gap = gap.max(load.gaps.take_longest());
         }
-        let length = std::mem::replace(&mut self.window_began, Instant::now()).elapsed();
-        total.summarise(length, self.gaps.take_longest())
+        total.summarise(length, gap)
     }
 
     /// Discards the figures so far, and returns those of the next `length` of time.
