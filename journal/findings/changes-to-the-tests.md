@@ -135,4 +135,10 @@ are in [the glossary](../../docs/internals/glossary.md).
 |---|---|---|
 | Before each cut of a rack's power, and not only before a series of them, the test asks whether that rack may hold every voter, and if so spares it. Nothing more is excused, and seeds with fixed members are unchanged | Labels protect writes only if they name two racks or more. The last voter outside the rack was removed while its switch was dead, after the test had asked (rack seed 92801932 at a0d5c1f) | Not yet checked |
 
+## In the simulator, before the first commit
+
+| The change | Why | Verdict |
+|---|---|---|
+| The oracle asks whether a finished entry is gone before it asks whether all metadata was lost. Neither excuse has changed | Only the first allows a report to be certain, and the second hid it when both applied. A lone voter had finished its first entry, which then rotted (harsh seed 61318661 at 9979170) | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

@@ -339,10 +339,6 @@ impl Oracle {
                 ),
             });
         }
-        if self.ledger.top() == EntryId::GENESIS && voters.iter().all(|voter| self.nodes[voter].lost_metadata)
-        {
-            return Some(Stop::Excused(Excuse::MembersUnknown));
-        }
         if self.has_outranking_directory() {
             return Some(Stop::Excused(Excuse::OldDirectoryOutranks));
         }
@@ -358,6 +354,10 @@ impl Oracle {
             self.ledger.branch(entry.id).any(was_finished_and_is_gone) && self.is_pointed_to(entry, voters)
         }) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
+        }
+        if self.ledger.top() == EntryId::GENESIS && voters.iter().all(|voter| self.nodes[voter].lost_metadata)
+        {
+            return Some(Stop::Excused(Excuse::MembersUnknown));
         }
         let names_the_gone = |synced_to: EntryId| {
             synced_to.term_index() > top.term_index() && self.ledger.branch(synced_to).any(is_gone)
