@@ -25,6 +25,10 @@ const LEASES: u8 = 2;
 const KEYS: u8 = 3;
 const AUTH: u8 = 4;
 
+/// In usual sizes. A damaged chunk is fetched whole, so this bounds what a flipped bit costs. Only a chunk of a single
+/// item is ever longer.
+const LONGEST_CHUNK: u64 = 3;
+
 impl Store {
     /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now.
     pub fn chunks(&self, chunk_bytes: u64) -> impl Iterator<Item = Vec<u8>> + Send + use<> {
@@ -60,21 +64,25 @@ impl Store {
 
 /// `encode` writes an item and returns a hash of its key.
 fn cut<T>(
-    mut items: impl Iterator<Item = T>,
+    items: impl Iterator<Item = T>,
     kind: u8,
     chunk_bytes: u64,
     encode: fn(&T, &mut Vec<u8>) -> u64,
 ) -> impl Iterator<Item = Vec<u8>> {
+    let mut items = items.peekable();
     std::iter::from_fn(move || {
         let mut chunk = Vec::with_capacity(chunk_bytes as usize);
         chunk.push(kind);
-        for item in items.by_ref() {
+        while let Some(item) = items.peek() {
             let before = chunk.len();
-            let hash = encode(&item, &mut chunk);
+            let hash = encode(item, &mut chunk);
+            if before > 1 && chunk.len() as u64 > LONGEST_CHUNK * chunk_bytes {
+                chunk.truncate(before);
+                break;
+            }
+            items.next();
             // Each byte has the same chance of ending the chunk, whatever the size of the items.
-            if hash % chunk_bytes.max(1) < (chunk.len() - before) as u64
-                || chunk.len() as u64 >= 4 * chunk_bytes
-            {
+            if hash % chunk_bytes.max(1) < (chunk.len() - before) as u64 {
                 break;
             }
         }

@@ -53,6 +53,16 @@ fn a_few_writes_change_only_a_few_chunks_of_a_checkpoint() {
 }
 
 #[test]
+fn a_chunk_is_at_most_three_times_the_usual_size_unless_one_value_is() {
+    let mut cluster = Cluster::new();
+    (0..5000).for_each(|key| _ = cluster.op(put(&format!("key{key:04}"), vec![1; key % 1000])));
+    cluster.op(put("key2500", vec![2; 20_000])).unwrap();
+    let lengths = cluster.follower.chunks(4096).map(|chunk| chunk.len());
+    let long = Vec::from_iter(lengths.filter(|&length| length > 3 * 4096));
+    assert!(matches!(long[..], [20_000..20_050]), "{long:?}");
+}
+
+#[test]
 fn a_checkpoint_that_lacks_a_chunk_is_refused() {
     let mut cluster = Cluster::new();
     (0..100).for_each(|key| _ = cluster.op(put(&key.to_string(), "value")));
