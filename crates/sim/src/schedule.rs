@@ -205,9 +205,7 @@ impl World {
             self.steer(member, |faults| Faults { capacity, ..faults });
         }
         for member in self.victims(hazards.wipe * 3, group).iter() {
-            // A copy from when there was one voter would be a cluster by itself, with nobody to tell it that it is old.
-            let is_lone = self.oracle.voter_sets().iter().any(|voters| voters.len() == 1);
-            self[member].backup = Backup::take(&*self[member].host.disk).ok().filter(|_| !is_lone);
+            self[member].backup = Backup::take(&*self[member].host.disk).ok();
         }
         if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.transfer)) {
             note!(self, Story, "{leader:?} is asked to transfer its leadership");

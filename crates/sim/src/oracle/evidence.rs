@@ -117,7 +117,7 @@ impl Oracle {
         let misses_it = |voter| self.nodes[voter].trim < index && !self.holds(voter, entry);
         index <= self.owed_after()
             && entry.fate.get().destroyed
-            && self.voter_sets.iter().any(|voters| voters.iter().all(misses_it))
+            && self.possible_voter_sets().iter().any(|voters| voters.iter().all(misses_it))
     }
 
     /// The checkpoints whose every piece is intact on one of `nodes`, newest first.
