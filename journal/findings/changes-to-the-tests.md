@@ -121,24 +121,24 @@ are in [the glossary](../../docs/internals/glossary.md).
 
 | The change | Why | Verdict |
 |---|---|---|
-| Of the machines that lose power then, those that would complete a majority of the voters keep their synced writes. Just as many lose power as before, and seeds with fixed members are unchanged | The test always meant that no whole quorum forgets, but it counted machines. With two voters among six machines, both dropped their last second, which [the limits](../../docs/operating/limits.md) allow to lose commits (harsh seeds 84900642, 83309746 and 84009046 at 643cc39) | Not yet checked |
+| Of the machines that lose power then, those that would complete a majority of the voters keep their synced writes. Just as many lose power as before, and seeds with fixed members are unchanged | The test always meant that no whole quorum forgets, but it counted machines. With two voters among six machines, both dropped their last second, which [the limits](../../docs/operating/limits.md) allow to lose commits (harsh seeds 84900642, 83309746 and 84009046 at 643cc39) | Sound |
 
 ## In the simulator, when an older copy is put back
 
 | The change | Why | Verdict |
 |---|---|---|
-| A member that has been the lone voter is wiped where it would have got an older copy back. Seeds with two or more fixed members are unchanged | That is [beyond what caulk assumes](simulating-members.md#a-copy-from-when-there-was-one-voter) | Not yet reviewed |
+| A member that has been the lone voter is wiped where it would have got an older copy back. Seeds with two or more fixed members are unchanged | That is [beyond what caulk assumes](simulating-members.md#a-copy-from-when-there-was-one-voter) | **Tightened.** The fork is real, but an old image is outside what caulk assumes, so the test asked too much. An earlier change took no copy of *any* disk after there had been one voter, and is undone |
 
 ## In the simulator's rack climate, during a change of members
 
 | The change | Why | Verdict |
 |---|---|---|
-| Before each cut of a rack's power, and not only before a series of them, the test asks whether that rack may hold every voter, and if so spares it. Nothing more is excused, and seeds with fixed members are unchanged | Labels protect writes only if they name two racks or more. The last voter outside the rack was removed while its switch was dead, after the test had asked (rack seed 92801932 at a0d5c1f) | Not yet checked |
+| Before each cut of a rack's power, and not only before a series of them, the test asks whether that rack may hold every voter, and if so spares it. Nothing more is excused, and seeds with fixed members are unchanged | Labels protect writes only if they name two racks or more. The last voter outside the rack was removed while its switch was dead, after the test had asked (rack seed 92801932 at a0d5c1f) | Sound. It spares the rack from when such a change is announced, which is a little early |
 
 ## In the simulator, before the first commit
 
 | The change | Why | Verdict |
 |---|---|---|
-| The oracle asks whether a finished entry is gone before it asks whether all metadata was lost. Neither excuse has changed | Only the first allows a report to be certain, and the second hid it when both applied. A lone voter had finished its first entry, which then rotted (harsh seed 61318661 at 9979170) | Not yet checked |
+| The oracle asks whether a finished entry is gone before it asks whether all metadata was lost. Neither excuse has changed | Only the first allows a report to be certain, and the second hid it when both applied. A lone voter had finished its first entry, which then rotted (harsh seed 61318661 at 9979170) | Sound. Nothing was committed, and the excuse keeps its conditions |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

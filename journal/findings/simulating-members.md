@@ -40,7 +40,7 @@ One segment's name is enough to keep the old outcome (`a_damaged_disks_memo_is_a
 
 A lone voter asks nobody. So if a cluster grows from one, and a copy of that first disk is later put back, it starts a
 cluster of its own (usual seed 50800242 at 07efc19). Putting an image back was already outside what caulk assumes, and the
-simulator never did it to a lone member. It now takes no copy of one either.
+simulator never did it to a lone member. It no longer does it to a member that used to be one.
 
 A copy from *before* that time is no better (harsh seed 84506878 at 643cc39). The voters went from n1 and n4 to n1 alone, and
 later to n7 alone. n4 was left running, and knew only that its removal had been announced. Then n1 got back a copy from when
