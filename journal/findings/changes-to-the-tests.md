@@ -141,4 +141,10 @@ are in [the glossary](../../docs/internals/glossary.md).
 |---|---|---|
 | The oracle asks whether a finished entry is gone before it asks whether all metadata was lost. Neither excuse has changed | Only the first allows a report to be certain, and the second hid it when both applied. A lone voter had finished its first entry, which then rotted (harsh seed 61318661 at 9979170) | Sound. Nothing was committed, and the excuse keeps its conditions |
 
+## In the simulator, for a removed member
+
+| The change | Why | Verdict |
+|---|---|---|
+| A node that can no longer be a voter may report the loss of a commit, if damage took that from every voter of a set that it was in. The cluster must serve all the same | Damage cut a removed member's log back to when it was the only voter, and took its metadata. The cluster refuses it, so it cannot learn better, and a report is its only safe answer (harsh seed 61430602 at 9979170, script `members/a_removed_founder_falls_back_and_refuses`) | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

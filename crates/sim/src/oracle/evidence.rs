@@ -120,6 +120,17 @@ impl Oracle {
             && self.possible_voter_sets().iter().any(|voters| voters.iter().all(misses_it))
     }
 
+    /// Whether `member` votes no more, and a fault took this commit from all of a set of voters that it was in. The cluster
+    /// refuses a removed member, so one whose log has fallen back to that time cannot learn better, and must not go on.
+    pub(super) fn is_lost_to_a_former_voter(&self, member: NodeId, index: Index) -> bool {
+        let Some(entry) = self.ledger.committed(index) else { return false };
+        let lacks_it =
+            |voters: &NodeSet| voters.contains(member) && voters.iter().all(|it| !self.holds(it, entry));
+        entry.fate.get().destroyed
+            && self.possible_voter_sets().iter().all(|voters| !voters.contains(member))
+            && self.voter_sets.iter().any(lacks_it)
+    }
+
     /// The checkpoints whose every piece is intact on one of `nodes`, newest first.
     pub(super) fn whole_checkpoints(&self, nodes: NodeSet) -> impl Iterator<Item = Index> {
         let is_whole = move |(name, bytes): &(&String, &bytes::Bytes)| {
