@@ -145,6 +145,6 @@ are in [the glossary](../../docs/internals/glossary.md).
 
 | The change | Why | Verdict |
 |---|---|---|
-| A node that can no longer be a voter may report the loss of a commit, if damage took that from every voter of a set that it was in. The cluster must serve all the same | Damage cut a removed member's log back to when it was the only voter, and took its metadata. The cluster refuses it, so it cannot learn better, and a report is its only safe answer (harsh seed 61430602 at 9979170, script `members/a_removed_founder_falls_back_and_refuses`) | Not yet checked |
+| A node that can no longer be a voter may report the loss of a commit, if damage took that from every voter of a set that it was in. The cluster must serve all the same | Damage cut a removed member's log back to when it was the only voter, and took its metadata. The cluster refuses it, so it cannot learn better, and a report is its only safe answer (harsh seed 61430602 at 9979170, script `members/a_removed_founder_falls_back_and_refuses`) | Sound. It covers only the report of a node that can no longer be a voter, of an entry that damage took |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).
