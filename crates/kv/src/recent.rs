@@ -42,7 +42,15 @@ impl Recent {
 
     /// How many changes a [`Recent::rewind`] to `revision` would go through.
     pub fn count_after(&self, revision: Revision) -> usize {
-        self.changes.len() - self.changes.partition_point(|change| change.record.revision() <= revision)
+        self.changes.len() - self.count_while(|change| change.record.revision() <= revision)
+    }
+
+    /// Live watchers want only the last few changes, and each step of a search through all would miss the cache.
+    fn count_while(&self, is_older: impl Fn(&Change) -> bool) -> usize {
+        match self.changes.iter().rev().take(NEWEST).position(&is_older) {
+            Some(newer) => self.changes.len() - newer,
+            None => self.changes.partition_point(is_older),
+        }
     }
 
     /// Forgets the oldest revisions until `bytes` are left. This is not part of `push`, so that watchers can be
@@ -65,12 +73,7 @@ impl Recent {
 
     /// The changes of revision `first` and later, if they are all here.
     pub(crate) fn from(&self, first: Revision) -> Option<impl Iterator<Item = &Change> + Clone> {
-        let is_older = |change: &Change| change.record.revision() < first;
-        // Live watchers want the last few, and each step of a search through all would miss the cache.
-        let start = match self.changes.iter().rev().take(NEWEST).position(is_older) {
-            Some(newer) => self.changes.len() - newer,
-            None => self.changes.partition_point(is_older),
-        };
+        let start = self.count_while(|change| change.record.revision() < first);
         self.holds_from(first).then(|| self.changes.range(start..))
     }
 
