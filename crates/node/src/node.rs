@@ -5,7 +5,7 @@ use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
 use crate::log::{RecoverError, RecoverReply, RecoverStep, Replica};
 use crate::service::Service;
-use crate::status::Status;
+use crate::status::{Headline, Status};
 use bytes::Bytes;
 use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Member, Time};
 use caulk_kv::{Credential, WatchRequest};
@@ -138,6 +138,12 @@ impl Node {
     /// Whether this node knows that `member` has been removed from the cluster.
     pub fn was_removed(&self, member: Member) -> bool {
         self.replica.was_removed(member)
+    }
+
+    /// What a driver needs to know after each step.
+    pub fn headline(&self) -> Headline {
+        let (revision, auth_enabled) = (self.service.revision().0, self.service.is_auth_enabled());
+        Headline { revision, auth_enabled, ..self.replica.headline() }
     }
 
     /// The body of `GET /status`.

@@ -2,6 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The little of a [`Status`] that serving a client depends on. Unlike the whole, it is cheap enough for every step.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Headline {
+    /// See [`Status::cluster_id`].
+    pub cluster_id: u64,
+    /// See [`Status::term`].
+    pub term: u32,
+    /// How long the leader has been silent, if one is known. See [`Status::leader_silent_ms`].
+    pub leader_silence: Option<std::time::Duration>,
+    /// The cluster has only one voter.
+    pub has_lone_voter: bool,
+    /// See [`Status::revision`].
+    pub revision: i64,
+    /// See [`Status::auth_enabled`].
+    pub auth_enabled: bool,
+}
+
 /// A missing field reads as its default, so that one version's tools can read another version's nodes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

@@ -3,7 +3,7 @@
 use super::words::{LEARNING, report_loss, waiting, with_next_step, words};
 use super::{Context, Life, Open, Replica};
 use crate::api::Level;
-use crate::status::{ChangeStep, Damage, MemberKind, MemberStatus, Role, State, Status};
+use crate::status::{ChangeStep, Damage, Headline, MemberKind, MemberStatus, Role, State, Status};
 use caulk_consensus::{
     Condition, Configuration, DirectoryId, EntryRange, Event, MemberInfo, RoleName, Stage, Step,
 };
@@ -13,6 +13,16 @@ use caulk_storage::Boot;
 const MAX_DAMAGE_LISTED: usize = 100;
 
 impl Replica {
+    pub fn headline(&self) -> Headline {
+        Headline {
+            cluster_id: self.opened().map_or(0, |open| open.storage.cluster().public()),
+            term: self.context.term.0,
+            leader_silence: self.leader().map(|_| self.leader_silence()),
+            has_lone_voter: self.context.roster.voters().len() == 1,
+            ..Headline::default()
+        }
+    }
+
     pub fn status(&self) -> Status {
         let Context { config, roster, counters, term, .. } = &self.context;
         let mut status = Status {

@@ -34,7 +34,7 @@ use applier::{Applier, Progress};
 use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
-use caulk_kv::{Credential, WatchRequest, Watchers};
+use caulk_kv::{Credential, Revision, WatchRequest, Watchers};
 use forwarder::{ForwardMessage, ForwardRequest, Forwarder};
 use leader::Leader;
 use outbox::Outbox;
@@ -226,11 +226,21 @@ impl Service {
         self.applier.state().map(|state| state.at)
     }
 
+    /// The newest that a client can have seen here. A write can be answered a moment before it is applied.
+    pub fn revision(&self) -> Revision {
+        self.applier.state().map(|state| state.store.revision().max(self.out.shown)).unwrap_or_default()
+    }
+
+    pub fn is_auth_enabled(&self) -> bool {
+        self.applier.state().is_some_and(|state| state.store.is_auth_enabled())
+    }
+
     pub fn describe(&self, status: &mut Status) {
         status.loaded = self.applier.is_loaded();
         status.loading = self.applier.progress();
         // A leader executes each write against its state.
         status.takes_writes &= status.loaded;
+        (status.revision, status.auth_enabled) = (self.revision().0, self.is_auth_enabled());
         status.quota_bytes = self.config.quota_bytes;
         status.watches = self.watches.count() as u64;
         status.pending_requests = self.calls.count() as u64;
@@ -239,11 +249,8 @@ impl Service {
         status.counters.responses_rebuilt = self.out.responses_rebuilt;
         if let Some(state) = self.applier.state() {
             status.applied_index = state.at.index.0;
-            // A write can be answered a moment before it is applied.
-            status.revision = state.store.revision().max(self.out.shown).0;
             status.keys = state.store.key_count();
             status.leases = state.store.lease_count();
-            status.auth_enabled = state.store.is_auth_enabled();
             status.state_bytes = state.store.memory_bytes();
         }
     }

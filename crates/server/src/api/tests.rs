@@ -99,13 +99,34 @@ async fn a_call_that_requires_a_leader_fails_at_once_without_one() {
     }
 }
 
+fn step(service: &Service, leader_silence: Option<Duration>) {
+    let headline = caulk_node::Headline { leader_silence, ..Default::default() };
+    service.0.backend.handle.publish_step(headline, std::time::Instant::now());
+}
+
+#[tokio::test]
+async fn the_status_is_renewed_for_its_reader_unless_the_node_is_stuck() {
+    let service = port(Settings::default());
+    let handle = &service.0.backend.handle;
+    step(&service, None);
+    let node = async {
+        handle.0.inbox.arrival().await;
+        handle.publish_status(caulk_node::Status { term: 7, ..Default::default() });
+    };
+    assert_eq!(tokio::join!(handle.status(), node).0.term, 7);
+
+    step(&service, None);
+    assert_eq!(futures_util::future::join_all([handle.status(), handle.status()]).await[1].term, 7);
+    let mut inputs = Vec::new();
+    handle.0.inbox.collect(&mut inputs);
+    assert_eq!(inputs.len(), 2, "one for each status that was made or is still wanted, however many read it");
+}
+
 #[tokio::test]
 async fn a_stream_that_requires_a_leader_may_begin_during_an_election() {
     let service = port(Settings { election_timeout: Duration::from_secs(3600), ..Settings::default() });
-    for leader in [Some("n1".to_owned()), None] {
-        let status = caulk_node::Status { leader, ..Default::default() };
-        service.0.backend.handle.publish(status, std::time::Instant::now());
-    }
+    step(&service, Some(Duration::ZERO));
+    step(&service, None);
     let mut request = grpc("Lease/LeaseKeepAlive", vec![]);
     request.headers_mut().insert("hasleader", "true".parse().unwrap());
     assert_eq!(refusal(&service, request).await.0, Code::Ok);
@@ -113,14 +134,12 @@ async fn a_stream_that_requires_a_leader_may_begin_during_an_election() {
 
 #[tokio::test]
 async fn a_stream_that_requires_a_leader_is_cut_when_it_stays_away() {
-    let led = caulk_node::Status { leader: Some("n1".to_owned()), ..Default::default() };
     let service = port(Settings { election_timeout: Duration::from_millis(1), ..Settings::default() });
-    let publish = |status| service.0.backend.handle.publish(status, std::time::Instant::now());
-    publish(led);
+    step(&service, Some(Duration::ZERO));
     let mut request = grpc("Watch/Watch", vec![]);
     request.headers_mut().insert("hasleader", "true".parse().unwrap());
     let stream = service.call(request).await.into_body();
-    publish(caulk_node::Status::default());
+    step(&service, None);
     let status = Status::from_header_map(stream.collect().await.unwrap().trailers().unwrap()).unwrap();
     assert_eq!(status.message(), "etcdserver: no leader");
 }
@@ -156,7 +175,7 @@ async fn a_node_without_a_leader_is_alive_but_neither_healthy_nor_ready() {
 async fn a_loss_raises_an_alarm_that_cannot_be_disarmed_and_mere_damage_raises_none() {
     let service = port(Settings::default());
     let alarm = async |status, request: &str| {
-        service.0.backend.handle.publish(status, std::time::Instant::now());
+        service.0.backend.handle.publish_status(status);
         let request = Request::post("/v3/maintenance/alarm").body(Full::from(request.to_owned())).unwrap();
         let answer = service.call(request).await.into_body().collect().await.unwrap().to_bytes();
         serde_json::from_slice::<serde_json::Value>(&answer).unwrap()

@@ -1,7 +1,10 @@
 //! The node, as the tasks that serve clients see it.
 //!
 //! They may run on another thread than the node, which blocks in every sync. What is asked of it goes through a
-//! mailbox; what it says about itself is published after each step, and so can be read while it is stuck.
+//! mailbox; what it says about itself is published, and so can be read while it is stuck.
+//!
+//! A busy node takes thousands of steps a second, and its whole status would be a twentieth of their cost. So each step
+//! publishes only a [`Headline`]. The status is renewed when somebody wants it, and now and then in case the node sticks.
 
 pub(crate) mod mailbox;
 
@@ -10,8 +13,8 @@ use crate::metrics::Metrics;
 use crate::settings::Roster;
 use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
 use caulk_node::{
-    Done, Error, Founding, FoundingError, Introduction, Member, MemberStatus, Overload, OverloadCause,
-    RecoverError, RecoverReply, RecoverStep, Reply, Request, State, Status, StreamId,
+    Done, Error, Founding, FoundingError, Headline, Introduction, Member, MemberStatus, Overload,
+    OverloadCause, RecoverError, RecoverReply, RecoverStep, Reply, Request, State, Status, StreamId,
 };
 use mailbox::Mailbox;
 use parking_lot::Mutex;
@@ -21,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Requests that may wait for the node at once. The node has tighter bounds for those that it has seen.
@@ -32,6 +35,8 @@ const MAX_WATCH_REQUESTS: usize = 2048;
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 /// A step that has waited this long for the disk is logged. It is half of the default election timeout.
 const LONG_DISK_WAIT: Duration = Duration::from_millis(500);
+/// How long a reader of the status waits for the step that is under way, before it makes do with an older status.
+const STATUS_PATIENCE: Duration = Duration::from_millis(50);
 /// Less than this of a stream's window is given back without waking the node.
 const QUIET_WEIGHT: u64 = 32 << 10;
 
@@ -46,6 +51,7 @@ pub(crate) struct Shared {
     /// They are not in the log. Each member tells its own in the handshake.
     client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
     published: Mutex<Published>,
+    status_renewed: Notify,
     me: Member,
     room: Arc<Semaphore>,
     watch_room: Arc<Semaphore>,
@@ -54,7 +60,13 @@ pub(crate) struct Shared {
 
 struct Published {
     status: Status,
+    /// The node has taken a step since it made `status`.
+    is_stale: bool,
+    /// When the node was asked to renew `status`, if it has not done so yet.
+    wanted_at: Option<Instant>,
+    headline: Headline,
     header_info: HeaderInfo,
+    /// When the last step ended.
     at: Instant,
     /// The total of the node's waits for the disk, at that time.
     disk_wait: Duration,
@@ -110,6 +122,8 @@ pub(crate) enum Input {
     Founding(Founding, oneshot::Sender<Result<Introduction, FoundingError>>),
     Recover(RecoverStep, oneshot::Sender<Result<RecoverReply, RecoverError>>),
     Done(Done),
+    /// Somebody waits for [`Handle::publish_status`].
+    StatusWanted,
     TransferLeadership,
     Stop,
 }
@@ -141,12 +155,16 @@ impl Handle {
             client_urls: Mutex::new([(me, roster.client_urls.clone())].into()),
             published: Mutex::new(Published {
                 status,
+                is_stale: false,
+                wanted_at: None,
+                headline: Headline::default(),
                 header_info,
                 at: Instant::now(),
                 disk_wait: Duration::ZERO,
                 led_at: None,
                 opened: false,
             }),
+            status_renewed: Notify::new(),
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),
@@ -183,7 +201,14 @@ impl Handle {
 
     /// Answers in every state, also while the node is opening or its disk hangs.
     pub async fn status(&self) -> Status {
-        let mut status = self.0.published.lock().status.clone();
+        let renewed = self.0.status_renewed.notified();
+        if let Some(wanted_at) = self.ask_for_status() {
+            let _ = tokio::time::timeout_at((wanted_at + STATUS_PATIENCE).into(), renewed).await;
+        }
+        let mut status = {
+            let published = self.0.published.lock();
+            Status { revision: published.headline.revision, ..published.status.clone() }
+        };
         status.overloads = self.0.refusals.overloads();
         if let Some(stall) = self.stall() {
             status.takes_writes = false;
@@ -196,6 +221,16 @@ impl Handle {
             }
         }
         status
+    }
+
+    /// Returns since when a new status has been wanted, or `None` if the last is up to date.
+    fn ask_for_status(&self) -> Option<Instant> {
+        let mut published = self.0.published.lock();
+        if published.is_stale && published.wanted_at.is_none() {
+            published.wanted_at = Some(Instant::now());
+            self.0.inbox.post(Input::StatusWanted);
+        }
+        published.wanted_at
     }
 
     pub fn header_info(&self) -> HeaderInfo {
@@ -234,27 +269,32 @@ impl Handle {
     /// Whether the node has heard from a leader within the last `while_ago`.
     pub(crate) fn was_led_within(&self, while_ago: Duration) -> bool {
         let published = self.0.published.lock();
-        let votes = |member: &&MemberStatus| member.kind != caulk_node::MemberKind::Learner;
         // A lone voter has nobody to hear from, and so may not have stepped for a while.
-        let leads_alone =
-            published.header_info.has_leader && published.status.members.iter().filter(votes).count() == 1;
+        let leads_alone = published.header_info.has_leader && published.headline.has_lone_voter;
         leads_alone || published.led_at.is_some_and(|at| at.elapsed() < while_ago)
     }
 
-    pub(crate) fn publish(&self, status: Status, now: Instant) {
+    /// `status` must be as of the last step that was published.
+    pub(crate) fn publish_status(&self, status: Status) {
         let mut published = self.0.published.lock();
-        if status.leader.is_some() {
-            published.led_at = now.checked_sub(Duration::from_millis(status.leader_silent_ms));
+        (published.status, published.is_stale, published.wanted_at) = (status, false, None);
+        self.0.status_renewed.notify_waiters();
+    }
+
+    /// The node has finished a step.
+    pub(crate) fn publish_step(&self, headline: Headline, now: Instant) {
+        let mut published = self.0.published.lock();
+        if let Some(silence) = headline.leader_silence {
+            published.led_at = now.checked_sub(silence);
         }
         published.header_info = HeaderInfo {
-            cluster_id: status.cluster_id,
-            member_id: member_id(status.cluster_id, self.0.me),
-            term: status.term.max(published.header_info.term),
-            has_leader: status.leader.is_some(),
-            auth_enabled: status.auth_enabled,
+            cluster_id: headline.cluster_id,
+            member_id: member_id(headline.cluster_id, self.0.me),
+            term: headline.term.max(published.header_info.term),
+            has_leader: headline.leader_silence.is_some(),
+            auth_enabled: headline.auth_enabled,
         };
-        published.status = status;
-        published.at = now;
+        (published.headline, published.is_stale, published.at) = (headline, true, now);
         let total = self.0.metrics.disk_wait.total();
         let waited = total - std::mem::replace(&mut published.disk_wait, total);
         let was_open = std::mem::replace(&mut published.opened, true);

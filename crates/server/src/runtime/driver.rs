@@ -27,6 +27,8 @@ const START_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// After a longer step, the node must hear its peers before it looks at the time again.
 const BRIEF_STEP: Duration = Duration::from_millis(1);
+/// If a step never ends, the status that is shown meanwhile is from at most this long before the last one.
+const STATUS_EVERY: Duration = Duration::from_millis(20);
 const REMOVED: &str = "To bring it back, add it as a new member.";
 
 /// All that the node's thread starts from.
@@ -59,6 +61,7 @@ impl NodeThread {
             watchers: HashMap::new(),
             requests: 0,
             advice: None,
+            status_due: Instant::now(),
             events: Vec::new(),
             inputs: Vec::new(),
             deliveries: Vec::new(),
@@ -89,6 +92,8 @@ struct Driver {
     requests: u64,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
+    /// When the status is next published, even if nobody has asked for it.
+    status_due: Instant,
     // Empty between steps, and kept for their memory.
     events: Vec<Event>,
     inputs: Vec<Input>,
@@ -97,6 +102,12 @@ struct Driver {
 
 impl Driver {
     fn step(&mut self) -> ControlFlow<()> {
+        let mut inputs = std::mem::take(&mut self.inputs);
+        self.handle.0.inbox.collect(&mut inputs);
+        // First, while the node holds nothing that is not synced, and before a sync could keep the reader waiting.
+        if inputs.iter().any(|input| matches!(input, Input::StatusWanted)) {
+            self.publish_status();
+        }
         self.links.events.collect(&mut self.events);
         for event in self.events.drain(..) {
             match event {
@@ -104,8 +115,6 @@ impl Driver {
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
             }
         }
-        let mut inputs = std::mem::take(&mut self.inputs);
-        self.handle.0.inbox.collect(&mut inputs);
         for input in inputs.drain(..) {
             if matches!(input, Input::Stop) {
                 return ControlFlow::Break(());
@@ -122,22 +131,27 @@ impl Driver {
             self.node.step();
             self.carry_out_all();
         }
+        self.links.configuration.replace(self.node.configuration());
         // In this order, so that no client is answered by a node whose status does not yet show why.
-        self.publish_status();
+        let now = Instant::now();
+        self.handle.publish_step(self.node.headline(), now);
+        if now >= self.status_due {
+            self.publish_status();
+        }
         self.handle.0.outbox.post_all(&mut self.deliveries);
         ControlFlow::Continue(())
     }
 
     fn publish_status(&mut self) {
         let mut status = self.node.status();
-        self.links.configuration.replace(self.node.configuration());
         self.links.explain_silence(&mut status);
         let advice = if status.removed { Some(REMOVED) } else { status.misplaced.as_deref() };
         if advice != self.advice.as_deref() {
             advice.inspect(|advice| tracing::warn!("{}. {advice}", status.detail));
             self.advice = advice.map(String::from);
         }
-        self.handle.publish(status, Instant::now());
+        self.handle.publish_status(status);
+        self.status_due = Instant::now() + STATUS_EVERY;
     }
 
     fn take_in(&mut self, input: Input) {
@@ -164,7 +178,9 @@ impl Driver {
             Input::Done(done) => self.node.handle_done(done),
             Input::TransferLeadership => self.node.transfer_leadership(),
             // The stream has ended.
-            Input::Watch(..) | Input::WatchSent(..) | Input::Stop => {}
+            Input::Watch(..) | Input::WatchSent(..) => {}
+            // The step itself deals with these.
+            Input::StatusWanted | Input::Stop => {}
         }
     }
 
