@@ -22,6 +22,7 @@ pub mod page;
 pub mod proxy;
 pub mod rack;
 pub mod record;
+pub mod train;
 pub mod usage;
 
 pub use caulk_sim::disk;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use caulk_lab::{
     Findings, bench, bulk, change_members, chaos, compare, demo, failover, full_log, harm, hostile,
-    migration, node, rack, record,
+    migration, node, rack, record, train,
 };
 use clap::{Parser, Subcommand};
 use std::process::ExitCode;
@@ -44,6 +44,7 @@ enum Command {
     RackSwitch(rack::SwitchArgs),
     Record(record::Args),
     Sim(caulk_sim::Args),
+    Train(train::Args),
 }
 
 fn main() -> Result<ExitCode> {
@@ -68,6 +69,7 @@ fn main() -> Result<ExitCode> {
         Command::RackSwitch(args) => rack::run_switch(&args).map(|()| ExitCode::SUCCESS),
         Command::Record(args) => conclude(&record::run(&args)?, json),
         Command::Sim(args) => conclude(&caulk_sim::run(&args), json),
+        Command::Train(args) => conclude(&train::run(&args)?, json),
     }
 }
 
