@@ -214,6 +214,7 @@ impl Cluster {
         forget: Duration,
         remains: Remains,
     ) -> Result<()> {
+        nodes.iter().try_for_each(|&i| self[i].require_faulty_disk())?;
         // The time is taken before they are reaped, which on a busy machine would use up what they are to forget.
         nodes.iter().for_each(|&i| self[i].pause());
         let loss = PowerLoss { at: wall_clock(), forget, remains };

@@ -131,7 +131,7 @@ impl Node {
         command.arg("--data-dir").arg(&self.data_dir);
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
         command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
-        if matches!(self.program, Program::Lab | Program::LabAt(_)) {
+        if self.has_faulty_disk() {
             command.arg("--side-dir").arg(&self.side_dir);
         }
         let scheme = self.scheme;
@@ -259,8 +259,23 @@ impl Node {
 
     /// Makes the disk of a [`Program::Lab`] misbehave, until it is told otherwise.
     pub fn steer(&self, faults: Faults) -> Result<()> {
+        self.require_faulty_disk()?;
         self.note(format_args!("{faults:?}"));
         Ok(self.disk()?.steer(&faults)?)
+    }
+
+    /// Any other program would not notice the fault, and a test would pass without having tried anything.
+    pub(super) fn require_faulty_disk(&self) -> Result<()> {
+        ensure!(
+            self.has_faulty_disk(),
+            "this fault needs the faulty disk, which {} does not run on",
+            self.name
+        );
+        Ok(())
+    }
+
+    pub fn has_faulty_disk(&self) -> bool {
+        matches!(self.program, Program::Lab | Program::LabAt(_))
     }
 
     /// Where a value lies in files of one kind.

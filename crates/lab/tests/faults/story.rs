@@ -69,7 +69,7 @@ impl Story {
         let args = ["--segment-bytes", "524288"].iter().chain(flags).map(|&flag| flag.to_owned()).collect();
         let cluster = Cluster::found(&Options {
             nodes,
-            program: Program::Lab,
+            program: program(),
             args,
             racks,
             links: true,
@@ -77,7 +77,9 @@ impl Story {
             ..Options::default()
         })?;
         let story = Story { clients: Clients::idle(&cluster, REST)?, cluster, _turn, ended_well: false };
-        story.all().iter().try_for_each(|&i| story[i].steer(lying_disk()))?;
+        if story[0].has_faulty_disk() {
+            story.all().iter().try_for_each(|&i| story[i].steer(lying_disk()))?;
+        }
         story.wait_until_whole()?;
         Ok(story)
     }
@@ -234,6 +236,12 @@ impl Story {
         self.ended_well = true;
         Ok(())
     }
+}
+
+/// `cargo xtask dist-test` also tells the stories of the `caulk` that we ship, on the machine's own disk. A story
+/// that steers a disk or makes it forget fails there, until it is added to xtask's `NEED_THE_FAULTY_DISK`.
+fn program() -> Program {
+    if std::env::var_os("CAULK_TEST_PLAIN_DISK").is_some() { Program::Caulk } else { Program::Lab }
 }
 
 pub fn lying_disk() -> Faults {
