@@ -97,6 +97,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Background writes must not stall the log](writing-the-log.md)
 - [Writing fewer bytes to disk](disk-bytes.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
+- [Profile-guided optimisation](profile-guided-optimisation.md)
 - [Relieving the leader's thread at saturation](saturation.md)
 - [Memory while a large checkpoint is written](large-state-memory.md)
 - [Values that the allocator rounds up](allocator-rounding.md)

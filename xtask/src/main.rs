@@ -1,6 +1,9 @@
 //! The project's chores: `cargo xtask --help`.
 
-mod deploy;
+mod alerts;
+mod dist;
+mod notices;
+mod package;
 mod planted;
 mod tools;
 
@@ -24,10 +27,10 @@ enum Task {
     PlantedBugs(planted::Args),
     /// Check and test deploy/alerts.yml with Debian's promtool
     Alerts,
-    /// Build the program that we ship, target/dist/caulk. It is optimised as a whole, which takes minutes
+    /// Build the program that we ship into target/dist, with its archive, its Debian package and a caulk-lab
     Dist,
-    /// Build a Debian package under target/
-    Deb,
+    /// The same, and then run the tests on real processes against those very programs
+    DistTest,
 }
 
 fn main() -> Result<()> {
@@ -35,25 +38,68 @@ fn main() -> Result<()> {
         Task::Test { args } => test(&args),
         Task::Lint => lint(),
         Task::PlantedBugs(args) => planted::hunt_all(&args),
-        Task::Alerts => deploy::check_alerts(),
-        Task::Dist => deploy::build_dist().map(drop),
-        Task::Deb => deploy::debian_package(),
+        Task::Alerts => alerts::check(),
+        Task::Dist => build_and_pack().map(drop),
+        Task::DistTest => test_dist(),
     }
 }
 
 /// Everything is built once, in release mode, for the tests run whole clusters. Assertions and overflow checks
 /// stay on there.
 fn test(args: &[String]) -> Result<()> {
-    let python = tools::python_packages()?;
+    let mut test = cargo_test(&target_dir().join("release"))?;
     run(cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]))?;
-    let mut test = cargo(["test", "--release", "--locked", "--workspace", "--no-fail-fast"]);
-    test.args(args).env("CAULK_TEST_BIN", target_dir().join("release")).env("CAULK_TEST_PYTHON", python);
+    test.arg("--workspace").args(args);
+    run(test)
+}
+
+fn build_and_pack() -> Result<PathBuf> {
+    let out = dist::build()?;
+    package::pack(&out).map(|()| out)
+}
+
+/// The fault tests that make a disk fail or forget, which only `caulk-lab node` can do.
+const NEED_THE_FAULTY_DISK: [&str; 13] = [
+    "changes::",
+    "damaged_outages::forgotten_syncs_never_tear_every_copy_of_the_metadata",
+    "damaged_outages::torn_tails",
+    "forgetting::three_that_are_left_alone_for_less_than_the_window_may_forget_it_all",
+    "forgetting::three_that_forgot_their_newest_writes_do_not_elect_among_themselves",
+    "forgetting::with_dropped_fsyncs_among_laggards",
+    "loss::only_a_receipt_reveals_a_write_that_all_five_forgot",
+    "outages::a_single_member_trusts_its_disk",
+    "running_damage::full_disks_refuse_writes_and_lose_nothing_until_there_is_room",
+    "running_damage::the_leaders_disk_alone_is_full",
+    "running_damage::the_leaders_disk_hangs",
+    "running_damage::the_leaders_syncs_fail",
+    "running_damage::the_leaders_writes_and_reads_fail_now_and_then",
+];
+
+/// The usual tests run programs that are optimised differently, and Rust 1.95 with fat LTO has been seen to
+/// miscompile safe code. So a release is tested as it is built. The fault tests run first on `caulk` itself,
+/// where they can. Then every test on real processes runs as usual: the fault tests on `caulk-lab node`, and most
+/// others on `caulk`.
+fn test_dist() -> Result<()> {
+    let out = build_and_pack()?;
+    let mut on_caulk = cargo_test(&out)?;
+    on_caulk.args(["--package=caulk-lab", "--test=faults", "--"]).env("CAULK_TEST_PLAIN_DISK", "1");
+    on_caulk.args(NEED_THE_FAULTY_DISK.map(|name| format!("--skip={name}")));
+    let mut as_usual = cargo_test(&out)?;
+    as_usual.args(["--package=caulk-lab", "--test=*"]);
+    let results = [run(on_caulk), run(as_usual)];
+    results.into_iter().collect()
+}
+
+/// Tests that start `caulk` or `caulk-lab` will take them from the folder `programs`.
+fn cargo_test(programs: &Path) -> Result<Command> {
+    let mut test = cargo(["test", "--release", "--locked", "--no-fail-fast"]);
+    test.env("CAULK_TEST_BIN", programs).env("CAULK_TEST_PYTHON", tools::python_packages()?);
     if std::env::var_os("RUST_TEST_THREADS").is_none() {
         // Tests on real processes mostly wait, so a small machine runs several. They also share one disk.
         let threads = std::thread::available_parallelism()?.get().clamp(4, 12);
         test.env("RUST_TEST_THREADS", threads.to_string());
     }
-    run(test)
+    Ok(test)
 }
 
 fn lint() -> Result<()> {
@@ -106,4 +152,10 @@ fn run(mut command: Command) -> Result<()> {
     let status = command.status().with_context(|| format!("cannot run {line}"))?;
     ensure!(status.success(), "{line} failed: {status}");
     Ok(())
+}
+
+fn printed(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
 }

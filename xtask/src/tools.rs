@@ -1,9 +1,9 @@
-//! What the tests and lints need besides Rust. All of it comes from package registries.
+//! What the tests, lints and releases need besides Rust. All of it comes from package registries.
 
-use crate::{cargo, root, run, target_dir};
+use crate::{cargo, printed, root, run, target_dir};
 use anyhow::{Context, Result};
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const CARGO_DENY_VERSION: &str = "0.22.3";
@@ -42,6 +42,36 @@ pub fn cargo_deny() -> Result<PathBuf> {
         run(install)?;
     }
     Ok(program)
+}
+
+/// The tool that merges profiles. It must be of the same LLVM as the compiler, because their format changes.
+pub fn llvm_profdata() -> Result<PathBuf> {
+    let version = rustc_fact("LLVM version")?;
+    let major = version.split('.').next().unwrap_or_default();
+    let libraries = printed(Command::new("rustc").args(["--print", "target-libdir"]))?;
+    let rustups = Path::new(libraries.trim()).with_file_name("bin/llvm-profdata");
+    let debians = PathBuf::from(format!("llvm-profdata-{major}"));
+    let fits = |tool: &PathBuf| {
+        printed(Command::new(tool).arg("--version"))
+            .is_ok_and(|said| said.contains(&format!("version {major}.")))
+    };
+    if let Some(tool) = [rustups, debians.clone(), "llvm-profdata".into()].into_iter().find(fits) {
+        return Ok(tool);
+    }
+    debian_packages(&[&format!("llvm-{major}")]).with_context(|| {
+        format!(
+            "this needs llvm-profdata of LLVM {major}: run `rustup component add llvm-tools`, \
+             or install your system's package of LLVM {major}"
+        )
+    })?;
+    Ok(debians)
+}
+
+/// One line of `rustc -vV`, such as `host`.
+pub fn rustc_fact(name: &str) -> Result<String> {
+    let facts = printed(Command::new("rustc").arg("-vV"))?;
+    let fact = facts.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "));
+    Ok(fact.with_context(|| format!("`rustc -vV` shows no {name}"))?.into())
 }
 
 fn debian_packages(packages: &[&str]) -> Result<()> {
