@@ -6,6 +6,10 @@ replaced, and the runs that failed. The simulator's are in [long-runs.md](long-r
 
 ## The rack drill
 
+- **Twenty outages of four busy clusters, at 592f208**, before there were rack labels, on 30 cores that other work kept
+  full: `rack-outage --clusters 4 --outages 20 --patience 30s`. With seeds 1, 2 and 3, the median first write took 1.63,
+  1.72 and 1.55 s, and the slowest 2.89, 3.13 and 2.70 s. The aim was then 3 s. The load was back at its rate within
+  4.52, 7.03 and 4.52 s.
 - **`rack-outage --clusters 4` exited with 1 at 3668ec2.** After it has watched the recovery, the drill starts the two
   nodes that never returned. By then each had missed 283 s of writes, about 1.3 GB, and it gave them 60 s. They had
   fetched nine tenths, at their share of the disk. Their clusters took writes throughout. The drill now [adds the time
@@ -18,6 +22,30 @@ replaced, and the runs that failed. The simulator's are in [long-runs.md](long-r
 - **600 small clusters on one machine** [follow their host](../recovery-short-of-syncs.md#what-failed). On one that kept
   our processors waiting, an earlier build had a median of 14.4 s and a slowest of 20.0. Another run there had not
   reported when we stopped it after 240 s.
+
+## The busy machine
+
+`caulk-lab failover --scenarios busy-machine --busy-for 10m` ran three times at daee5d4, built with `--release`, on a
+virtual machine of 32 cores that did nothing else. **No run passed.** Our wrapper script lost most of the evidence: it
+stopped a run after 720 s, and kept only the start and the end of a long output.
+
+- **The first and third** had printed nothing when they were stopped. The host kept our processors waiting for 1,369 and
+  3,266 s in all, against 63 s in the second run.
+- **The second** took 693 s and exited with 1. We have the figures of five of its nine clusters. Each began with n1 as
+  its leader, was offered 8,000 writes a second, and was allowed one election.
+
+| Cluster | Short of CPU | Short of disk | Writes a second | Longest gap, s | Failed calls | Elections |
+|---|---|---|---|---|---|---|
+| 1 | n1 | n3 | 1,086 | **76.1** | 4,275,541 | 1 |
+| 2 | n2 | n4 | 5,841 | 0.43 | 1,163,832 | 0 |
+| 3 | n3 | n5 | 5,837 | 0.44 | 1,164,746 | 0 |
+| 8 | n3 | n5 | 5,888 | 0.60 | 1,166,320 | 0 |
+| 9 | n4 | n1 | 5,600 | 0.54 | 1,162,766 | 0 |
+
+So either one of clusters 4 to 7 held more than one election, or one of clusters 1 to 7 failed a check: a wrong answer,
+a lost write, or a watcher that was still behind at the end. Clusters 8 and 9 passed their checks, though the p99 of
+their watch events was 61 and 71 s. Apart from the verdict, the run shows that a cluster whose leader is short of CPU
+can go without a write for over a minute.
 
 ## Cold starts
 
