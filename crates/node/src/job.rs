@@ -40,6 +40,42 @@ pub trait Pace {
     fn allows(&mut self, _bytes: u64) -> bool {
         true
     }
+
+    /// Pays for each of `reads`, and gives it to `apply`, until that returns false. With a thread to spare, the next
+    /// few are read meanwhile.
+    fn read_ahead(
+        &mut self,
+        reads: &mut (dyn Iterator<Item = Read> + Send),
+        apply: &mut dyn FnMut(Read) -> bool,
+    ) {
+        for read in reads {
+            self.spend(read.bytes);
+            if !apply(read) {
+                break;
+            }
+        }
+    }
+}
+
+/// What a job has read, on its way through [`Pace::read_ahead`].
+pub struct Read {
+    /// Its size on the disk.
+    pub bytes: u64,
+    found: Box<dyn Any + Send>,
+}
+
+/// [`Pace::read_ahead`] for reads of one type, each with its size. It stops at the first error.
+pub(crate) fn read_ahead<T: Any + Send, E>(
+    pace: &mut dyn Pace,
+    reads: impl Iterator<Item = (T, u64)> + Send,
+    mut apply: impl FnMut(T) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut result = Ok(());
+    pace.read_ahead(&mut reads.map(|(found, bytes)| Read { bytes, found: Box::new(found) }), &mut |read| {
+        result = apply(*read.found.downcast().expect("it was boxed just above"));
+        result.is_ok()
+    });
+    result
 }
 
 /// Run it on any thread, in any order with other jobs, and hand the result to `Node::handle_done`.

@@ -5,6 +5,10 @@
 //! the priority that the node has by then. A single entry that is much work, such as the deletion of a million
 //! keys, is also applied by a job, so that the node goes on with heartbeats and replication meanwhile.
 //!
+//! A job usually changes a copy of the state, so that the node can go on reading the original. That costs time, and
+//! memory for every version that the job replaces. So a state that has just been loaded, and that nobody has seen
+//! yet, is passed from job to job and changed in place until it is near the end of the log.
+//!
 //! A checkpoint is written from a snapshot, which keeps alive every version that later entries replace. A
 //! replay is much quicker than that writing, so a long replay of a large state could double the memory in use.
 //! A follower therefore pauses its replay until the checkpoint is written, but only for the first: if
@@ -20,7 +24,7 @@ use super::outbox::Outbox;
 use super::state::{LogTasks, State};
 use crate::api::{Level, Output};
 use crate::config::Config;
-use crate::job::{Pace, Priority};
+use crate::job::{Pace, Priority, read_ahead};
 use crate::log::Replica;
 use crate::status::LoadProgress;
 use bytes::Bytes;
@@ -81,6 +85,13 @@ pub(super) struct Progress {
     changes: Option<Recent>,
     tasks: Box<LogTasks>,
     failure: Option<Failure>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Replay {
+    OnACopy,
+    /// The node has no state meanwhile.
+    InPlace,
 }
 
 enum Failure {
@@ -178,7 +189,7 @@ impl Applier {
         if follows {
             self.checkpoint_points_passed = 0;
         } else {
-            self.start_job(config, replica, out);
+            self.start_job(Replay::OnACopy, config, replica, out);
         }
         if self.loaded != follows {
             self.loaded = follows;
@@ -241,7 +252,7 @@ impl Applier {
         follows
     }
 
-    fn start_job(&mut self, config: &Config, replica: &mut Replica, out: &mut Outbox) {
+    fn start_job(&mut self, how: Replay, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         let Some(reader) = replica.reader().filter(|_| replica.now() >= self.retry_at) else { return };
         let is_far_behind = |state: &State| would_keep_too_much(&state.store, state.at, config, replica);
         if !leads(replica)
@@ -266,7 +277,8 @@ impl Applier {
         let units = if replica.leader().is_some() { IO_UNITS_PER_JOB } else { IO_UNITS_PER_LEADERLESS_JOB };
         let (io_unit, log_after) =
             (config.io_unit_bytes, |at: EntryId| replica.end().end.saturating_sub(at.end));
-        if let Some(state) = self.state.clone().filter(|state| replica.holds_after(state.at)) {
+        if let Some(state) = self.state.take_if(|state| replica.holds_after(state.at)) {
+            self.state = (how == Replay::OnACopy).then(|| state.clone());
             let commit = replica.commit();
             let work = self.meter.measure(log_after(state.at), move |pace| {
                 Finished::Applying(replay(state, &reader, commit, units, io_unit, pace))
@@ -310,6 +322,7 @@ impl Applier {
 
     pub fn finish(&mut self, progress: Progress, config: &Config, replica: &mut Replica, out: &mut Outbox) {
         (self.working, self.wake, self.loading) = (false, Time::ZERO, progress.loading);
+        let is_unseen = self.state.is_none() && progress.failure.is_none();
         let old = match (progress.state, progress.changes) {
             (Some(state), Some(changes)) => {
                 self.recent.append(changes);
@@ -321,6 +334,10 @@ impl Applier {
             out.discard(old);
         }
         self.conclude(*progress.tasks, progress.failure, config, replica, out);
+        let near_end = replica.commit().end.saturating_sub(IO_UNITS_PER_STEP * config.io_unit_bytes);
+        if is_unseen && self.state.as_ref().is_some_and(|state| state.at.end < near_end) {
+            self.start_job(Replay::InPlace, config, replica, out);
+        }
     }
 
     fn adopt(&mut self, state: State) -> Option<State> {
@@ -379,33 +396,36 @@ fn would_keep_too_much(store: &Store, at: EntryId, config: &Config, replica: &Re
 
 impl Loading {
     fn go_on(mut self: Box<Self>, units: u64, io_unit: u64, pace: &mut dyn Pace) -> Progress {
-        let (at, mut bytes) = (self.at, 0u64);
-        let failed = |failure| Progress { failure: Some(failure), ..Progress::default() };
-        while bytes < units * io_unit {
-            let chunk = match self.chunks.next() {
-                Some(Ok(chunk)) => chunk,
-                Some(Err(error)) => return failed(Failure::Unreadable(error)),
-                None => {
-                    let Ok(store) = self.loader.finish() else { return failed(Failure::Malformed(at)) };
-                    return Progress {
-                        state: Some(Box::new(State::new(store, at, io_unit))),
-                        ..Progress::default()
-                    };
-                }
-            };
-            // Claim a whole io unit at a time. Between small claims, less urgent work would take most of the
-            // budget.
-            let units_paid = bytes.div_ceil(io_unit);
-            bytes += chunk.len() as u64;
-            self.bytes_left = self.bytes_left.saturating_sub(chunk.len() as u64);
-            if bytes > units_paid * io_unit {
-                pace.spend((bytes.div_ceil(io_unit) - units_paid) * io_unit);
+        let (at, chunks, mut has_ended) = (self.at, &mut self.chunks, false);
+        // A whole io unit at a time. Between small claims, less urgent work would take most of the budget.
+        let reads = std::iter::from_fn(|| {
+            let (mut unit, mut bytes) = (Vec::new(), 0);
+            while !has_ended && bytes < io_unit {
+                let chunk = chunks.next();
+                has_ended = !matches!(chunk, Some(Ok(_)));
+                bytes += chunk.iter().flatten().map(|chunk| chunk.len() as u64).sum::<u64>();
+                unit.extend(chunk);
             }
-            if self.loader.push(&chunk).is_err() {
-                return failed(Failure::Malformed(at));
+            (!unit.is_empty()).then_some((unit, bytes))
+        });
+        let loaded = read_ahead(pace, reads.take(units as usize), |unit| {
+            unit.into_iter().try_for_each(|chunk| {
+                let chunk = chunk.map_err(Failure::Unreadable)?;
+                self.bytes_left = self.bytes_left.saturating_sub(chunk.len() as u64);
+                self.loader.push(&chunk).map_err(|Malformed| Failure::Malformed(at))
+            })
+        });
+        let store = match loaded {
+            Ok(()) if !has_ended => return Progress { loading: Some(self), ..Progress::default() },
+            Ok(()) => self.loader.finish().map_err(|Malformed| Failure::Malformed(at)),
+            Err(failure) => Err(failure),
+        };
+        match store {
+            Ok(store) => {
+                Progress { state: Some(Box::new(State::new(store, at, io_unit))), ..Progress::default() }
             }
+            Err(failure) => Progress { failure: Some(failure), ..Progress::default() },
         }
-        Progress { loading: Some(self), ..Progress::default() }
     }
 }
 
@@ -440,20 +460,23 @@ fn replay(
     io_unit: u64,
     pace: &mut dyn Pace,
 ) -> Progress {
-    let (start, mut tasks) = (state.at.end, Box::<LogTasks>::default());
-    let mut run = || {
-        while state.at.end < commit.end.min(start + units * io_unit) {
-            pace.spend(io_unit.min(commit.end - state.at.end));
-            let batch = match reader.batch(state.at, commit.end, io_unit) {
-                Ok(batch) => batch,
-                // More may have been fetched since this reader was made.
-                Err(ReadError::Absent) if state.at.end > start => break,
-                Err(error) => return Err(Failure::Unreadable(error)),
-            };
-            state.apply_all(entries(&batch), |_| None, &mut tasks, drop).map_err(Failure::Malformed)?;
+    let (start, mut tasks) = (state.at, Box::<LogTasks>::default());
+    let (enough, mut next) = (commit.end.min(start.end + units * io_unit), Some(start));
+    let reads = std::iter::from_fn(|| {
+        let after = next.take().filter(|after| after.end < enough)?;
+        match reader.batch(after, commit.end, io_unit) {
+            Ok(batch) => {
+                let bytes = next.insert(batch.range.last).end - after.end;
+                Some((Ok(batch), bytes))
+            }
+            // More may have been fetched since this reader was made.
+            Err(ReadError::Absent) if after != start => None,
+            Err(error) => Some((Err(error), 0)),
         }
-        Ok(())
-    };
-    let failure = run().err();
-    Progress { loading: None, state: Some(Box::new(state)), changes: None, tasks, failure }
+    });
+    let replayed = read_ahead(pace, reads, |batch| {
+        let batch = batch.map_err(Failure::Unreadable)?;
+        state.apply_all(entries(&batch), |_| None, &mut tasks, drop).map_err(Failure::Malformed)
+    });
+    Progress { loading: None, state: Some(Box::new(state)), changes: None, tasks, failure: replayed.err() }
 }

@@ -3,7 +3,7 @@
 //! A cluster whose nodes have all just started elects a leader at once, and still takes no write until that leader has
 //! read its checkpoint and replayed the log after it. Without a figure, that looks like a hang.
 
-use crate::job::Pace;
+use crate::job::{Pace, Read};
 use crate::status::LoadProgress;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -52,5 +52,16 @@ impl Pace for Counted<'_> {
 
     fn make_way(&mut self) {
         self.0.make_way();
+    }
+
+    fn read_ahead(
+        &mut self,
+        reads: &mut (dyn Iterator<Item = Read> + Send),
+        apply: &mut dyn FnMut(Read) -> bool,
+    ) {
+        self.0.read_ahead(reads, &mut |read| {
+            self.1.fetch_add(read.bytes, Relaxed);
+            apply(read)
+        });
     }
 }

@@ -8,12 +8,12 @@
 use super::schedule::{STARTING, Schedule, class_of};
 use super::{Monotonic, RunDir};
 use crate::metrics::{Metrics, priority_class};
-use caulk_node::{Clock, Pace, Priority};
+use caulk_node::{Clock, Pace, Priority, Read};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -33,6 +33,8 @@ const PORTION_BYTES: i64 = 256 << 10;
 /// A job pays ahead, perhaps for bytes that never reach this disk. That credit is bounded, or it would hide the
 /// clients' bytes from the schedule for long.
 const MOST_CREDIT_BYTES: i64 = 8 << 20;
+/// How many reads may wait for the job that applies them.
+const READS_AHEAD: usize = 2;
 
 #[derive(Clone)]
 pub(crate) struct Budget {
@@ -202,6 +204,20 @@ impl Pace for Claim<'_> {
         };
         self.budget.bytes_per_second == 0
             || self.budget.with_schedule(wait).is_some_and(|wait| Instant::now() + wait < give_up)
+    }
+
+    fn read_ahead(
+        &mut self,
+        reads: &mut (dyn Iterator<Item = Read> + Send),
+        apply: &mut dyn FnMut(Read) -> bool,
+    ) {
+        let (sender, receiver) = mpsc::sync_channel(READS_AHEAD);
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                reads.inspect(|read| self.spend(read.bytes)).try_for_each(|read| sender.send(read))
+            });
+            receiver.into_iter().all(apply);
+        });
     }
 }
 
