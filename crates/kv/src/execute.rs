@@ -86,16 +86,10 @@ impl Store {
         self.note(Action::LogRecord(record), context)
     }
 
-    /// An entry that begins a trim unit.
-    ///
-    /// Checkpoints should at most double what is written, so it calls for one only once the log since the last
-    /// is as large as the state. After just one unit it asks for more, four times the state, since waiting for
-    /// a second unit costs little. It waits no longer than that, because a restart replays all the log since
-    /// the checkpoint.
-    pub fn begin_trim_unit(&mut self, anchor: Bytes, context: ExecContext) -> Effects {
-        let states_of_log = if self.trim_units.checkpointed == self.trim_units.start() { 4 } else { 1 };
-        let checkpoint =
-            context.offset.saturating_sub(self.trim_units.checkpointed) >= states_of_log * self.bytes();
+    /// An entry that begins a trim unit, and calls for a checkpoint if one is due. It may be put off while replaying the
+    /// log since the last would take less time than reading `replay_bytes`.
+    pub fn begin_trim_unit(&mut self, anchor: Bytes, replay_bytes: u64, context: ExecContext) -> Effects {
+        let checkpoint = self.trim_units.is_checkpoint_due(context.offset, self.bytes(), replay_bytes);
         self.note(Action::TrimUnit { checkpoint, anchor }, context)
     }
 

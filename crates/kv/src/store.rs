@@ -233,6 +233,7 @@ impl Store {
     pub(crate) fn conclude(&mut self, effects: &Effects) {
         self.revision = effects.revision;
         self.clock = effects.clock;
+        self.trim_units.note_entry(effects.changes.len());
         if effects.changes.iter().any(|(_, prev)| matches!(prev, PrevVersion::Forgotten)) {
             self.trim_units.floor = self.revision;
         }

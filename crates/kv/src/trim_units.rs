@@ -15,6 +15,9 @@ use std::sync::Arc;
 /// How many units back a change may point.
 const REACH: usize = 2;
 
+/// Applying a change takes about as long as reading this much.
+const REPLAY_BYTES_PER_CHANGE: u64 = 512;
+
 /// A stretch of the log that is trimmed as a whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrimUnit {
@@ -33,7 +36,9 @@ pub(crate) struct TrimUnits {
     /// Every change above this revision can be read from the log and undone.
     pub floor: Revision,
     /// The start of the last unit that called for a checkpoint.
-    pub checkpointed: LogOffset,
+    checkpointed: LogOffset,
+    /// Since then, or since this state was loaded. Checkpoints leave it out: only a leader uses it, as an estimate.
+    changes_to_replay: u64,
 }
 
 impl TrimUnits {
@@ -56,9 +61,30 @@ impl TrimUnits {
         &self.list[..self.list.len().saturating_sub(REACH)]
     }
 
+    /// Whether a unit that begins at `offset` should call for a checkpoint. Each costs the disk as much as the state is
+    /// large, and each that is left out makes a restart replay more.
+    ///
+    /// So one that adds more than an eighth to the log since the last is put off, until a replay would take as long as
+    /// reading `replay_bytes`. Even then it may at most double what is written, or add a quarter after a single unit.
+    pub fn is_checkpoint_due(&self, offset: LogOffset, state_bytes: u64, replay_bytes: u64) -> bool {
+        let log_bytes = offset.saturating_sub(self.checkpointed);
+        let can_wait = log_bytes + REPLAY_BYTES_PER_CHANGE * self.changes_to_replay < replay_bytes;
+        let states_of_log = match (can_wait, self.checkpointed == self.start()) {
+            (true, _) => 8,
+            (false, true) => 4,
+            (false, false) => 1,
+        };
+        log_bytes >= states_of_log * state_bytes
+    }
+
+    /// An entry that changes no key takes about as long to replay as one change.
+    pub fn note_entry(&mut self, changes: usize) {
+        self.changes_to_replay += changes.max(1) as u64;
+    }
+
     pub fn begin(&mut self, unit: TrimUnit, checkpoint: bool) {
         if checkpoint {
-            self.checkpointed = unit.start;
+            (self.checkpointed, self.changes_to_replay) = (unit.start, 0);
         }
         Arc::make_mut(&mut self.list).push(unit);
     }
@@ -86,6 +112,35 @@ impl TrimUnits {
             let (start, anchor) = (from.number()?, Bytes::copy_from_slice(from.bytes()?));
             list.push(TrimUnit { start, anchor, revision: Revision(from.natural()?) });
         }
-        Ok(TrimUnits { list: Arc::new(list), floor, checkpointed })
+        Ok(TrimUnits { list: Arc::new(list), floor, checkpointed, changes_to_replay: 0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many units of 125 MB lie between two checkpoints.
+    fn units_between_checkpoints(state_bytes: u64, entry_bytes: u64) -> usize {
+        const UNIT_BYTES: u64 = 125_000_000;
+        let mut units = TrimUnits::default();
+        let mut points = (1..).filter(|&number| {
+            let start = number * UNIT_BYTES;
+            units.note_entry((UNIT_BYTES / entry_bytes) as usize);
+            let is_due = units.is_checkpoint_due(start, state_bytes, 600_000_000);
+            units.begin(TrimUnit { start, anchor: Bytes::new(), revision: Revision(1) }, is_due);
+            is_due
+        });
+        let (first, second) = (points.next().unwrap(), points.next().unwrap());
+        (second - first) as usize
+    }
+
+    #[test]
+    fn a_checkpoint_waits_until_it_is_cheap_or_the_replay_is_long() {
+        assert_eq!(units_between_checkpoints(10_000_000, 550), 1);
+        assert_eq!(units_between_checkpoints(48_000_000, 550), 3);
+        assert_eq!(units_between_checkpoints(48_000_000, 120), 2);
+        assert_eq!(units_between_checkpoints(128_000_000, 64_000), 5);
+        assert_eq!(units_between_checkpoints(2_000_000_000, 2000), 16);
     }
 }

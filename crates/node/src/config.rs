@@ -35,6 +35,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// How much of the log is kept, for watches and reads of old revisions.
     pub retain_bytes: u64,
+    /// Checkpoints are put off until replaying the log since the last would take as long as reading this much.
+    pub replay_bytes: u64,
     /// The most log that pins may keep below the trim point.
     pub pin_bytes: u64,
     /// The unit of bulk work: one fetch (more if they crawl), one read of the scrubber. Buffers and windows are multiples of it.
@@ -63,6 +65,11 @@ impl Config {
         64 * self.io_unit_bytes
     }
 
+    /// `replay_bytes`, but less for a short log, which cannot be trimmed beyond its last checkpoint.
+    pub(crate) fn longest_replay_bytes(&self) -> u64 {
+        self.replay_bytes.min(self.retain_bytes / 10 * 3)
+    }
+
     /// The defaults of `caulk serve`.
     pub fn new(name: String, address: String, initial_cluster: Vec<(String, String)>) -> Config {
         Config {
@@ -79,6 +86,7 @@ impl Config {
             background_batch_commands: 256,
             segment_bytes: 16 << 20,
             retain_bytes: 2_000_000_000,
+            replay_bytes: 600_000_000,
             pin_bytes: 1 << 30,
             io_unit_bytes: 1 << 20,
             chunk_bytes: 64 << 10,

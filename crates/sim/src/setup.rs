@@ -211,6 +211,7 @@ fn small_config(size: usize) -> Config {
     Config {
         segment_bytes: 8 << 10,
         retain_bytes: 1 << 30,
+        replay_bytes: 0,
         pin_bytes: 32 << 10,
         io_unit_bytes: 4 << 10,
         chunk_bytes: 512,
@@ -241,7 +242,9 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
     // Bursts are small here. With the smaller io units, they are made aside as a saturated leader's are.
     let background_batch_commands =
         if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
-    Config { background_batch_commands, ..config }
+    // With the largest, checkpoints are put off as they are in a log of the usual size.
+    let replay_bytes = if config.io_unit_bytes > 4 << 10 { config.retain_bytes } else { 0 };
+    Config { background_batch_commands, replay_bytes, ..config }
 }
 
 /// The last three letters are for nodes that may be added.

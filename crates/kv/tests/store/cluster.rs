@@ -89,7 +89,7 @@ impl Cluster {
     }
 
     pub fn begin_trim_unit(&mut self) {
-        let effects = self.leader.begin_trim_unit(Bytes::from_static(b"anchor"), self.exec_context());
+        let effects = self.leader.begin_trim_unit(Bytes::from_static(b"anchor"), 0, self.exec_context());
         self.commit(effects);
     }
 

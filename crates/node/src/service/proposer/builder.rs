@@ -203,7 +203,11 @@ impl BatchBuilder {
             && end.end - self.speculative.trim_unit_start() >= cx.config.retain_bytes / TRIM_UNITS_RETAINED
         {
             let anchor = postcard::to_stdvec(&end).expect("an identity can be encoded");
-            let effects = self.speculative.begin_trim_unit(anchor.into(), self.exec_context());
+            let effects = self.speculative.begin_trim_unit(
+                anchor.into(),
+                cx.config.longest_replay_bytes(),
+                self.exec_context(),
+            );
             self.push(effects);
         }
         if let Some(to) = trim {
