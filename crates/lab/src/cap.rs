@@ -160,6 +160,10 @@ impl File for Capped<Box<dyn File>> {
     fn origin(&self) -> io::Result<Origin> {
         self.inner.origin()
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        self.inner.has_other_links()
+    }
 }
 
 #[cfg(test)]

@@ -70,6 +70,16 @@ impl Config {
         self.replay_bytes.min(self.retain_bytes / 10 * 3)
     }
 
+    /// The log is trimmed by about this much at a time.
+    pub(crate) fn trim_unit_bytes(&self) -> u64 {
+        self.retain_bytes / 16
+    }
+
+    /// Room for all the segments of one trim, which the log takes up again before the next. More would only sit idle.
+    fn recyclable_bytes(&self) -> u64 {
+        self.trim_unit_bytes().min(256 * self.io_unit_bytes) + 2 * self.segment_bytes
+    }
+
     /// The defaults of `caulk serve`.
     pub fn new(name: String, address: String, initial_cluster: Vec<(String, String)>) -> Config {
         Config {
@@ -102,6 +112,7 @@ impl Config {
         caulk_storage::Settings {
             owner: Owner { name: self.name.clone(), address: self.address.clone() },
             segment_bytes: self.segment_bytes,
+            recyclable_bytes: self.recyclable_bytes(),
             io_unit_bytes: self.io_unit_bytes,
             may_lie: !self.fsync_window.is_zero(),
             effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },

@@ -1,6 +1,6 @@
 //! The cluster's id, and the two things that are derived from it: checksums, and the fill.
 //!
-//! The *fill* is the pattern that a segment holds wherever nothing has been written yet. It is not zeros, because a
+//! The *fill* is the pattern that a new segment holds wherever nothing has been written yet. It is not zeros, because a
 //! disk can zero a block, or put one in the wrong place, and such a block must not pass for one that was never
 //! written.
 

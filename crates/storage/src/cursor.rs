@@ -4,6 +4,7 @@
 //! its offset instead, so a search can try every eighth byte, forwards or backwards, and pick up again after any
 //! damage.
 
+use crate::blank::{self, Blank};
 use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header};
 use crate::segments::Segments;
@@ -108,9 +109,38 @@ impl<'a> Cursor<'a> {
         Some(Intact { header, parent }).filter(|entry| entry.range().is_well_formed())
     }
 
-    pub fn holds_any_fill(&mut self, span: Range<Offset>) -> bool {
-        let cluster = self.segments.cluster;
-        cluster.words_of_fill(span.start, self.bytes(span)).any(|is_fill| is_fill)
+    /// Whether some of `span` was never written.
+    pub fn shows_blank(&mut self, span: Range<Offset>) -> bool {
+        blank::by_block(span, self.segments.block_bytes()).any(|part| {
+            let (blank, bytes) = self.part_of_block(&part);
+            blank.shows_in(part, bytes)
+        })
+    }
+
+    /// Whether all of `part`, which lies in one block, is blank.
+    pub fn is_blank(&mut self, part: Range<Offset>) -> bool {
+        let (blank, bytes) = self.part_of_block(&part);
+        blank.is_whole(part, bytes)
+    }
+
+    /// The parts of the segments in `span` that are not blank, rounded out to the ends of their blocks. Each is about
+    /// `longest` bytes at most.
+    pub fn not_blank(segments: &Segments, span: Range<Offset>, longest: u64) -> Vec<Range<Offset>> {
+        let block = segments.block_bytes();
+        let cursor = &mut Cursor::towards(segments, span.end);
+        let parts = segments.within(span.clone()).flat_map(|segment| {
+            blank::by_block(
+                span.start.max(segment.start)..span.end.min(segment.end).next_multiple_of(block),
+                block,
+            )
+        });
+        blank::joined(parts.filter(|part| !cursor.is_blank(part.clone())), longest)
+    }
+
+    fn part_of_block(&mut self, part: &Range<Offset>) -> (Blank, &[u8]) {
+        let blank = self.segments.blank_at(part.start);
+        let beyond = if blank.recycled_after.is_some() { HEADER_BYTES as u64 } else { 0 };
+        (blank, self.bytes(part.start..part.end + beyond))
     }
 
     /// The places in `span` where an entry could begin, passing over missing segments.

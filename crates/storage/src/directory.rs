@@ -191,4 +191,8 @@ impl File for RealFile {
         let born = metadata.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
         Ok(Origin { inode: metadata.ino(), born_nanos: born.map_or(0, |born| born.as_nanos() as u64) })
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        Ok(self.file.metadata()?.nlink() > 1)
+    }
 }

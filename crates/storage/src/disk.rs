@@ -37,6 +37,8 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Which file this is.
     fn origin(&self) -> io::Result<Origin>;
+    /// Whether the file has more than one hard link.
+    fn has_other_links(&self) -> io::Result<bool>;
 }
 
 /// The identity of a file. A copy of it has another, even if its name and bytes are the same.

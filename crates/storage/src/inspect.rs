@@ -1,6 +1,7 @@
 //! `caulk inspect`: makes the checks of a boot and of the scrubber on a stopped node's files, and changes nothing.
 
 use crate::checkpoint::{self, Checkpoints};
+use crate::cursor::Cursor;
 use crate::identify;
 use crate::metadata::{self, COPIES, Copy};
 use crate::scan::{self, Depth, Scan};
@@ -146,7 +147,7 @@ impl Inspection {
         for bad in &scan.findings.bad_padding {
             self.damage.push(format!("the padding at log offset {} is damaged", bad.padding.start));
         }
-        let rest = segments.not_fill(end.end..segments.end());
+        let rest = Cursor::not_blank(segments, end.end..segments.end(), u64::MAX);
         if scan.tail.cases.iter().any(|case| matches!(case, Case::Corrupt | Case::Garbled | Case::Endless)) {
             self.damage
                 .push(format!("the log is damaged after entry {}; more may have followed", end.index.0));

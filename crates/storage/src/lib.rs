@@ -11,6 +11,7 @@
 #![warn(missing_docs)]
 
 mod aside;
+mod blank;
 mod checkpoint;
 mod cluster;
 mod cursor;
@@ -27,6 +28,7 @@ mod metadata;
 mod reader;
 mod scan;
 mod segments;
+mod spare;
 mod storage;
 mod tail;
 #[cfg(test)]
@@ -45,5 +47,5 @@ pub use identify::Refusal;
 pub use inspect::{Inspection, inspect};
 pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};
-pub use segments::Spare;
+pub use spare::Spare;
 pub use storage::{Boot, Effort, Fallback, OpenError, Settings, Storage};

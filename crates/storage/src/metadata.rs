@@ -185,6 +185,11 @@ impl Writer {
         self.copies.iter().flatten().map(|copy| copy.log_start).min().unwrap_or(0)
     }
 
+    /// Whether the newest configuration that was saved has only one voter.
+    pub fn is_lone(&self) -> bool {
+        self.stored.metadata.configurations.newest().is_some_and(|newest| newest.configuration.is_lone())
+    }
+
     /// Reads the copies back and rewrites the bad ones. Returns how many those were.
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
         let sound = |copy: &Copy| {

@@ -108,9 +108,9 @@ impl Reader {
         findings.is_empty().then(|| span.start.min(intact.start)..span.end.max(intact.end))
     }
 
-    /// For the scrubber: whether `span` holds nothing but fill.
-    pub fn is_fill(&self, span: Range<Offset>) -> bool {
-        self.segments.not_fill(span).is_empty()
+    /// For the scrubber: whether `span` is all blank.
+    pub fn is_blank(&self, span: Range<Offset>) -> bool {
+        Cursor::not_blank(&self.segments, span, u64::MAX).is_empty()
     }
 }
 

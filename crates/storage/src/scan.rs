@@ -88,12 +88,12 @@ pub fn check(segments: &Segments, range: &EntryRange, span: Range<Offset>, findi
 pub struct Depth {
     /// Of what the metadata lists, the newest so many bytes are checked.
     pub newest_bytes: u64,
-    /// Elsewhere, the rest of a segment is taken to be empty after this much unbroken fill.
-    pub fill_bytes: u64,
+    /// Elsewhere, the rest of a segment is taken to be empty after this much unbroken blank space.
+    pub blank_bytes: u64,
 }
 
 impl Depth {
-    pub const FULL: Depth = Depth { newest_bytes: u64::MAX, fill_bytes: u64::MAX };
+    pub const FULL: Depth = Depth { newest_bytes: u64::MAX, blank_bytes: u64::MAX };
 }
 
 /// What the segments hold.
@@ -105,10 +105,10 @@ pub struct Scan {
     pub findings: Findings,
     /// What lies after `synced_to`.
     pub tail: Tail,
-    /// The highest corrupt entry that the search met. There may be fill before it, in which case `tail` does not
+    /// The highest corrupt entry that the search met. There may be blank space before it, in which case `tail` does not
     /// count it.
     pub corrupt: AckBound,
-    /// No byte from here on was seen to be anything but fill.
+    /// No byte from here on was seen to be anything but blank.
     pub written_to: Offset,
     /// Where the search first skipped the rest of a segment, or `Offset::MAX`. No entry before this was overlooked.
     pub searched_to: Offset,
@@ -216,15 +216,20 @@ impl Scan {
 
     /// Collects every intact entry that begins in `span`, of whatever history.
     fn search(&mut self, segments: &Segments, span: Range<Offset>, depth: Depth) {
-        let (cursor, mut at) = (&mut Cursor::new(segments), span.start);
+        let (cursor, block, mut at) = (&mut Cursor::new(segments), segments.block_bytes(), span.start);
         for segment in segments.within(span.clone()) {
             at = at.max(segment.start);
-            let mut fill_from = at;
-            while at < segment.end.min(span.end) && at - fill_from < depth.fill_bytes {
-                if cursor.holds_any_fill(at..at + WORD as u64) {
+            let mut blank_from = at;
+            while at < segment.end.min(span.end) && at - blank_from < depth.blank_bytes {
+                if at.is_multiple_of(block) && cursor.is_blank(at..at + block) {
+                    at += block;
+                    continue;
+                }
+                if cursor.shows_blank(at..at + WORD as u64) {
                     at += WORD as u64;
                     continue;
                 }
+
                 at = match cursor.intact(at, segments.end()) {
                     Some(entry) => self.collect(cursor, &entry),
                     None => {
@@ -234,7 +239,7 @@ impl Scan {
                         at + WORD as u64
                     }
                 };
-                fill_from = at;
+                blank_from = at;
                 self.written_to = self.written_to.max(at);
             }
             if at < segment.end.min(span.end) {

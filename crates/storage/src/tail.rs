@@ -4,9 +4,9 @@
 //! and then damaged, and dropping it could lose a commit. Up to `synced_to` there is no doubt: the metadata says that
 //! those entries were finished. This module reads what lies beyond.
 //!
-//! Every segment is written with the fill before it is used. A batch covers whole blocks, and is acknowledged only
-//! after its sync. So wherever a word of the fill shows through, that batch was never finished, and nothing from
-//! there on was acknowledged. Anything else that fails its checks *may* have been. Only the cluster can say, so it is
+//! Every block of a segment is made recognisably blank before it is used (see `blank`). A batch covers whole blocks,
+//! and is acknowledged only after its sync. So wherever blank space shows through, that batch was never finished, and
+//! nothing from there on was acknowledged. Anything else that fails its checks *may* have been. Only the cluster can say, so it is
 //! counted in the node's `acked_at_most`. `docs/internals/format.md` has the same cases as a table.
 
 use crate::cluster::WORD;
@@ -19,13 +19,13 @@ use caulk_consensus::{AckBound, Offset, Term};
 pub enum Case {
     /// A: header and payload check.
     Intact,
-    /// B: the header checks, the payload does not, and no fill shows.
+    /// B: the header checks, the payload does not, and nothing of it is blank.
     Corrupt,
-    /// C: the header checks, the payload does not, and fill shows.
+    /// C: the header checks, the payload does not, and some of it is blank.
     TornPayload,
-    /// D: no header, and fill shows in the same block, or where the header would be. A log's usual end.
+    /// D: no header, and blank space in the same block, or where the header would be. A log's usual end.
     Unwritten,
-    /// E: no header and no fill here, but one or the other further on.
+    /// E: no header and no blank space here, but one or the other further on.
     Garbled,
     /// F: neither, as far as the files go.
     Endless,
@@ -104,7 +104,7 @@ fn classify_entry(cursor: &mut Cursor, header: &Header) -> Case {
     let end = (end + WORD as u64).min(end.next_multiple_of(cursor.segments.block_bytes()));
     if cursor.intact(header.start, cursor.segments.end()).is_some() {
         Case::Intact
-    } else if cursor.holds_any_fill(header.start..end) {
+    } else if cursor.shows_blank(header.start..end) {
         Case::TornPayload
     } else {
         Case::Corrupt
@@ -115,8 +115,8 @@ fn classify_entry(cursor: &mut Cursor, header: &Header) -> Case {
 fn classify_gap(cursor: &mut Cursor, start: Offset) -> (Case, Offset) {
     let block = cursor.segments.block_bytes();
     for at in cursor.starts(start..Offset::MAX) {
-        if cursor.holds_any_fill(at..at + WORD as u64) {
-            // The block with the fill was not finished, but whole blocks before it may have been.
+        if cursor.shows_blank(at..at + WORD as u64) {
+            // This block was not finished, but whole blocks before it may have been.
             let unfinished_from = at / block * block;
             let here = unfinished_from <= start || at < start + HEADER_BYTES as u64;
             return if here { (Case::Unwritten, start) } else { (Case::Garbled, unfinished_from) };

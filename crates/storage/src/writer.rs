@@ -13,9 +13,11 @@ use crate::cursor::Cursor;
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
-use crate::segments::{Segments, Spare, TEMPORARY, UNREADABLE};
+use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
+use crate::spare::{STEP_BYTES, Spare};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -40,10 +42,10 @@ enum Content {
 pub struct Writer {
     pub segments: Segments,
     segment_bytes: u64,
-    /// Where the log ends. From here on the segments hold only fill, and a segment exists for the next header, so
-    /// that the fill can prove that the log ends here. At boot this is zero, until the first `cut` or `put`.
+    /// Where the log ends. From here on the segments are blank, and a segment exists for the next header, so
+    /// that blank space can prove that the log ends here. At boot this is zero, until the first `cut` or `put`.
     end: Offset,
-    /// No byte from here on has been written since the fill, so a cut need not look further.
+    /// No byte from here on has been written since its segment was prepared, so a cut need not look further.
     written_to: Offset,
     /// A recovering node's `acked_at_most`. From here on a new segment gets the fill, even before the log's end.
     /// Otherwise, if the node lost power again before it had fetched those entries, the gap would look like entries
@@ -56,6 +58,8 @@ pub struct Writer {
     open: Vec<(Offset, Box<dyn File>, bool)>,
     /// The spare that was last asked for, which another thread may still be writing.
     ordered: Option<Spare>,
+    /// Trimmed segments that wait to be recycled, oldest first: each one's temporary name, and where it began.
+    recyclable: VecDeque<(String, Offset)>,
     rng: Rng,
 }
 
@@ -73,6 +77,8 @@ impl Writer {
             pending,
             open,
             ordered: None,
+            recyclable: VecDeque::new(),
+
             rng: Rng::new(seed),
         }
     }
@@ -106,14 +112,14 @@ impl Writer {
         Ok(())
     }
 
-    /// Makes the log end at `end`, which may be before or after where it did, and restores the fill beyond.
+    /// Makes the log end at `end`, which may be before or after where it did, and makes what lies beyond blank.
     pub fn cut(&mut self, end: Offset) -> Result<(), Failure> {
         self.flush()?;
         self.end = end;
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;
         self.written_to = end;
-        assert!(self.room() >= HEADER_BYTES as u64, "no fill would show where the log ends");
+        assert!(self.room() >= HEADER_BYTES as u64, "nothing would show where the log ends");
         self.sync()
     }
 
@@ -140,10 +146,10 @@ impl Writer {
         self.read_to_rewrite(block.start, &mut vec![0; (block.end - block.start) as usize]).unwrap_or(true)
     }
 
-    /// Rewrites the fill in the part of `span` that is beyond the log's end. Returns whether any had to be.
+    /// Writes the fill over whatever in `span` is beyond the log's end, and not blank. Returns whether there was any.
     pub fn restore_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
         self.flush()?;
-        let spoiled = self.segments.not_fill(span.start.max(self.end)..span.end);
+        let spoiled = Cursor::not_blank(&self.segments, span.start.max(self.end)..span.end, STEP_BYTES);
         for span in &spoiled {
             let mut fill = vec![0; (span.end - span.start) as usize];
             self.segments.cluster.fill(span.start, &mut fill);
@@ -194,23 +200,38 @@ impl Writer {
             self.still_wants(&spare),
             "the spare would replace a segment, or lacks fill after the log's end"
         );
-        self.segments.disk.rename(&spare.name, &self.segments.name(&spare.span))?;
-        self.segments.insert(spare.span);
+        let Segments { cluster, directory, .. } = self.segments;
+        let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
+        self.segments.disk.rename(&spare.name, &name.to_string())?;
+        self.segments.insert(name);
+
         sync_names(&*self.segments.disk)
     }
 
-    /// Takes the segments that end by `offset` out of use, by renaming them. Returns their new names, for another
-    /// thread to remove.
-    pub fn retire_up_to(&mut self, offset: Offset) -> Result<Vec<String>, Failure> {
+    /// Takes the segments that end by `offset` out of use, by renaming them. Up to `recyclable_bytes` are kept to be
+    /// recycled. Returns the new names of the others, for another thread to remove.
+    pub fn retire_up_to(&mut self, offset: Offset, recyclable_bytes: u64) -> Result<Vec<String>, Failure> {
         self.sync()?;
         let old: Vec<_> = self.segments.all().take_while(|segment| segment.end <= offset).collect();
         let mut retired = Vec::new();
         for segment in old {
+            let name = self.retire(&self.segments.name(&segment));
             self.segments.remove(&segment);
             self.open.retain(|(start, ..)| *start != segment.start);
-            retired.extend(self.retire(&self.segments.name(&segment)));
+            if segment.end - segment.start == self.segment_bytes {
+                self.recyclable.extend(name.map(|name| (name, segment.start)));
+            } else {
+                retired.extend(name);
+            }
         }
+        retired.extend(self.recycle_at_most(recyclable_bytes));
         Ok(retired)
+    }
+
+    /// Gives up the segments that wait to be recycled, beyond so many bytes of them. Returns their names.
+    pub fn recycle_at_most(&mut self, bytes: u64) -> Vec<String> {
+        let excess = self.recyclable.len().saturating_sub((bytes / self.segment_bytes) as usize);
+        self.recyclable.drain(..excess).map(|(name, _)| name).collect()
     }
 
     /// Gives a file a temporary name, and returns that. If it cannot be renamed, it is left for the next boot to
@@ -278,7 +299,7 @@ impl Writer {
         let first = cursor
             .starts(0..start)
             .rev()
-            .find(|&at| cursor.holds_any_fill(at..at + WORD as u64) || cursor.header(at).is_some());
+            .find(|&at| cursor.shows_blank(at..at + WORD as u64) || cursor.header(at).is_some());
         for at in first.into_iter().chain(cursor.starts(start..end)) {
             let Some(entry) = cursor.intact(at, self.segments.end()) else { continue };
             let kept = at.max(start)..(at + entry.header.padding_from() as u64).min(end);
@@ -327,10 +348,17 @@ impl Writer {
     fn spare_for(&mut self, offset: Offset) -> Spare {
         let span = self.segments.gap_for(offset, self.segment_bytes);
         let fill_from = self.end.min(self.unacknowledged_from);
+        let is_usual = fill_from <= span.start && span.end - span.start == self.segment_bytes;
+        let (name, recycled_from) =
+            match self.recyclable.pop_front_if(|(_, from)| is_usual && *from < span.start) {
+                Some((name, from)) => (name, Some(from)),
+                None => (self.temporary_name(), None),
+            };
         Spare {
             segments: self.segments.clone(),
-            name: self.temporary_name(),
+            name,
             span,
+            recycled_from,
             fill_from,
             cancelled: Default::default(),
         }
@@ -372,6 +400,12 @@ impl Writer {
                 };
             }
             return Err(Failure::Write(io::Error::other("a block that is to be rewritten cannot be read")));
+        }
+        // The write may cover the only old header in its last block. The rest of that must still show as blank.
+        let last = end - end % block..end.next_multiple_of(block);
+        let is_recycled = self.segments.blank_at(last.start).recycled_after.is_some();
+        if is_recycled && !last.is_empty() && Cursor::new(&self.segments).is_blank(last.clone()) {
+            self.segments.cluster.fill(end, &mut image[place(end, last.end - end)]);
         }
         image[place(start, end - start)].copy_from_slice(bytes);
 

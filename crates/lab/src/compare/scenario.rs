@@ -35,7 +35,7 @@ pub enum Scenario {
     ReadHeavy,
     /// At half of --rate
     Watchers,
-    /// At a fortieth of --rate
+    /// At a fortieth of --rate, and with a full log too
     LargeValues,
     /// Faults come a third of the way through a run
     LeaderKilled,
@@ -93,7 +93,7 @@ impl Scenario {
             Saturation => &[WritesPerS, EventP99Ms, Failed],
             ReadHeavy => &[P99Ms, ReadP99Ms, CpuUs, MemoryMb, Failed],
             Watchers => &[P99Ms, EventP99Ms, CpuUs, MemoryMb, Failed],
-            LargeValues => &[P99Ms, CpuUs, MemoryMb, Failed],
+            LargeValues => &[P99Ms, CpuUs, DiskBytes, MemoryMb, Failed],
             LeaderKilled | LeaderPaused | TwoFollowersKilled => &[GapMs, Failed],
             FollowerKilled | FollowerPaused | FollowerSlow => &[P99Ms, GapMs, Failed],
             SlowFsync | Tls => &[P99Ms, P50Ms, CpuUs, Failed],
@@ -196,8 +196,10 @@ impl Scenario {
     ) -> Result<Subject> {
         let mut endpoints = Endpoint::all(&tls::dial_args(cluster)?)?;
         let keys = Arc::new(Keys::new(layout.shape));
-        if matches!(self, Scenario::Steady | Scenario::FullMachine) && system != System::Etcd {
-            load::fill_log(&endpoints, layout.fill_bytes(number)).await?;
+        if matches!(self, Scenario::Steady | Scenario::FullMachine | Scenario::LargeValues)
+            && system != System::Etcd
+        {
+            load::fill_log_like(&endpoints, layout.fill_bytes(number), layout.shape).await?;
         }
         if args.with_user && system != System::Baseline {
             endpoints = load::require_user(&endpoints).await?;

@@ -1,7 +1,7 @@
 //! Work on a whole store at once, before and after a load: creating its keys, filling its log, reading it back.
 
 use super::calls::{operation, outcome_of, put_request, read_keys, revision_of};
-use super::keys::{Keys, Outcome};
+use super::keys::{Keys, Outcome, Shape};
 use crate::grpc::{Endpoint, Failure, Pool};
 use anyhow::{Context, Result, ensure};
 use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request};
@@ -15,6 +15,8 @@ const BATCH_BYTES: usize = 200_000;
 /// etcd's limit on the operations of a transaction.
 const BATCH_KEYS: usize = 128;
 const CALLS_AT_ONCE: usize = 8;
+/// A put's entry takes at least this much of the log, besides its value.
+const ENTRY_BYTES: usize = 96;
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than any outage that a cluster may take to get over.
 const PATIENCE: Duration = Duration::from_secs(45);
@@ -102,6 +104,24 @@ async fn put_batch(pool: &Pool, keys: &Keys, run: Range<u32>) -> Result<(), Fail
 
 /// Lengthens the log by `bytes`, and the state by almost nothing: one key is overwritten with large values.
 pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
+    // A small log should still be made of many entries.
+    let value_bytes = (bytes / 256).clamp(1, BATCH_BYTES as u64);
+    put_ballast(endpoints, (0..bytes / value_bytes).map(|_| value_bytes as usize), CALLS_AT_ONCE).await
+}
+
+/// The same with values of the sizes that a load will write, which takes longer. How much of a segment has to be written
+/// twice depends on what it held before it was recycled, so disk bytes are measured after this.
+pub async fn fill_log_like(endpoints: &[Endpoint], bytes: u64, shape: Shape) -> Result<()> {
+    let (entries, mut random) = (bytes / (shape.value_bytes + ENTRY_BYTES) as u64, fastrand::Rng::new());
+    let sizes = (0..entries).map(move |_| shape.draw_value_bytes(&mut random));
+    put_ballast(endpoints, sizes, (CALLS_AT_ONCE * BATCH_BYTES / shape.value_bytes).max(1)).await
+}
+
+async fn put_ballast(
+    endpoints: &[Endpoint],
+    sizes: impl Iterator<Item = usize>,
+    at_once: usize,
+) -> Result<()> {
     let pool = &connect(endpoints).await;
     let put = |value_bytes: usize| async move {
         let mut value = vec![0; value_bytes];
@@ -110,11 +130,9 @@ pub async fn fill_log(endpoints: &[Endpoint], bytes: u64) -> Result<()> {
             pb::PutRequest { key: "/bench/ballast".into(), value: value.into(), ..Default::default() };
         pool.call(&request).await.map(drop)
     };
-    // A small log should still be made of many entries.
-    let value_bytes = (bytes / 256).clamp(1, BATCH_BYTES as u64);
-    let filled = stream::iter(0..bytes / value_bytes)
-        .map(|_| retry(move || put(value_bytes as usize)))
-        .buffer_unordered(CALLS_AT_ONCE)
+    let filled = stream::iter(sizes)
+        .map(|value_bytes| retry(move || put(value_bytes)))
+        .buffer_unordered(at_once)
         .try_collect::<()>();
     filled.await.and(retry(|| put(0)).await).context("could not fill the log")
 }

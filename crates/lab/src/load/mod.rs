@@ -13,7 +13,7 @@ mod threads;
 mod users;
 mod watch;
 
-pub use bulk::{fill_log, first_read, gather, leader, plant, populate, reachable};
+pub use bulk::{fill_log, fill_log_like, first_read, gather, leader, plant, populate, reachable};
 pub use checks::Checks;
 pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};

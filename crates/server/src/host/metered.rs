@@ -94,4 +94,8 @@ impl File for MeteredFile {
     fn origin(&self) -> io::Result<Origin> {
         self.file.origin()
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        self.file.has_other_links()
+    }
 }

@@ -192,4 +192,8 @@ impl File for Plain {
     fn origin(&self) -> io::Result<Origin> {
         Ok(Origin { inode: self.0.metadata()?.ino(), born_nanos: 0 })
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        Ok(self.0.metadata()?.nlink() > 1)
+    }
 }

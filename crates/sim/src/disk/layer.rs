@@ -247,4 +247,8 @@ impl File for FaultyFile {
     fn origin(&self) -> io::Result<Origin> {
         self.file.origin()
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        self.file.has_other_links()
+    }
 }

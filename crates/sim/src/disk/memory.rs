@@ -192,4 +192,8 @@ impl File for MemoryFile {
     fn origin(&self) -> io::Result<Origin> {
         Ok(Origin { inode: self.inode, born_nanos: self.inode })
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }

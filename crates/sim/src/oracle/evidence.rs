@@ -52,7 +52,7 @@ impl Oracle {
 
     /// Its header is there, and its payload is neither intact nor visibly unfinished.
     pub(super) fn has_ruined_copy(&self, member: NodeId, entry: &Written) -> bool {
-        self.has_header(member, entry) && !self.holds(member, entry) && !self.shows_fill(member, entry)
+        self.has_header(member, entry) && !self.holds(member, entry) && !self.shows_blank(member, entry)
     }
 
     pub(super) fn has_header(&self, member: NodeId, entry: &Written) -> bool {
@@ -60,12 +60,12 @@ impl Oracle {
         entry.bytes.starts_with(&raw_disk::read_log(self.host(member), header))
     }
 
-    pub(super) fn shows_fill(&self, member: NodeId, entry: &Written) -> bool {
-        let bytes = raw_disk::read_log(self.host(member), entry.start()..entry.id.end);
-        format::fill_words(self.cluster(), entry.start(), &bytes).next().is_some()
+    pub(super) fn shows_blank(&self, member: NodeId, entry: &Written) -> bool {
+        raw_disk::first_blank(self.host(member), self.cluster(), entry.start()..entry.id.end, |_| true)
+            .is_some()
     }
 
-    /// Whether, past `synced_to`, the last thing before the fill is an intact entry or a visibly unfinished one.
+    /// Whether, past `synced_to`, the last thing before blank space is an intact entry or a visibly unfinished one.
     pub(super) fn shows_its_end(&self, member: NodeId) -> bool {
         let (host, intact) = (self.host(member), self.intact_entries(member));
         let start = match raw_disk::synced_to(host) {
@@ -77,7 +77,8 @@ impl Oracle {
         let is_padding = |at| intact.iter().any(|entry| entry.start() <= at && at < entry.id.end);
         // What stands for a missing byte can happen to complete a word.
         let shows = |at: Offset| !is_padding(at) && self.spot(member, at + 7).is_some();
-        let Some(fill) = format::fill_words(self.cluster(), start, &log).find(|&at| shows(at)) else {
+        let Some(fill) = raw_disk::first_blank(host, self.cluster(), start..start + log.len() as u64, shows)
+        else {
             return false;
         };
         let ends = intact.iter().map(|entry| entry.id.end).filter(|&end| end <= fill);

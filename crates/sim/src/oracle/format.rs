@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use caulk_consensus::{Batch, Configuration, EntryId, EntryRange, Hash, Index, LeaderId, Offset, Rng, Term};
-use caulk_storage::{ClusterId, Entry, HEADER_BYTES};
+use caulk_storage::{ClusterId, Entry, HEADER_BYTES, Header};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -56,13 +56,16 @@ pub fn fill(cluster: ClusterId, at: Offset) -> [u8; 8] {
     Rng::scramble((cluster.0 >> 64) as u64 ^ at).to_le_bytes()
 }
 
-/// Where the fill shows in `bytes`, which lie at `start`.
-pub fn fill_words(cluster: ClusterId, start: Offset, bytes: &[u8]) -> impl Iterator<Item = Offset> {
-    (start..)
-        .step_by(8)
-        .zip(bytes.as_chunks().0)
-        .filter(move |&(at, word)| *word == fill(cluster, at))
-        .map(|(at, _)| at)
+/// Where in the log a segment's file began before it was recycled.
+pub fn recycled_from(name: &str) -> Option<Offset> {
+    u64::from_str_radix(name.split('-').nth(5)?, 16).ok()
+}
+
+/// Whether `bytes`, which lie at `at` and run to the end of a block, begin with a word of fill, or with the header that
+/// lay at `was_at` before their segment was recycled.
+pub fn is_blank(cluster: ClusterId, at: Offset, was_at: Option<Offset>, bytes: &[u8]) -> bool {
+    bytes.starts_with(&fill(cluster, at))
+        || was_at.is_some_and(|at| Header::read(cluster, at, bytes).is_some())
 }
 
 /// The parts of a whole checkpoint that can each come from another node: its chunks, and its manifest.

@@ -172,10 +172,10 @@ impl Ledger {
             }
         }
         pieces.sort_by_key(|&(start, _)| start);
-        // A segment that was filled and then written in one step is here twice, which would part an entry that spans it.
-        pieces.dedup();
+        // Writes overlap where a block was filled and then written in one step. An entry may span several of them.
         pieces.dedup_by(|(start, more), (first, bytes)| {
-            (*start == *first + bytes.len() as u64).then(|| bytes.append(more)).is_some()
+            let overlap = (*first + bytes.len() as u64).checked_sub(*start);
+            overlap.map(|overlap| bytes.extend(more.iter().skip(overlap as usize))).is_some()
         });
         pieces.iter().for_each(|(start, bytes)| self.read_entries(*start, bytes));
         for span in vanished {

@@ -48,7 +48,7 @@ impl Oracle {
         let entries = self.intact_entries(member);
         let begun = entries.last().into_iter().flat_map(|last| self.ledger.branch(last.id));
         let torn = begun
-            .filter(|entry| self.shows_fill(member, entry) && !self.holds(member, entry))
+            .filter(|entry| self.shows_blank(member, entry) && !self.holds(member, entry))
             .cloned()
             .collect();
         Before { entries, torn, saved_open_end: self.has_saved_open_end(member) }
@@ -90,7 +90,7 @@ impl Oracle {
             || !self.can_rebuild(self.setup.everyone());
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
         let is_local = matches!(cause, Cause::DiskDamage(DiskDamage::At(..) | DiskDamage::Unreadable(_)));
-        let is_disguised = |entry: &&Rc<Written>| is_local && !self.shows_fill(member, entry);
+        let is_disguised = |entry: &&Rc<Written>| is_local && !self.shows_blank(member, entry);
         let disguised = before.torn.iter().filter(is_disguised).cloned().collect();
         Effect { cause, reopened_end, lost, disguised, is_fatal }
     }
@@ -127,7 +127,7 @@ impl Oracle {
             let fate = entry.fate.get();
             // A tear can leave less than a word of the fill, and then looks just like damage.
             let is_ambiguous =
-                matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_fill(member, &entry);
+                matches!(cause, Cause::PowerLoss { torn: true, .. }) && !self.shows_blank(member, &entry);
             if is_ambiguous {
                 self.nodes[member].torn_unseen = self.nodes[member].torn_unseen.max(entry.id.term_index());
             }
@@ -197,7 +197,7 @@ impl Oracle {
         let was_whole = |entry: &Written| {
             entry.start() >= start && written[(entry.start() - start) as usize..].starts_with(&entry.bytes)
         };
-        let looks_rotten = |entry: &Written| !self.holds(member, entry) && !self.shows_fill(member, entry);
+        let looks_rotten = |entry: &Written| !self.holds(member, entry) && !self.shows_blank(member, entry);
         let mut highest = self.nodes[member].torn_unseen;
         for entry in self.ledger.ending_in(start..start + written.len() as u64) {
             if !self.ledger.is_committed(entry.id) && was_whole(entry) && looks_rotten(entry) {
@@ -297,7 +297,7 @@ impl Oracle {
         let since_synced_to = self.ledger.committed_after(synced_to.index).iter();
         let mut before = since_synced_to.take_while(|earlier| earlier.id.index < entry.id.index);
         self.ledger.is_committed(entry.id)
-            && before.any(|earlier| earlier.fate.get().dropped && self.shows_fill(member, earlier))
+            && before.any(|earlier| earlier.fate.get().dropped && self.shows_blank(member, earlier))
     }
 
     /// Whether a commit has no copy left, though no damage ever touched it.

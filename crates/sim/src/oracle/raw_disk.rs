@@ -5,7 +5,7 @@ use crate::disk::MemoryDisk;
 use crate::host::Host;
 use crate::setup::BLOCK_BYTES;
 use caulk_consensus::{EntryId, Offset};
-use caulk_storage::{Disk, Inspection};
+use caulk_storage::{ClusterId, Disk, Inspection};
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
@@ -42,6 +42,25 @@ pub fn read_log(host: &Host, span: Range<Offset>) -> Vec<u8> {
         }
     });
     log
+}
+
+/// The first word in `span` that shows itself to be unwritten, and is `wanted`.
+pub fn first_blank(
+    host: &Host,
+    cluster: ClusterId,
+    span: Range<Offset>,
+    wanted: impl Fn(Offset) -> bool,
+) -> Option<Offset> {
+    let mut recycled = Vec::new();
+    host.disk.visit(|name, _, _| recycled.extend(format::segment(name).zip(format::recycled_from(name))));
+    let log = read_log(host, span.start..span.end.next_multiple_of(BLOCK_BYTES));
+    let place = |at: Offset| (at - span.start) as usize;
+    span.clone().step_by(8).find(|&at| {
+        let segment = recycled.iter().find(|(segment, _)| segment.contains(&at));
+        let was_at = segment.map(|(segment, from)| from + at - segment.start);
+        let bytes = &log[place(at)..place((at + 1).next_multiple_of(BLOCK_BYTES))];
+        format::is_blank(cluster, at, was_at, bytes) && wanted(at)
+    })
 }
 
 /// From the start of the first segment to the end of the last.

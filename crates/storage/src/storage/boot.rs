@@ -121,7 +121,7 @@ impl Storage {
         let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
             || metadata.is_some_and(|metadata| metadata.term_may_be_old);
         let scan = storage.scan_log(&segments, &files, metadata, term_may_be_old)?;
-        // Only these two take the fill as proof that nothing follows it.
+        // Only these two take blank space as proof that nothing follows it.
         let known = metadata.and_then(|metadata| metadata.configurations.newest());
         let is_lone = known.into_iter().chain(&scan.configurations).any(|it| it.configuration.is_lone());
         if !storage.settings.may_lie || is_lone {
@@ -223,12 +223,12 @@ impl Storage {
         self.log.replay_journal()?;
         self.restore_lengths(files)?;
         let io_unit = self.settings.io_unit_bytes;
-        let quick = Depth { newest_bytes: 8 * io_unit, fill_bytes: io_unit };
+        let quick = Depth { newest_bytes: 8 * io_unit, blank_bytes: io_unit };
         let depth = match self.settings.effort {
             // With no metadata, the tail begins after the last entry that is found, and what it shows is saved for
             // good. So the search must miss nothing.
             Effort::Quick if metadata.is_some() => quick,
-            Effort::Quick | Effort::SecondLook => Depth { fill_bytes: Depth::FULL.fill_bytes, ..quick },
+            Effort::Quick | Effort::SecondLook => Depth { blank_bytes: Depth::FULL.blank_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };
         let term = metadata.filter(|_| !term_may_be_old).map(|metadata| metadata.hard_state.term);

@@ -46,7 +46,7 @@ impl Storage {
         self.log.unreadable_at(edge)
     }
 
-    /// Rewrites whatever in `span` should be fill and is not. Returns whether there was any.
+    /// Writes the fill over whatever in `span` should be blank and is not. Returns whether there was any.
     pub fn repair_fill(&mut self, span: Range<Offset>) -> Result<bool, Failure> {
         self.log.relist()?;
         let repaired = self.log.restore_fill(span)?;

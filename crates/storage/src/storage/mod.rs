@@ -11,7 +11,7 @@ use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
 use crate::memo::StoredMemo;
 use crate::metadata;
-use crate::segments::Spare;
+use crate::spare::Spare;
 use crate::writer::Writer;
 use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader};
 use caulk_consensus::{
@@ -30,6 +30,8 @@ pub struct Settings {
     pub owner: Owner,
     /// The size of new segments. It is rounded up to whole blocks.
     pub segment_bytes: u64,
+    /// How many bytes of trimmed segments may wait to be recycled.
+    pub recyclable_bytes: u64,
     /// The unit of bulk work. A boot verifies the newest eight units of the log.
     pub io_unit_bytes: u64,
     /// Whether the disk may lose writes that it has reported as synced: `--fsync-window` is not zero.
@@ -42,7 +44,7 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
     /// The metadata and the newest entries. It searches where nothing is listed, but gives up on a segment after a
-    /// stretch of fill.
+    /// stretch of blank space.
     Quick,
     /// Also every place where a missing entry could be, and every chunk that was thought to be bad. This comes before
     /// any report of a loss.
@@ -136,6 +138,11 @@ impl Storage {
         let (disk, names) = (self.log.segments.disk.clone(), std::mem::take(&mut self.retired));
         // Whatever cannot be removed now is tried again after the next boot.
         Some(move || names.iter().for_each(|name| _ = disk.remove(name)))
+    }
+
+    /// Gives up the trimmed segments that wait to be recycled, because something else needs the space.
+    pub fn release_space(&mut self) {
+        self.retired.extend(self.log.recycle_at_most(0));
     }
 
     /// The part of the segments that is yet to be written.
@@ -279,7 +286,12 @@ impl Storage {
     /// Retires the segments that no copy of the metadata names. An older copy may be the only one to survive, and
     /// what it names must not look lost.
     fn delete_log(&mut self) -> Result<(), Failure> {
-        self.retired.extend(self.log.retire_up_to(self.deletable_to.min(self.metadata.log_start()))?);
+        // A tear that spares no old header looks like a corrupt entry. Peers can settle that, but a lone member would
+        // have to report a loss. The fill shows a tear to the word.
+        let recyclable_bytes = if self.metadata.is_lone() { 0 } else { self.settings.recyclable_bytes };
+        let end = self.deletable_to.min(self.metadata.log_start());
+        self.retired.extend(self.log.retire_up_to(end, recyclable_bytes)?);
+
         Ok(())
     }
 

@@ -133,6 +133,10 @@ impl File for TestFile {
     fn origin(&self) -> io::Result<Origin> {
         Ok(Origin::default())
     }
+
+    fn has_other_links(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 #[derive(Default)]

@@ -8,6 +8,7 @@ mod flips;
 mod format;
 mod identify;
 mod members;
+mod recycling;
 mod repair;
 mod tail;
 
@@ -44,6 +45,7 @@ fn settings() -> Settings {
     Settings {
         owner: owner("n1"),
         segment_bytes: SEGMENT,
+        recyclable_bytes: 2 * SEGMENT,
         io_unit_bytes: 2 * BLOCK,
         may_lie: true,
         effort: Effort::Full,

@@ -1,7 +1,7 @@
 //! The scrubber reads every byte that the node keeps, a little at a time, so that damage is found while other nodes
 //! still have a good copy.
 //!
-//! A pass reads the log, then the checkpoints, and now and then the fill. Each read is a job at the lowest priority, and
+//! A pass reads the log, then the checkpoints, and now and then the blank space. Each read is a job at the lowest priority, and
 //! `pacing` says when. A job can race with a write, so what it suspects is read again on the node's own thread.
 
 mod pacing;
@@ -23,7 +23,7 @@ const SWAMPED: Duration = Duration::from_millis(100);
 const WAIT_FOR_STATE: Duration = Duration::from_secs(2);
 /// How soon to look again whether the node knows where its log ends.
 const WAIT_FOR_LOG: Duration = Duration::from_millis(500);
-/// The fill holds nothing of value, and may be most of an idle node's bytes.
+/// Blank space holds nothing of value, and may be most of an idle node's bytes.
 const PASSES_PER_FILL_CHECK: u64 = 16;
 /// How often the metadata and the list of files are checked.
 const JOBS_PER_FILE_CHECK: u64 = 32;
@@ -237,7 +237,7 @@ impl Open {
                 let unit = from..end.min(from + size);
                 from = unit.end;
                 pace.spend(unit.end - unit.start);
-                suspicion = (!reader.is_fill(unit.clone())).then_some(Suspicion::Fill(unit));
+                suspicion = (!reader.is_blank(unit.clone())).then_some(Suspicion::Fill(unit));
             }
             Scrubbed { next: Place::Fill(from..rest.end), bytes: from - rest.start, suspicion }
         })

@@ -84,6 +84,10 @@ impl Open {
             }
             Ok(_) => {}
             Err(failure) => {
+                if failure.is_disk_full() {
+                    self.storage.release_space();
+                }
+
                 self.checkpointer.rests_until = context.now() + context.config.election_timeout;
                 let text =
                     format!("checkpoint {} was not written: {failure}; the log is kept instead", at.index.0);

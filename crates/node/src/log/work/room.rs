@@ -1,4 +1,4 @@
-//! Prepares the next segment ahead of time. Writing a segment's fill takes too long for the log to wait for it.
+//! Prepares the next segment ahead of time. Making a segment blank takes too long for the log to wait for it.
 //!
 //! This is also how a full disk is noticed early, while the log still has room for the entries that free some.
 
@@ -53,7 +53,7 @@ impl Open {
         let (room, mut unfilled) = (self.room_bytes.clone(), context.config.segment_bytes);
         self.start(context, "prepare", Priority::Client, move |pace| {
             Outcome::Prepared(spare.prepare(&mut |bytes| {
-                // At full speed, the fill is written at least twice as fast as the log.
+                // At full speed, a segment is prepared at least twice as fast as the log is written.
                 pay(pace, bytes, brisk || 2 * room.load(Relaxed) < unfilled);
                 unfilled = unfilled.saturating_sub(bytes);
             }))

@@ -18,8 +18,6 @@ use caulk_kv::{
 use caulk_storage::Draft;
 use std::collections::VecDeque;
 
-/// Into how many trim units `retain_bytes` is divided.
-const TRIM_UNITS_RETAINED: u64 = 16;
 /// Bounds the time spent on a batch whose commands write little or nothing.
 const MAX_COMMANDS: usize = 4096;
 /// A batch ends once its ordinary writes have done this much [`work`], and takes no further costly write once
@@ -199,9 +197,7 @@ impl BatchBuilder {
         }
         let (end, trim) = (cx.replica.end(), trim_point(&self.speculative, cx));
         // A batch that trims begins no unit. With small units, each trim would otherwise call for another.
-        if trim.is_none()
-            && end.end - self.speculative.trim_unit_start() >= cx.config.retain_bytes / TRIM_UNITS_RETAINED
-        {
+        if trim.is_none() && end.end - self.speculative.trim_unit_start() >= cx.config.trim_unit_bytes() {
             let anchor = postcard::to_stdvec(&end).expect("an identity can be encoded");
             let effects = self.speculative.begin_trim_unit(
                 anchor.into(),

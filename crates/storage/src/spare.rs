@@ -1,0 +1,98 @@
+//! Prepares the next segment, so that every block of it is blank.
+//!
+//! A new file has to be written with the fill from end to end, which doubles what the log costs the disk. So once the
+//! log is long enough to be trimmed, a trimmed segment's file is *recycled* instead. Most of its blocks hold an old
+//! header, which serves as well as the fill. Only the others, which lay inside large values, are written.
+
+use crate::File;
+use crate::blank::{self, Blank};
+use crate::failure::{Failure, sync_file};
+use crate::segments::Segments;
+use caulk_consensus::Offset;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The size of one read or write while a segment is prepared: small enough not to hold up the log's own writes.
+pub const STEP_BYTES: u64 = 256 << 10;
+
+/// The next segment, under a temporary name. Preparing it is slow, so that is done ahead of time, on any thread.
+#[derive(Clone)]
+pub struct Spare {
+    pub(crate) segments: Segments,
+    pub(crate) name: String,
+    pub(crate) span: Range<Offset>,
+    /// Where in the log the file began before, if it is recycled.
+    pub(crate) recycled_from: Option<Offset>,
+    /// Bytes before this are left as zeros. They are a hole that a repair is about to write, and fill there would
+    /// claim that the log ended. A recycled file has no such bytes.
+    pub(crate) fill_from: Offset,
+    /// Set if the log could not wait, and the segment has been made on the node's own thread.
+    pub(crate) cancelled: Arc<AtomicBool>,
+}
+
+impl Spare {
+    /// Makes the file blank, and syncs it. `spend` is told of each step beforehand, and may delay it.
+    pub fn prepare(mut self, spend: &mut dyn FnMut(u64)) -> Result<Spare, Failure> {
+        // If the removal fails too, the next boot does it.
+        self.write(spend).inspect_err(|_| _ = self.segments.disk.remove(&self.name))?;
+        Ok(self)
+    }
+
+    fn write(&mut self, spend: &mut dyn FnMut(u64)) -> Result<(), Failure> {
+        let (Range { start, end }, block) = (self.span.clone(), self.segments.block_bytes());
+        if self.cancelled.load(Relaxed) {
+            return Ok(());
+        }
+        let file = self.open()?;
+        let fill_from = self.fill_from.clamp(start, end);
+        assert!(self.recycled_from.is_none() || fill_from == start, "old headers would show in a hole");
+        for at in (fill_from / block * block..end).step_by(STEP_BYTES as usize) {
+            let step = at..end.min(at + STEP_BYTES);
+            spend(step.end - step.start);
+            for span in self.parts_to_fill(&*file, step) {
+                let mut bytes = vec![0; (span.end - span.start) as usize];
+                let from = fill_from.max(span.start);
+                self.segments.cluster.fill(from, &mut bytes[(from - span.start) as usize..]);
+                if self.cancelled.load(Relaxed) {
+                    return Ok(());
+                }
+                file.write(span.start - start, &bytes)?;
+            }
+        }
+        if fill_from == end {
+            file.set_len(end - start)?;
+        }
+        sync_file(&*file)
+    }
+
+    /// A file that has another hard link is part of somebody's backup, and must not be overwritten.
+    fn open(&mut self) -> Result<Box<dyn File>, Failure> {
+        let disk = &self.segments.disk;
+        let file = disk.create(&self.name)?;
+        if self.recycled_from.is_none() || !file.has_other_links()? {
+            return Ok(file);
+        }
+        self.recycled_from = None;
+        disk.remove(&self.name)?;
+        Ok(disk.create(&self.name)?)
+    }
+
+    /// The blocks of `step` that are not blank. If most are not, one long write costs less than many short ones.
+    fn parts_to_fill(&self, file: &dyn File, step: Range<Offset>) -> Vec<Range<Offset>> {
+        let Some(recycled_from) = self.recycled_from else { return vec![step] };
+        let (block_bytes, length) = (self.segments.block_bytes(), step.end - step.start);
+        // A header may begin in the step's last block, and end in the next.
+        let mut bytes = vec![0; (length + block_bytes) as usize];
+        if !file.read(step.start - self.span.start, &mut bytes).is_ok_and(|read| read as u64 >= length) {
+            return vec![step];
+        }
+        let recycled_after = Some(self.span.start - recycled_from);
+        let blank = Blank { cluster: self.segments.cluster, block_bytes, recycled_after };
+        let lacking = blank::by_block(step.clone(), block_bytes)
+            .filter(|block| !blank.is_whole(block.clone(), &bytes[(block.start - step.start) as usize..]));
+        let parts = blank::joined(lacking, STEP_BYTES);
+        let lacking_bytes: u64 = parts.iter().map(|part| part.end - part.start).sum();
+        if lacking_bytes > length - length / 4 { vec![step] } else { parts }
+    }
+}

@@ -1,0 +1,186 @@
+//! Trimmed segments that are used again.
+
+use super::{BLOCK, LEADER, Node, SEGMENT, configuration, each, open, reopen, settings};
+use crate::segments::parse_name;
+use crate::{Directory, Disk, HEADER_BYTES, Settings, inspect};
+use caulk_consensus::{AckBound, Batch, Configuration, Introduction, Metadata, Offset, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+impl<D> Node<D> {
+    fn end(&self) -> Offset {
+        self.metadata.synced_to.end().end
+    }
+
+    /// Appends batches like this one until the log reaches `end`.
+    fn grow_to(&mut self, end: Offset, sizes: &[usize]) {
+        while self.end() < end {
+            self.append(sizes);
+        }
+    }
+
+    fn trim_all(&mut self) {
+        let to = self.metadata.synced_to.end();
+        self.metadata.trim = to;
+        self.metadata.synced_to = self.metadata.synced_to.starting_at(to);
+
+        self.metadata.holdings = Default::default();
+        self.write(Write::DeleteLog(to.end)).unwrap();
+        self.save();
+        // The copy of the metadata that rests must cease to name the segments too.
+        self.write(Write::SaveOneCopy { metadata: Box::new(self.metadata.clone()), refresh: true }).unwrap();
+    }
+}
+
+impl Node {
+    /// A log that ends where a recycled segment begins. That held batches of `earlier` payloads before.
+    fn recycling(earlier: &[usize]) -> Node {
+        let mut node = Node::new();
+        node.grow_to(2 * SEGMENT, earlier);
+        node.trim_all();
+        node.grow_to((node.end() + 1).next_multiple_of(SEGMENT), &[10]);
+        node.save();
+        assert_eq!(parse_name(&node.segment(node.end())).unwrap().recycled_from, Some(0));
+        node
+    }
+
+    fn file_at(&self, offset: Offset) -> Vec<u8> {
+        let name = self.segment(offset);
+        self.disk.state().files[&name].clone()
+    }
+
+    /// Appends a batch, of which the parts that `lost` names never reach the disk.
+    fn append_torn(&mut self, sizes: &[usize], lost: impl Fn(&Batch) -> Range<Offset>) -> Batch {
+        let (before, start) = (self.file_at(self.end()), self.end() / SEGMENT * SEGMENT);
+        let batch = self.append(sizes);
+        let lost = lost(&batch);
+        self.harm(lost.clone(), |bytes| {
+            bytes.copy_from_slice(&before[(lost.start - start) as usize..(lost.end - start) as usize])
+        });
+        batch
+    }
+
+    /// Where a start would take the acknowledged part of the log to end.
+    fn acked_at_most(&self) -> Offset {
+        let found = reopen(&self.disk.copy()).found;
+        found.tail.max(AckBound::of(found.metadata.unwrap().synced_to.end())).end
+    }
+}
+
+/// Small entries leave a header in every block, and large ones in few.
+const EARLIER_USES: [&[usize]; 3] = [&[10, 20], &[10, 200], &[900]];
+
+#[test]
+fn the_log_shows_its_end_in_every_block_of_a_recycled_segment() {
+    for earlier in EARLIER_USES {
+        let mut node = Node::recycling(earlier);
+        for _ in 0..SEGMENT / BLOCK {
+            assert_eq!(node.acked_at_most(), node.end());
+            assert_eq!(inspect(Arc::new(node.disk.clone())).unwrap().damage, [""; 0]);
+            node.append(&[10]);
+        }
+    }
+}
+
+#[test]
+fn blocks_with_an_old_header_are_not_written_twice() {
+    let mut node = Node::new();
+    node.grow_to(2 * SEGMENT, &[10]);
+    let before = node.file_at(SEGMENT);
+    node.trim_all();
+    node.grow_to(4 * SEGMENT, &[10]);
+    assert!(node.file_at(4 * SEGMENT) == before);
+}
+
+#[test]
+fn any_block_that_never_landed_shows_that_its_entry_was_not_acknowledged() {
+    for (earlier, block) in EARLIER_USES.into_iter().flat_map(|earlier| (0..5).map(move |it| (earlier, it))) {
+        let mut node = Node::recycling(earlier);
+        let start = node.end();
+        node.append_torn(&[550], |_| start + block * BLOCK..start + (block + 1) * BLOCK);
+        assert_eq!(node.acked_at_most(), start, "block {block} over {earlier:?}");
+    }
+}
+
+#[test]
+fn a_tear_that_spares_no_old_header_may_have_been_acknowledged() {
+    let mut node = Node::recycling(&[60]);
+    let batch = node.append_torn(&[50], |batch| batch.range.last.end - 32..batch.range.last.end);
+    assert_eq!(node.acked_at_most(), batch.range.last.end);
+}
+
+#[test]
+fn damage_never_passes_for_blank_space() {
+    let zeroed = |block: &mut [u8], _: &[u8]| block.fill(0);
+    let misplaced = |block: &mut [u8], unwritten: &[u8]| block.copy_from_slice(unwritten);
+    let flipped = |block: &mut [u8], _: &[u8]| block[0] ^= 1;
+    for earlier in EARLIER_USES {
+        for (harm, block) in [zeroed, misplaced, flipped].iter().flat_map(|it| (0..4).map(move |n| (it, n))) {
+            let mut node = Node::recycling(earlier);
+            let batch = node.append(&[550]);
+            let (at, end) = (batch.range.after.end + block * BLOCK, batch.range.last.end);
+            let mut unwritten = Vec::new();
+            node.segments().read(end..end + BLOCK, &mut unwritten);
+            node.harm(at..at + BLOCK, |block| harm(block, &unwritten));
+            assert_eq!(node.acked_at_most(), end);
+        }
+    }
+}
+
+#[test]
+fn a_cut_erases_an_entry_that_shares_its_block_with_an_old_header() {
+    let mut node = Node::recycling(&[0, 0]);
+    let start = node.end();
+    let batch = node.append_torn(&[0, 0], |_| start..start + HEADER_BYTES as u64);
+    node.storage = reopen(&node.disk).storage;
+    assert_eq!(reopen(&node.disk.copy()).found.holdings.ranges().last(), each(&batch).last());
+    node.write(Write::Cut(start)).unwrap();
+    assert_eq!(reopen(&node.disk).found.holdings.ranges().last().unwrap().last.end, start);
+}
+
+#[test]
+fn a_put_that_ends_within_a_block_leaves_the_rest_of_it_blank() {
+    let mut node = Node::recycling(&[60]);
+    let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+    for size in [70, 10] {
+        draft.push(&vec![1; size]);
+    }
+    let batch = draft.finish();
+    let first = node.put(batch.within(&each(&batch)[0]).unwrap());
+    assert_ne!(first.range.last.end % BLOCK, 0);
+    assert_eq!(node.acked_at_most(), first.range.last.end);
+}
+
+#[test]
+fn a_lone_member_recycles_nothing() {
+    let mut node = Node::new();
+    let me =
+        Introduction { name: "n1".into(), address: "N1".into(), rack: None, directory: super::DIRECTORY };
+    node.metadata.configurations = Metadata::founding(Configuration::founding(&[me]).unwrap()).configurations;
+    node.grow_to(2 * SEGMENT, &[10]);
+    node.trim_all();
+    node.grow_to(4 * SEGMENT, &[10]);
+    let files = node.disk.list().unwrap();
+    assert!(files.iter().filter_map(|(name, _)| parse_name(name)).all(|name| name.recycled_from.is_none()));
+}
+
+#[test]
+fn a_segment_that_a_backup_has_linked_is_not_overwritten() {
+    let (root, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let segment_bytes = 4 * 4096;
+    let settings = Settings { segment_bytes, recyclable_bytes: 2 * segment_bytes, ..settings() };
+    let mut node = Node::found((), open(Directory::open(root.path()).unwrap(), settings).unwrap().storage);
+    node.grow_to(2 * segment_bytes, &[10]);
+    let names =
+        || std::fs::read_dir(&root).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let first = names().find(|name| parse_name(name).is_some_and(|it| it.span.start == 0)).unwrap();
+    let link = backup.path().join(&first);
+    std::fs::hard_link(root.path().join(&first), &link).unwrap();
+    let before = std::fs::read(&link).unwrap();
+
+    node.trim_all();
+    node.grow_to(5 * segment_bytes, &[10]);
+    assert_eq!(std::fs::read(&link).unwrap(), before);
+    let recycled: Vec<_> = names().filter_map(|name| parse_name(&name)?.recycled_from).collect();
+    assert_eq!(recycled, [segment_bytes], "the other one is recycled");
+}

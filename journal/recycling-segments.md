@@ -1,0 +1,50 @@
+# Recycling segments, so that the log is written once
+
+## Problem
+
+At 8,000 writes a second the five disks wrote 15.1 bytes for each byte of keys and values, where 5 is the least possible.
+A machine of 45 nodes wrote 38 TB a day. The largest part, 6.8 bytes, was the *fill*: the pattern with which each new
+segment is written, so that [a torn write can be told from a corrupt one](torn-or-corrupt.md). The target was 9, and the
+aim 7.
+
+## How we knew
+
+[We had traced every write](disk-bytes.md), and had turned recycling down then. A bare prototype that reused its files
+went from 14.0 bytes to 7.0.
+
+What the fill gives is a proof: where it shows, no write finished. Whatever replaces it must be something that neither
+damage nor a client can produce, and there must be some of it in every block, since the log can end at any block.
+
+## Options
+
+| What shows that a block is unwritten | Bytes written besides the log | |
+|---|---|---|
+| The fill, as before | As many again | Shows a tear to within 8 bytes |
+| A table of the old blocks' hashes | None | **Unsafe.** Clients chose those bytes. A zeroed block matches an old value of zeros. A value that is written again at the same place matches too, and one flipped bit then makes an acknowledged entry look torn |
+| One block of fill after each batch, and nothing else | A block for each batch | A batch is one or two blocks, so this saves little. It sees no tear inside a batch |
+| The same with 512 bytes | A sector for each batch | It would look good in our counters, but the device still writes 4 kB |
+| **The old entries' headers, and the fill in the blocks that have none** | Those blocks. The old file is read once | A header's checksum depends on the cluster's id and its offset, so it cannot be imitated. Shows a tear to within a block |
+| Old headers, and where a block has none, fill only the one after each batch | Little, even for large values | See below |
+
+The last is the only one that would help with values of 64 kB, where fifteen blocks of sixteen have no header. We did not
+build it. Blank space would no longer be blank throughout. So a start could not stop searching after 1 MiB of it, the
+scrubber could not check it, and a tear in the extra block on three followers would look like an entry that they had all
+acknowledged and nobody has.
+
+## What failed
+
+- **A tear that ends after the last old header in its block looks corrupt.** We had held that against recycling. But a tear
+  that leaves garbage always looked like that, and the protocol copes: the leader syncs an entry before it sends it, so
+  the entry is whole on the leader or was never sent. Only a lone member has nobody to ask, and it keeps the fill.
+- **A write that ends inside a block can cover its only old header.** That happens when a repair fetches part of a batch.
+  The log then seemed to go on to the end of the block. The rest of such a block now gets the fill.
+- **Our benchmark filled the log with values of 200 kB,** so every recycled block needed the fill, and it showed no gain.
+  It now fills the log with values of the load's own sizes.
+
+## Decision
+
+A trimmed segment's file waits under a temporary name, up to one trim's worth of them. When it is needed, a background
+job reads it and writes the fill into the blocks that have no old header. Its new name says where in the log it was
+before, which is what its old headers are checked against. A file with a second hard link is left alone.
+
+Nothing is saved until the log has first been trimmed, which takes seven minutes at the reference load.
