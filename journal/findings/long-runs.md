@@ -1,6 +1,6 @@
 # Every long run of the simulator
 
-[The results](../../docs/results/simulation.md) give only the newest run. This is the whole record up to 0785927, so
+[The results](../../docs/results/simulation.md) give only the newest run. This is the whole record, so
 that a clean run can be seen among those that were not. All were on fresh seeds, except where it says "again". A *harsh*
 run has shorter seeds in which disks fail far more often. The *oracle* is the simulator's checker.
 
@@ -55,6 +55,95 @@ One failure was accepted. Recovery can act on a trim that was never committed (t
 The disks would look the same if the wiped member had committed it. No key, lease or revision changes, because a
 checkpoint stands for those entries, or else the loss is reported. History that was already past `--retain-bytes` in the
 leader's log ends one trim early.
+
+## The run at 241efba
+
+    caulk-lab sim --seeds 174400 --first-seed 34000000     # six core-hours
+
+At 241efba these fresh seeds made **10,199,785 crashes, with no violation and no needless refusal. 10.5% of the seeds
+were excused.** 16,228 seeds ended in a correct refusal. The slowest recovery took 27.3 simulated seconds of the 30
+allowed (seed 34065260, not traced).
+
+Going by the runs before, expect ten million more crashes to find about one bug,
+and ten million harsh ones several. The harsh seeds 771203771 and 771200629 failed at 0785927, both by [mistakes in the
+checker](two-harsh-seeds.md).
+
+The faults are not limited to what can be survived, and are far denser than any fleet's. A seed is *excused* if it ends
+in one of the cases that [the limits](../../docs/operating/limits.md) state. [The journal](../excuses.md) says which
+of them no system could avoid.
+
+| The cluster | Because | Seeds |
+|---|---|---:|
+| went on without a write | its whole quorum silently dropped it, and nothing shows that it ever was | 2,867 |
+| | some dropped it, and the rest, no majority, lost it along with every record of it | 866 |
+| refused, though nothing acknowledged was gone | an entry that some node had finished has no copy, and may have been acknowledged | 4,174 |
+| | a majority lost both their memos and the ends of their logs | 8,744 |
+| | the same, with memos that may have been stale | 1,697 |
+| | the same, with a node that has only an old copy of its metadata left | 3 |
+| | the same, with a node that tore a batch before its end and lost all its metadata | 5 |
+| | a disk kept a cut, and forgot that `synced_to` had been lowered | 3 |
+
+### Its planted bugs
+
+    cargo xtask planted-bugs
+
+Each bug is put into a copy of the tree, and the simulator must find it. At 241efba it caught 36 of the 37, after this
+many crashes. With no bug planted, the first 4,000 seeds pass, and they cover every catch. The names are those of that
+commit.
+
+| Bug | Crashes | Bug | Crashes |
+|---|---:|---|---:|
+| truncate-at-damage | 848 | votes-again | 229,067 |
+| damaged-node-votes | 15 | memo-outlives-failed-sync\* | 266 |
+| trust-the-disk | 89 | old-term-commits | 2,182 |
+| plain-majorities | 5 | stale-read | 684 |
+| no-trios | 56 | acknowledge-before-sync | 165 |
+| no-permit-ageing | 10,171 | no-directory-sync | 14 |
+| permits-dropped-early\* | 2,658 | checksum-blind-to-position | 1,646 |
+| permits-kept | 78 | no-mend-journal | 36,671 |
+| drops-not-remembered | 12,197 | no-pin | 2,589 |
+| serial-used-again | 736 | trim-below-unverified-checkpoint | 11,527 |
+| lost-permits-are-none | 2,531 | lease-ends-early | 1,295 |
+| no-stamps | 1,119 | count-both-machines | 3,683 |
+| one-witness | 255 | moves-only-in-appends | 5,883 |
+| three-witnesses | 71 | revision-falls-after-a-ruling | 41 |
+| permits-ignored | 719 | ruling-keeps-a-dead-branch | 119,635 |
+| four-answers | 110 | stale-memo-believed | 2,346 |
+| no-floor | 43,893 | return-not-heard | **not caught** |
+| no-heads | 12,848 | loans-judged-alone | 185,710 |
+| wiped-node-denies | 1,356 |  |  |
+
+**`return-not-heard` was not caught,** and we stopped its hunt after 5.7 core-hours. At eb51940 it had taken 1.7 million
+crashes. It was a bug in [loans](../stale-memos.md), and a stricter rule for them had since refused in the
+one case known to reach it.
+
+The two with a star have never been seen to lose a write. They are caught by direct checks of the rules that they break.
+
+## After loans and permit serials were deleted
+
+At 7c926c1, with 300,000 crashes in each climate, no seed failed. The excused were 9.6% in the usual climate (1.7% for a lost
+write), 8.2% in the harsh (0.8%) and 1.4% in the rack's (none).
+
+## After the members went into the log
+
+Ten million crashes at 643cc39 had 26 failing seeds, and a million in the rack climate at a0d5c1f had one. The first seeds were
+70200000 and on for the usual climate, 83000000 for the harsh and 90200000 for the rack's, in ranges 100000 apart.
+
+| Seeds | Cause | Mended in |
+|---|---|---|
+| 84506878 | **A fork.** A member that had been the lone voter got an old image of its disk back, while a removed member still ran | Not mended. It is a stated limit, and the simulator no longer does that to such a member (73a34ba) |
+| 84012110 | `caulk recover` gave up commits without warning that a replaced directory might have held them | 8d92284 |
+| 84405646 | Hearsay of a removal kept a voter out of the address book, while a survey waited for it | bee7725 |
+| 84202923, 83011200 | A rack that had its permits waited 10 s again at each election | 594f957 |
+| 83305314, 84808034, 85210494, 85508214 | `caulk recover` waited for ever for a former voter that had moved | 91066cb |
+| 70605154 | Checkpoints that nobody could complete crowded out one that a peer had whole | b37e07f |
+| 84102853, 84212301 | A report of a loss was withdrawn, and came back from old answers | 84e3a65 |
+| 83012436, 83207891 | Passing read errors made a start give up four intact copies of the metadata | ba8e1b6, 1dba63e |
+| 84900642, 83309746, 84009046, 92801932 | The simulator dealt faults beyond what the seed claimed to allow | 66980e0, bea45cf |
+| Eight more | The oracle misjudged [a report of a loss](twelve-false-losses.md) | 553d6a2, 88b9bda |
+
+In a quarter of those ten million, the oracle was [too lenient about changes of members](reviewing-the-changed-tests.md). It was
+made strict again in 8ca5123.
 
 ## The test suite on two cores
 

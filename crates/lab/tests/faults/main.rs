@@ -7,6 +7,7 @@
 mod bad_input;
 mod changes;
 mod damaged_outages;
+mod forced_recovery;
 mod forgetting;
 mod leader_loss;
 mod loss;
@@ -15,7 +16,6 @@ mod outages;
 mod recorded;
 mod replacement;
 mod revisions;
-mod rulings;
 mod running_damage;
 mod story;
 mod trimming;

@@ -1,7 +1,7 @@
 //! R6: what a machine remembers of a member, once the member's disk is gone or has been elsewhere.
 
+use crate::forced_recovery::accept_loss;
 use crate::loss::expect_lost;
-use crate::rulings::accept_loss;
 use crate::story::Story;
 use anyhow::Result;
 use caulk_lab::cluster::Link;

@@ -1,6 +1,6 @@
 //! The revision never falls, even after a second `caulk recover` whose disks have forgotten the first.
 
-use crate::rulings::{accept_loss, compaction_for_a_watch_from, lost, read, recover, wait_for_state};
+use crate::forced_recovery::{accept_loss, compaction_for_a_watch_from, lost, read, recover, wait_for_state};
 use crate::story::Story;
 use anyhow::{Context, Result, ensure};
 use caulk_node::State;

@@ -42,7 +42,7 @@ fn expect_history(story: &Story, nodes: &[usize], kept: &[&Landmark], gone: &[&L
     // A node's own state may be behind until it has applied all that a leader holds, but never of the old era.
     for answer in nodes.iter().filter_map(|&node| read(story, node, 0).ok()) {
         let has = |landmark: &&Landmark| answer.kvs.iter().any(|kv| kv.value == landmark.value);
-        ensure!(!gone.iter().any(has), "a node shows a write that the ruling gave up");
+        ensure!(!gone.iter().any(has), "a node shows a write that the recovery gave up");
     }
     let end = story[story.wait_for_leader()?].status()?.last_index;
     story.wait_for(nodes, "applied", PROMISED_RECOVERY, |status| status.applied_index >= end)?;
@@ -134,9 +134,9 @@ fn the_keys_that_are_given_up_are_listed_and_all_their_values_are_set_aside() ->
     live_on(story)
 }
 
-/// Its memo names the cluster, so it is not blank, and yet it knows of no ruling.
+/// Its memo names the cluster, so it is not blank, and yet it knows of no forced recovery.
 #[test]
-fn a_wiped_machine_at_a_new_address_is_admitted_after_a_ruling() -> Result<()> {
+fn a_wiped_machine_at_a_new_address_is_admitted_after_a_recovery() -> Result<()> {
     let (mut story, _) = lost()?;
     accept_loss(&story)?;
     story.wait_until_serving(&story.all())?;
@@ -151,7 +151,7 @@ fn a_wiped_machine_at_a_new_address_is_admitted_after_a_ruling() -> Result<()> {
 
 /// The runbook's first advice.
 #[test]
-fn an_old_copy_of_one_disk_ends_a_loss_with_no_ruling() -> Result<()> {
+fn an_old_copy_of_one_disk_ends_a_loss_with_no_recovery() -> Result<()> {
     let mut story = Story::begin_idle(5, &[])?;
     let all = story.cast::<5>()?;
     let ruined = story.landmark(&all)?;
@@ -198,9 +198,9 @@ fn a_loss_that_cannot_be_ruled_out_keeps_all_that_the_survivors_have() -> Result
     live_on(story)
 }
 
-/// The clients go on calling through the refusal and the ruling, and their whole record must hold.
+/// The clients go on calling through the refusal and the recovery, and their whole record must hold.
 #[test]
-fn a_ruling_on_a_loss_that_is_none_keeps_every_write_of_the_load() -> Result<()> {
+fn a_recovery_on_a_loss_that_is_none_keeps_every_write_of_the_load() -> Result<()> {
     let mut story = Story::begin()?;
     let all @ [a, b, c, _, _] = story.cast()?;
     story.power_loss(&[a, b, c])?;
@@ -213,7 +213,7 @@ fn a_ruling_on_a_loss_that_is_none_keeps_every_write_of_the_load() -> Result<()>
 
 /// Only the leader, cut off, wrote the entry that is ruined.
 #[test]
-fn a_ruling_on_an_entry_that_was_never_acknowledged_keeps_every_write_of_the_load() -> Result<()> {
+fn a_recovery_on_an_entry_that_was_never_acknowledged_keeps_every_write_of_the_load() -> Result<()> {
     let mut story = Story::begin()?;
     let all @ [leader, ..] = story.cast::<5>()?;
     story.ruin_an_entry_that_one_alone_has(leader)?;
@@ -337,7 +337,7 @@ fn the_last_copy_of_a_chunk_is_found_in_a_file_that_nothing_names() -> Result<()
 }
 
 #[test]
-fn a_watch_that_resumes_after_a_ruling_is_told_to_start_afresh() -> Result<()> {
+fn a_watch_that_resumes_after_a_recovery_is_told_to_start_afresh() -> Result<()> {
     let (story, _) = lost()?;
     accept_loss(&story)?;
     let compacted = compaction_for_a_watch_from(&story, 2)?;
@@ -371,27 +371,27 @@ fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<R
     nodes.iter().map(ask).collect()
 }
 
-/// The first `fenced` members are fenced and the first `ruled` get the ruling. Then the power fails.
-fn interrupted(fenced: usize, ruled: usize) -> Result<()> {
+/// The first `fenced` members are fenced and the first `told` get the plan. Then the power fails.
+fn interrupted(fenced: usize, told: usize) -> Result<()> {
     let (mut story, [before, ruined, after]) = lost()?;
     let all = story.all();
     let mut plan = Plan::new(&take_step(&story, &all, &RecoverStep::Ask)?, 1)?;
     let statements = take_step(&story, &all[..fenced], &plan.fence())?;
-    if ruled > 0 {
+    if told > 0 {
         plan = plan.revise(&statements, false)?;
         let began = Instant::now();
         while let Some(step) = plan.next_step() {
             ensure!(began.elapsed() < PROMISED_RECOVERY, "the search does not end");
             plan = plan.revise(&take_step(&story, &all, &step)?, false)?;
         }
-        // Paused, or they would hear of the ruling from the others.
-        all[ruled..].iter().for_each(|&node| story[node].pause());
-        take_step(&story, &all[..ruled], &plan.apply())?;
+        // Paused, or they would hear of the plan from the others.
+        all[told..].iter().for_each(|&node| story[node].pause());
+        take_step(&story, &all[..told], &plan.apply())?;
     }
     story.power_loss(&all)?;
     story.start(&all)?;
-    // A ruling that reached anyone is carried out with no more help.
-    if ruled == 0 {
+    // A plan that reached anyone is carried out with no more help.
+    if told == 0 {
         story.expect_refusal(&all, "halted", |status| status.detail.contains("run it again"))?;
         accept_loss(&story)?;
     }
@@ -411,11 +411,11 @@ fn interrupted_after_all_are_fenced() -> Result<()> {
 }
 
 #[test]
-fn interrupted_after_one_has_the_ruling() -> Result<()> {
+fn interrupted_after_one_has_the_plan() -> Result<()> {
     interrupted(5, 1)
 }
 
 #[test]
-fn interrupted_after_all_have_the_ruling() -> Result<()> {
+fn interrupted_after_all_have_the_plan() -> Result<()> {
     interrupted(5, 5)
 }
