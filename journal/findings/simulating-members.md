@@ -16,6 +16,7 @@ with the timeouts, checkpoints and forced recovery that the model leaves out, an
 | Earlier directories were serving by their own logs. Nobody could be elected, and nobody surveyed, so nothing was reported | `directories/earlier_directories_that_serve_report_a_loss` |
 | A node that had heard of a member's removal refused it, though its own log needed it after the others were wiped | None: our script did not reach it. Rack seed 53002282 at 07efc19 |
 | The same, when it had heard of the removal from a node that was then wiped, and the old voters were on a peer's earlier directory. Everyone waited, and no loss was reported (harsh seed 84405646 at 643cc39) | `members/hearsay_does_not_hide_a_voter_that_a_survey_needs` |
+| The same again: a wiped node heard of an old removal, and refused a voter that had been added since, though `--initial-cluster` listed it. It reported the loss of entries that this voter held (seed 1000094, just before ef768b2). Hearsay now takes nobody out of the address book | `members/hearsay_does_not_hide_a_member_that_came_back` |
 | `caulk recover` took an earlier directory's word for what its member had acknowledged, and so gave up commits with no warning (harsh seed 84012110 at 643cc39) | `forced_recovery/recover_warns_of_what_replaced_directories_held` |
 | A trio inside one rack waited its 10 s again after a split vote | None. Harsh seed 52001076 at 07efc19 |
 

@@ -64,8 +64,9 @@ impl AddressBook {
             .chain(surveyed.iter())
             .flat_map(|logged| logged.configuration.members())
             .map(|info| &info.address);
+        // Nor does it take away an address that the operator listed. That member may have been added again since.
         let is_removed =
-            |address| self.committed.as_ref().is_some_and(|it| it.was_removed(Member::at(address)));
+            |address| own.committed().is_some_and(|it| it.configuration.was_removed(Member::at(address)));
         let mut entries = Vec::<(Member, String)>::new();
         for address in on_record.chain(config.seeds.iter().filter(|address| !is_removed(address))) {
             let member = Member::at(address);
