@@ -3,8 +3,14 @@
 use prost::Message;
 use std::path::PathBuf;
 
-const FILES: [&str; 5] =
-    ["etcd/rpc.proto", "etcd/v3election.proto", "etcd/v3lock.proto", "grpc/health.proto", "caulk/log.proto"];
+const FILES: [&str; 6] = [
+    "etcd/rpc.proto",
+    "etcd/v3election.proto",
+    "etcd/v3lock.proto",
+    "grpc/health.proto",
+    "caulk/log.proto",
+    "caulk/upgrade.proto",
+];
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");

@@ -12,6 +12,8 @@ use clap::Parser;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+const NEXT_VERSION: &str = "--features=caulk/next-version";
+
 #[derive(Parser)]
 #[command(name = "cargo xtask")]
 enum Task {
@@ -25,6 +27,10 @@ enum Task {
     Lint,
     /// Put known bugs into a copy of the tree, one at a time, and see that the simulator or a named test catches each
     PlantedBugs(planted::Args),
+    /// Build target/release/caulk-next, the second program of the test of upgrades
+    NextVersion,
+    /// Write the fixtures of the formats afresh. Never do that to a version that has been released
+    Fixtures,
     /// Check and test deploy/alerts.yml with Debian's promtool
     Alerts,
     /// Build the program that we ship into target/dist, with its archive, its Debian package and a caulk-lab
@@ -38,6 +44,8 @@ fn main() -> Result<()> {
         Task::Test { args } => test(&args),
         Task::Lint => lint(),
         Task::PlantedBugs(args) => planted::hunt_all(&args),
+        Task::NextVersion => build_next_version(&target_dir().join("release")),
+        Task::Fixtures => write_fixtures(),
         Task::Alerts => alerts::check(),
         Task::Dist => build_and_pack().map(drop),
         Task::DistTest => test_dist(),
@@ -48,6 +56,7 @@ fn main() -> Result<()> {
 /// stay on there.
 fn test(args: &[String]) -> Result<()> {
     let mut test = cargo_test(&target_dir().join("release"))?;
+    build_next_version(&target_dir().join("release"))?;
     run(cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]))?;
     test.arg("--workspace").args(args);
     run(test)
@@ -81,6 +90,7 @@ const NEED_THE_FAULTY_DISK: [&str; 13] = [
 /// others on `caulk`.
 fn test_dist() -> Result<()> {
     let out = build_and_pack()?;
+    build_next_version(&out)?;
     let mut on_caulk = cargo_test(&out)?;
     on_caulk.args(["--package=caulk-lab", "--test=faults", "--"]).env("CAULK_TEST_PLAIN_DISK", "1");
     on_caulk.args(NEED_THE_FAULTY_DISK.map(|name| format!("--skip={name}")));
@@ -102,9 +112,32 @@ fn cargo_test(programs: &Path) -> Result<Command> {
     Ok(test)
 }
 
+/// Puts `caulk-next` in the folder `programs`. To save time it shares the usual build's libraries, and so takes the usual
+/// program's place for a moment. Cargo puts that back at its next build.
+fn build_next_version(programs: &Path) -> Result<()> {
+    run(cargo(["build", "--release", "--locked", "--workspace", "--bin=caulk", NEXT_VERSION]))?;
+    Ok(std::fs::rename(target_dir().join("release/caulk"), programs.join("caulk-next"))?)
+}
+
+fn write_fixtures() -> Result<()> {
+    let mut test = cargo(["test", "--release", "--locked", "--workspace", "--lib", "version_1"]);
+    test.env("UPDATE_FIXTURES", "1");
+    run(test)
+}
+
 fn lint() -> Result<()> {
     run(cargo(["fmt", "--all", "--check"]))?;
     run(cargo(["clippy", "--locked", "--workspace", "--all-targets", "--", "--deny", "warnings"]))?;
+    run(cargo([
+        "clippy",
+        "--locked",
+        "--workspace",
+        "--bin=caulk",
+        NEXT_VERSION,
+        "--",
+        "--deny",
+        "warnings",
+    ]))?;
     check_rustdoc()?;
     check_dependencies()
 }

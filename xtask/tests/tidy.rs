@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 const MAX_LINES: usize = 700;
 
 /// Each crate, and the crates that it may use (docs/internals/code-map.md). Arrows point down only.
-const ARROWS: [(&str, &[&str]); 9] = [
+const ARROWS: [(&str, &[&str]); 10] = [
     ("consensus", &[]),
+    ("fixtures", &[]),
     ("kv", &[]),
     ("model", &[]),
     ("storage", &["consensus"]),

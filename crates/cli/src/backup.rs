@@ -56,7 +56,8 @@ impl Backup {
 fn verify(files: &[PathBuf]) -> Result<ExitCode> {
     let mut all_are_whole = true;
     for file in files {
-        let verdict = backup::load(file).map(|(store, _)| format!("whole, with {}", crate::contents(&store)));
+        let verdict =
+            backup::load(file).map(|backup| format!("whole, with {}", crate::contents(&backup.store)));
         all_are_whole &= verdict.is_ok();
         writeln!(stdout(), "{}: {}", file.display(), verdict.unwrap_or_else(|error| error.to_string()))?;
     }
@@ -86,7 +87,7 @@ impl Take {
         for url in std::mem::take(&mut self.dial.endpoints) {
             self.dial.endpoints = vec![url.clone()];
             match download(&self.dial, part).await.and_then(|()| Ok(backup::load(part)?)) {
-                Ok((store, _)) => return Ok(store),
+                Ok(backup) => return Ok(backup.store),
                 Err(error) => failures.push(format!("{url}: {}", error.root_cause())),
             }
         }

@@ -22,7 +22,8 @@ impl Inspect {
         let path = self.data_dir.display();
         ensure!(self.data_dir.is_dir(), "there is no directory {path}");
         let disk = caulk_server::open_data_dir(&self.data_dir)?;
-        let found = storage::inspect(disk).with_context(|| format!("cannot read {path}"))?;
+        let found = storage::inspect(disk, caulk_node::Versions::SUPPORTED)
+            .with_context(|| format!("cannot read {path}"))?;
         let mut out = io::stdout();
         if self.json {
             writeln!(out, "{}", serde_json::to_string(&found)?)?;
@@ -35,6 +36,7 @@ impl Inspect {
 
 fn describe(found: &Inspection, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "member       {}", found.name.as_deref().unwrap_or("unknown"))?;
+    writeln!(out, "version      {}", found.version)?;
     writeln!(out, "term         {}", found.term.map_or("unknown".into(), |term| term.to_string()))?;
     writeln!(out, "entries      {} to {}", found.first_index, found.last_index)?;
     writeln!(out, "segments     {}", found.segments)?;

@@ -7,7 +7,7 @@ use crate::session::Session;
 use anyhow::{Context, Result, anyhow};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Dialer, Login};
-use caulk_server::proto::log::{self as pb, check_response::Verdict, log_client::LogClient};
+use caulk_server::proto::caulk::{self as pb, check_response::Verdict, log_client::LogClient};
 use std::io::{Write, stdout};
 use std::process::ExitCode;
 use std::time::Duration;

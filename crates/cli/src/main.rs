@@ -3,6 +3,7 @@
 mod aside;
 mod backup;
 mod dev;
+mod finalize;
 mod grpc;
 mod inspect;
 mod log;
@@ -60,6 +61,11 @@ enum Command {
     Recover(recover::Recover),
     /// Move a member to a new machine. If this is interrupted, run it again
     Replace(replace::Replace),
+    /// End an upgrade: have the cluster use the newer formats. After this there is no going back
+    ///
+    /// It changes nothing unless every member is running and supports them, and says which hold it up. It is safe to
+    /// repeat. `caulk status` shows what each member supports.
+    Finalize(finalize::Finalize),
     /// Take and verify backups
     #[command(subcommand)]
     Backup(backup::Backup),
@@ -131,6 +137,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Inspect(inspect) => return inspect.run(),
         Command::Recover(recover) => block_on(recover.run())?,
         Command::Replace(replace) => block_on(replace.run())?,
+        Command::Finalize(finalize) => block_on(finalize.run())?,
         Command::Aside(aside) => return aside.run(),
         Command::Restore(args) => {
             let restored = caulk_server::restore(&args)?;

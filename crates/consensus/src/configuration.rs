@@ -4,7 +4,7 @@
 //! voter in one entry is not safe here, because a node that has forgotten the entry could recover by asking the old
 //! voters while the new ones commit. So a change takes three entries, which are the three [`Step`]s.
 
-use crate::{Member, Members};
+use crate::{Member, Members, Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// The most voters that a cluster can have.
@@ -32,6 +32,8 @@ pub struct Introduction {
     pub rack: Option<String>,
     /// The directory that it runs on.
     pub directory: DirectoryId,
+    /// What its program supports.
+    pub versions: Versions,
 }
 
 impl Introduction {
@@ -69,7 +71,7 @@ impl MemberInfo {
 }
 
 impl From<Introduction> for MemberInfo {
-    fn from(Introduction { name, address, rack, directory }: Introduction) -> MemberInfo {
+    fn from(Introduction { name, address, rack, directory, .. }: Introduction) -> MemberInfo {
         MemberInfo { name, address, rack, directory: Some(directory), promote: false }
     }
 }
@@ -100,6 +102,8 @@ pub enum Change {
     Promote(Member),
     /// Removes a learner or a voter.
     Remove(Member),
+    /// Raises the cluster's version to this (R15).
+    Finalize(Version),
 }
 
 /// Why a change was not begun.
@@ -130,12 +134,17 @@ pub enum ChangeError {
     NoQuorum { live: usize, needed: usize },
     #[error("an address must not be empty, and no address, name or rack may be over {MAX_LABEL_BYTES} bytes")]
     BadAddress,
+    /// These have not lately told the leader that they do.
+    #[error("not every member is known to support that version")]
+    HeldUp(Members),
 }
 
 /// The members of a cluster. The default has none, and stands for a configuration that is not known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Configuration {
+    /// Once this is committed, its formats are in use (R15). It never falls.
+    version: Version,
     /// Voters and learners, in the order in which they were added. Their addresses differ.
     members: Vec<MemberInfo>,
     /// Quorums are counted among these.
@@ -148,9 +157,11 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// A cluster in which all of `founders` vote.
+    /// A cluster in which all of `founders` vote, at the newest version that none of them is too old for.
     pub fn founding(founders: &[Introduction]) -> Result<Configuration, ChangeError> {
-        Configuration::of_voters(founders.iter().cloned().map(MemberInfo::from).collect())
+        let version = founders.iter().map(|founder| founder.versions.newest).min().unwrap_or_default();
+        let voters = Configuration::of_voters(founders.iter().cloned().map(MemberInfo::from).collect())?;
+        Ok(voters.at_least_at(version))
     }
 
     pub(crate) fn of_voters(members: Vec<MemberInfo>) -> Result<Configuration, ChangeError> {
@@ -159,6 +170,16 @@ impl Configuration {
         }
         let voters = members.iter().map(MemberInfo::member).collect();
         Configuration { members, voters, other_voters: voters, ..Configuration::default() }.checked()
+    }
+
+    /// The cluster's version, from the moment that this is committed.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// The same members at `version`, unless they are at a higher one.
+    pub fn at_least_at(&self, version: Version) -> Configuration {
+        Configuration { version: self.version.max(version), ..self.clone() }
     }
 
     /// Voters and learners.
@@ -220,7 +241,7 @@ impl Configuration {
         named.any(|info| info.name != own.name || info.rack != own.rack)
     }
 
-    /// The same, after `old`: whoever was a member of that and is none of this counts as removed.
+    /// The same, after `old`: whoever was a member of that and is none of this counts as removed. The version stays.
     pub(crate) fn replacing(self, old: &Configuration) -> Configuration {
         let gone = old
             .removed
@@ -228,7 +249,7 @@ impl Configuration {
             .copied()
             .chain(old.everyone().iter())
             .filter(|&member| self.get(member).is_none());
-        gone.fold(self.clone(), |next, member| next.without_member(member))
+        gone.fold(self.at_least_at(old.version), |next, member| next.without_member(member))
     }
 
     pub(crate) fn everyone(&self) -> Members {

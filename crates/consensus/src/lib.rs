@@ -10,7 +10,7 @@
 //!   between them, and can vouch for the other three (`quorum`).
 //! - **Damage is repaired, never truncated.** Any peer's intact copy will do, and no leader is needed (`repair`).
 //!
-//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R14.
+//! `docs/internals/protocol.md` states the rules, and comments here cite them as R1 to R15.
 //!
 //! # How it is driven
 //!
@@ -61,6 +61,7 @@ mod rng;
 mod source;
 #[cfg(test)]
 mod tests;
+mod version;
 
 pub use self::core::Consensus;
 pub use answer::{Grounds, Loss, LossCause};
@@ -85,6 +86,7 @@ pub use raft::RoleName;
 pub use records::Records;
 pub use revision::{PLAUSIBLE_CLOCK, revision_after};
 pub use rng::Rng;
+pub use version::{Version, Versions};
 
 /// A reading of the node's monotonic clock. Only differences mean anything.
 pub type Time = std::time::Duration;

@@ -130,12 +130,35 @@ impl Effects {
         }
     }
 
+    /// As `encode`, in the made-up version 2 of the test of upgrades. It has one more kind of `prev`: 4, and then the
+    /// distance back to that entry, which is shorter than its offset.
+    #[cfg(feature = "next-version")]
+    pub fn encode_in_version_2(&self, out: &mut Vec<u8>) {
+        Effects { changes: Vec::new(), ..self.clone() }.encode(out);
+        for (record, prev) in &self.changes {
+            record.encode_body(out);
+            match *prev {
+                PrevVersion::At(offset) => {
+                    [4, self.offset - offset].into_iter().for_each(|it| out.number(it))
+                }
+                _ => prev.encode(out),
+            }
+        }
+    }
+
     /// Reads an entry's payload.
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
         let mut effects = Effects::decode_head(from)?;
         while !from.is_empty() {
             let record = Record::decode_body(from, effects.revision, effects.offset)?;
+            #[cfg(feature = "next-version")]
+            if let Some(rest) = from.0.strip_prefix(&[4]) {
+                from.0 = rest;
+                let offset = effects.offset.checked_sub(from.number()?).ok_or(Malformed)?;
+                effects.changes.push((record, PrevVersion::At(offset)));
+                continue;
+            }
             effects.changes.push((record, PrevVersion::decode(from)?));
         }
         Ok(effects)
@@ -234,6 +257,8 @@ impl PrevVersion {
     fn skip(from: &mut Source) -> Result<(), Malformed> {
         match from.number()? {
             1 => from.number().map(drop),
+            #[cfg(feature = "next-version")]
+            4 => from.number().map(drop),
             2 => Record::skip(from),
             _ => Ok(()),
         }

@@ -3,9 +3,9 @@
 use crate::job::Job;
 use crate::packet::Outgoing;
 use bytes::Bytes;
-use caulk_consensus::{Change, ChangeError, Configuration, Hash, Index, Member};
+use caulk_consensus::{Change, ChangeError, Configuration, Hash, Index, Member, Version};
 use caulk_kv as kv;
-use caulk_storage::ClusterId;
+use caulk_storage::{ClusterId, Unsupported};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -50,7 +50,7 @@ pub enum Request {
     Snapshot,
     /// Asks the leader to transfer leadership to this member.
     MoveLeader(Member),
-    /// Adds, promotes or removes a member. It is answered once that is complete and committed.
+    /// Adds, promotes or removes a member, or raises the version. It is answered once that is complete and committed.
     ChangeMembers(Change),
     /// The committed configuration, as of a linearizable read.
     ListMembers,
@@ -118,6 +118,8 @@ pub type Chunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// The state at one revision, in the chunks of a checkpoint.
 pub struct Snapshot {
+    /// The cluster's version, which it takes to read the chunks.
+    pub version: Version,
     /// The revision.
     pub revision: kv::Revision,
     /// The chunks.
@@ -278,6 +280,8 @@ pub enum Output {
     },
     /// Run this on another thread, and hand its result back.
     Job(Job),
+    /// The cluster is at a version that this program does not support. The node has closed its disk. Say so, and exit.
+    Exit(Unsupported),
     /// Log this for the operator. Each decision is reported once, with its evidence.
     Notice {
         /// How much it matters.

@@ -1,6 +1,6 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
-use caulk_consensus::{DirectoryId, Introduction, Member, Time};
+use caulk_consensus::{DirectoryId, Introduction, Member, Time, Versions};
 use caulk_storage::{Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,9 @@ pub struct Config {
     pub initial_cluster: Vec<(String, String)>,
     /// This member's rack, or whatever else it loses power together with.
     pub rack: Option<String>,
+    /// What its program supports. Only the simulator, which plays older and newer programs, has any other than
+    /// [`Versions::SUPPORTED`].
+    pub versions: Versions,
     /// W: how far back a disk may silently forget.
     pub fsync_window: Duration,
     /// `--strict-recovery`: no node's records rule out a quorum, so a recovery needs more of the members.
@@ -87,6 +90,7 @@ impl Config {
             address,
             initial_cluster,
             rack: None,
+            versions: Versions::SUPPORTED,
             fsync_window: Duration::from_secs(2),
             strict_recovery: false,
             heartbeat_interval: Duration::from_millis(100),
@@ -111,6 +115,7 @@ impl Config {
     pub(crate) fn storage(&self) -> caulk_storage::Settings {
         caulk_storage::Settings {
             owner: Owner { name: self.name.clone(), address: self.address.clone() },
+            versions: self.versions,
             segment_bytes: self.segment_bytes,
             recyclable_bytes: self.recyclable_bytes(),
             io_unit_bytes: self.io_unit_bytes,
@@ -134,6 +139,7 @@ impl Config {
             address: self.address.clone(),
             rack: self.rack.clone(),
             directory,
+            versions: self.versions,
         }
     }
 }

@@ -1,13 +1,23 @@
-//! The bytes that one node sends another.
+//! The bytes that one node sends another: a [`Stamp`], a [`Packet`], and a checksum of both.
+//!
+//! The stamp and the checksum are the same in every version, so that a node can tell why it cannot read the rest.
 
 use bytes::Bytes;
-use caulk_consensus::{LeaderId, Message};
+use caulk_consensus::{LeaderId, Message, Version, Versions};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
-/// Seeds the checksum, so that a node which speaks another version is not misunderstood.
-const VERSION: u64 = 6;
+/// What every message says of its sender (R15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The version that it knows its cluster to be at. The packet is in that version's format.
+    pub version: Version,
+    /// What its program supports.
+    pub supported: Versions,
+    /// Its cluster's public id, unless it is blank.
+    pub cluster: Option<u64>,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Packet {
@@ -15,11 +25,10 @@ pub enum Packet {
     Hello,
     /// The answer to `Hello`. `None` if this node's disk is empty too.
     Welcome(Option<ClusterId>),
-    /// For the peer's consensus. It is dropped unless `cluster` is the peer's own.
-    Consensus { cluster: u64, message: Box<Message> },
+    /// For the peer's consensus. This and the next are dropped unless the stamp names the peer's own cluster.
+    Consensus(Box<Message>),
     /// For the peer's service: forwarded requests, and responses to the peer's.
     ForwardBatch {
-        cluster: u64,
         /// After a forced recovery the same index or revision may name something else, so other eras are
         /// ignored.
         era: LeaderId,
@@ -27,6 +36,9 @@ pub enum Packet {
         #[serde(skip)]
         forwarded: Bytes,
     },
+    /// What the made-up version 2 of the test of upgrades sends for a `ForwardBatch` of the first era.
+    #[cfg(feature = "next-version")]
+    FirstEraBatch(Bytes),
 }
 
 /// A message for a peer. Copying entries into it is costly, so that is left to `into_bytes`, which any thread
@@ -36,15 +48,21 @@ pub struct Outgoing(Form);
 enum Form {
     Encoded(Bytes),
     ForwardBatch(Bytes),
-    WithEntries(Packet),
+    WithEntries(Stamp, Packet),
 }
 
 impl Outgoing {
-    pub(crate) fn new(packet: Packet) -> Outgoing {
+    pub(crate) fn new(stamp: Stamp, packet: Packet) -> Outgoing {
         Outgoing(match &packet {
-            Packet::Consensus { message, .. } if message.batch().is_some() => Form::WithEntries(packet),
-            Packet::ForwardBatch { .. } => Form::ForwardBatch(packet.encode()),
-            _ => Form::Encoded(packet.encode()),
+            #[cfg(feature = "next-version")]
+            Packet::ForwardBatch { era, forwarded }
+                if stamp.version >= Version(2) && *era == LeaderId::default() =>
+            {
+                Form::ForwardBatch(Packet::FirstEraBatch(forwarded.clone()).encode(stamp))
+            }
+            Packet::Consensus(message) if message.batch().is_some() => Form::WithEntries(stamp, packet),
+            Packet::ForwardBatch { .. } => Form::ForwardBatch(packet.encode(stamp)),
+            _ => Form::Encoded(packet.encode(stamp)),
         })
     }
 
@@ -58,7 +76,7 @@ impl Outgoing {
     pub fn size(&self) -> usize {
         match &self.0 {
             Form::Encoded(bytes) | Form::ForwardBatch(bytes) => bytes.len(),
-            Form::WithEntries(packet) => packet.size(),
+            Form::WithEntries(_, packet) => packet.size(),
         }
     }
 
@@ -66,7 +84,7 @@ impl Outgoing {
     pub fn into_bytes(self) -> Bytes {
         match self.0 {
             Form::Encoded(bytes) | Form::ForwardBatch(bytes) => bytes,
-            Form::WithEntries(packet) => packet.encode(),
+            Form::WithEntries(stamp, packet) => packet.encode(stamp),
         }
     }
 }
@@ -79,8 +97,8 @@ impl From<Bytes> for Outgoing {
 
 /// What a message between two nodes says, for a trace.
 pub fn describe_message(message: &[u8]) -> String {
-    match Packet::decode(&Bytes::copy_from_slice(message)) {
-        Some(Packet::Consensus { message, .. }) => format!("{message:?}"),
+    match Stamp::split(&Bytes::copy_from_slice(message)).and_then(|(_, rest)| Packet::decode(&rest)) {
+        Some(Packet::Consensus(message)) => format!("{message:?}"),
         Some(Packet::ForwardBatch { forwarded, .. }) => format!("ForwardBatch of {} bytes", forwarded.len()),
         Some(packet) => format!("{packet:?}"),
         None => "garbage".into(),
@@ -89,23 +107,33 @@ pub fn describe_message(message: &[u8]) -> String {
 
 /// The checksum that ends a message.
 pub fn message_checksum(body: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(body, VERSION).to_le_bytes()
+    xxh3_64(body).to_le_bytes()
+}
+
+impl Stamp {
+    /// The stamp of an intact message, and the bytes of its packet.
+    pub fn split(message: &Bytes) -> Option<(Stamp, Bytes)> {
+        let (body, checksum) = message.split_last_chunk()?;
+        let body = (message_checksum(body) == *checksum).then_some(body)?;
+        let (stamp, rest) = postcard::take_from_bytes(body).ok()?;
+        Some((stamp, message.slice_ref(rest)))
+    }
 }
 
 impl Packet {
     fn size(&self) -> usize {
         let payload = match self {
-            Packet::Consensus { message, .. } => message.batch().map_or(0, |batch| batch.bytes.len()),
+            Packet::Consensus(message) => message.batch().map_or(0, |batch| batch.bytes.len()),
             Packet::ForwardBatch { forwarded, .. } => forwarded.len(),
-            Packet::Hello | Packet::Welcome(_) => 0,
+            _ => 0,
         };
         payload + 320
     }
 
     /// TCP's own checksum is too weak for a vote or an acknowledgement to rest on.
-    fn encode(&self) -> Bytes {
-        let mut bytes =
-            postcard::to_extend(self, Vec::with_capacity(self.size())).expect("our own types encode");
+    fn encode(&self, stamp: Stamp) -> Bytes {
+        let mut bytes = postcard::to_extend(&(stamp, self), Vec::with_capacity(self.size()))
+            .expect("our own types encode");
         if let Packet::ForwardBatch { forwarded, .. } = self {
             bytes.extend_from_slice(forwarded);
         }
@@ -114,11 +142,13 @@ impl Packet {
     }
 
     pub fn decode(bytes: &Bytes) -> Option<Packet> {
-        let (body, checksum) = bytes.split_last_chunk()?;
-        let body = (message_checksum(body) == *checksum).then_some(body)?;
-        let (mut packet, rest) = postcard::take_from_bytes(body).ok()?;
+        let (mut packet, rest) = postcard::take_from_bytes(bytes).ok()?;
         if let Packet::ForwardBatch { forwarded, .. } = &mut packet {
             *forwarded = bytes.slice_ref(rest);
+        }
+        #[cfg(feature = "next-version")]
+        if let Packet::FirstEraBatch(forwarded) = packet {
+            return Some(Packet::ForwardBatch { era: LeaderId::default(), forwarded });
         }
         Some(packet)
     }

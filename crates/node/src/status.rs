@@ -1,5 +1,6 @@
 //! What a node says about itself: the body of `GET /status`.
 
+use caulk_consensus::{Version, Versions};
 use serde::{Deserialize, Serialize};
 
 /// The little of a [`Status`] that serving a client depends on. Unlike the whole, it is cheap enough for every step.
@@ -43,6 +44,10 @@ pub struct Status {
     pub misplaced: Option<String>,
     /// The cluster's public id; zero while the node is blank.
     pub cluster_id: u64,
+    /// The version of the formats that it knows the cluster to use. `None` while it is blank.
+    pub cluster_version: Option<Version>,
+    /// The versions that its program supports.
+    pub supported_versions: Versions,
     /// This node's directory id, in hexadecimal. It has none while it is blank.
     pub directory: Option<String>,
     /// As the end of this node's log has them, or `--initial-cluster` while it has no configuration.
@@ -135,10 +140,7 @@ impl Status {
 
     /// The names of `members`, in order. One that has not yet started has none, and is given by its address.
     pub fn member_names(&self) -> Vec<String> {
-        let name = |member: &MemberStatus| {
-            if member.name.is_empty() { &member.address } else { &member.name }.clone()
-        };
-        self.members.iter().map(name).collect()
+        self.members.iter().map(|member| member.name_or_address().to_owned()).collect()
     }
 }
 
@@ -160,6 +162,15 @@ pub struct MemberStatus {
     pub directory: Option<String>,
     /// How far it is behind, if it follows as a learner and this node leads.
     pub lag_bytes: Option<u64>,
+    /// What its program supports, if this node has lately heard from it. Only a leader hears from every member.
+    pub supported_versions: Option<Versions>,
+}
+
+impl MemberStatus {
+    /// One that has not yet started has no name.
+    pub fn name_or_address(&self) -> &str {
+        if self.name.is_empty() { &self.address } else { &self.name }
+    }
 }
 
 /// The two steps of a change of voters that come before its end.

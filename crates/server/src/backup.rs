@@ -1,17 +1,19 @@
 //! The file that `etcdctl snapshot save` writes, and `caulk restore` reads.
 //!
 //! etcdctl keeps a snapshot only if its length is 32 more than a multiple of 512, so ours has the outline
-//! of etcd's around contents of our own. Numbers are little-endian.
+//! of etcd's around contents of our own. Numbers are little-endian. The version is the cluster's, and says
+//! what is in the chunks. The outline is the same in every version, so a newer backup is not taken for a damaged one.
 //!
 //! ```text
-//! "caulk backup v1\n"   revision: i64
+//! "caulk backup\n"      version: u8      revision: i64
 //! length: u32, then that many bytes      for each chunk of the state
 //! ff ff ff ff           zeros, to a multiple of 512
 //! SHA-256 of all the above
 //! ```
 
-use caulk_node::Snapshot;
 use caulk_node::kv::{Loader, Revision, Store};
+use caulk_node::storage::Unsupported;
+use caulk_node::{Snapshot, Version, Versions};
 use sha2::{Digest, Sha256};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -20,7 +22,7 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
-pub(crate) const MAGIC: &[u8; 16] = b"caulk backup v1\n";
+pub(crate) const MAGIC: &[u8; 13] = b"caulk backup\n";
 const NO_MORE_CHUNKS: u32 = u32::MAX;
 const ALIGNMENT: usize = 512;
 const DIGEST_BYTES: usize = 32;
@@ -30,7 +32,7 @@ const CHUNKS_AHEAD: usize = 8;
 
 /// The file, piece by piece, so that it need never be in memory whole.
 pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send {
-    let head = [&MAGIC[..], &snapshot.revision.0.to_le_bytes()].concat();
+    let head = [&MAGIC[..], &[snapshot.version.0], &snapshot.revision.0.to_le_bytes()].concat();
     let chunks = snapshot.chunks.map(|chunk| {
         let length = u32::try_from(chunk.len()).expect("a chunk is far smaller than 4 GiB");
         [&length.to_le_bytes()[..], &chunk].concat()
@@ -59,7 +61,7 @@ pub fn save(store: &Store, path: &Path) -> io::Result<()> {
     let part = path.with_added_extension("part");
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
     let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)));
-    made_ahead(write(Snapshot { revision: store.revision(), chunks }))
+    made_ahead(write(Snapshot { version: Versions::SUPPORTED.newest, revision: store.revision(), chunks }))
         .try_for_each(|piece| file.write_all(&piece))?;
     file.sync_all()?;
     fs::rename(part, path)
@@ -93,23 +95,36 @@ pub enum BackupError {
     )]
     Malformed,
     #[error(transparent)]
+    Unsupported(#[from] Unsupported),
+    #[error(transparent)]
     Unreadable(#[from] io::Error),
 }
 
-/// Verifies the file and returns its state, and its digest. Another thread reads and hashes while this one loads.
-pub fn load(path: &Path) -> Result<(Store, Vec<u8>), BackupError> {
+/// What a backup holds.
+pub struct Backup {
+    pub store: Store,
+    pub version: Version,
+    pub digest: Vec<u8>,
+}
+
+/// Verifies the file and loads it. Another thread reads and hashes while this one loads.
+pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let file = File::open(path)?;
     let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
     let reader = thread::spawn(move || read(file, |chunk| _ = sender.send(chunk)));
     let mut loader = Loader::default();
     let loaded = chunks.into_iter().try_for_each(|chunk| loader.push(&chunk));
-    let digest = reader.join().expect("reading does not panic")?;
+    let (version, digest) = reader.join().expect("reading does not panic")?;
+    Unsupported::check("the backup", version, Versions::SUPPORTED)?;
     let store = loaded.and_then(|()| loader.finish()).map_err(|_| BackupError::Malformed)?;
-    Ok((store, digest))
+    Ok(Backup { store, version, digest })
 }
 
-/// Returns the digest. The chunks are not to be trusted until it has.
-pub(crate) fn read(mut file: impl Read, mut visit: impl FnMut(Vec<u8>)) -> Result<Vec<u8>, BackupError> {
+/// Returns the version and the digest. The chunks are not to be trusted until it has.
+pub(crate) fn read(
+    mut file: impl Read,
+    mut visit: impl FnMut(Vec<u8>),
+) -> Result<(Version, Vec<u8>), BackupError> {
     let (mut digest, mut position) = (Sha256::new(), 0);
     // Fewer than `length` at the end of the file. A damaged length must not be allocated in one go.
     let mut next = |length: usize| {
@@ -119,9 +134,8 @@ pub(crate) fn read(mut file: impl Read, mut visit: impl FnMut(Vec<u8>)) -> Resul
         position += bytes.len();
         io::Result::Ok((bytes, position))
     };
-    if !next(MAGIC.len() + size_of::<Revision>())?.0.starts_with(MAGIC) {
-        return Err(BackupError::Foreign);
-    }
+    let (head, _) = next(MAGIC.len() + size_of::<Version>() + size_of::<Revision>())?;
+    let version = *head.strip_prefix(MAGIC).and_then(<[u8]>::first).ok_or(BackupError::Foreign)?;
     loop {
         let (length, position) = next(size_of::<u32>())?;
         match u32::from_le_bytes(length.try_into().map_err(|_| BackupError::Damaged)?) {
@@ -131,7 +145,7 @@ pub(crate) fn read(mut file: impl Read, mut visit: impl FnMut(Vec<u8>)) -> Resul
     }
     let mut rest = Vec::new();
     file.take(DIGEST_BYTES as u64 + 1).read_to_end(&mut rest)?;
-    if rest == digest.finalize()[..] { Ok(rest) } else { Err(BackupError::Damaged) }
+    if rest == digest.finalize()[..] { Ok((Version(version), rest)) } else { Err(BackupError::Damaged) }
 }
 
 #[cfg(test)]
@@ -139,7 +153,13 @@ mod tests {
     use super::*;
 
     fn file(chunks: Vec<Vec<u8>>) -> Vec<u8> {
-        write(Snapshot { revision: Revision(7), chunks: Box::new(chunks.into_iter()) }).flatten().collect()
+        write(Snapshot {
+            version: Version::FIRST,
+            revision: Revision(7),
+            chunks: Box::new(chunks.into_iter()),
+        })
+        .flatten()
+        .collect()
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub mod health {
     tonic::include_proto!("grpc.health.v1");
 }
 
-/// caulk's own log service.
-pub mod log {
+/// caulk's own services: the log, and upgrades.
+pub mod caulk {
     tonic::include_proto!("caulk.v1");
 }

@@ -55,7 +55,7 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     if let Some(name) = args.name.as_deref() {
         ensure!(members.is_empty() || members.contains(name), "--name {name} is not in --initial-cluster");
     }
-    let (mut store, digest) = backup::load(&args.file)
+    let backup::Backup { mut store, version, digest } = backup::load(&args.file)
         .with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
     store.detach_from_log(Revision(store.revision().0.saturating_add(args.bump_revision)));
 
@@ -68,6 +68,6 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     let disk = open_data_dir(&args.data_dir)?;
     let memory = Box::new(RunDir::open(args.run_dir.as_deref())?.memory(&args.data_dir)?);
     let machine = Machine { disk, memory, clock: Arc::new(Monotonic), seed: rand::random() };
-    caulk_node::restore(args.name.as_deref(), machine, cluster, &store)?;
+    caulk_node::restore(args.name.as_deref(), machine, cluster, version, &store)?;
     Ok(Restored { cluster, store })
 }

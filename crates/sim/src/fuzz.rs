@@ -50,7 +50,7 @@ pub fn disk(input: &[u8]) {
         if choice % 2 == 1 {
             world[member].host.state().reboot();
         }
-        _ = caulk_storage::inspect(disk as Arc<dyn Disk>);
+        _ = caulk_storage::inspect(disk as Arc<dyn Disk>, caulk_node::Versions::SUPPORTED);
         world.start_all(world.setup.everyone())
     });
 }

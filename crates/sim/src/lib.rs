@@ -12,8 +12,8 @@
 //! 3. `liveness` stops the faults. The cluster then has 30 simulated seconds to serve, or to report a loss.
 //! 4. If it was right to refuse, `operator` runs `caulk recover`, and the cluster must serve after that.
 //!
-//! In a quarter of the seeds the members are changed during the second step (`membership`). `--climate rack` replaces
-//! the second step with rack outages alone (`rack`).
+//! In a quarter of the seeds the members are changed during the second step (`membership`), and in an eighth the program
+//! is upgraded and rolled back (`upgrades`). `--climate rack` replaces the second step with rack outages alone (`rack`).
 //!
 //! # Two judges
 //!
@@ -90,6 +90,7 @@ mod setup;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod upgrades;
 mod world;
 
 pub use campaign::{Args, Report, run};
@@ -144,6 +145,7 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
             }),
         };
         if result.as_ref().is_err_and(Stop::is_due_refusal) {
+            world.settle_upgrade()?;
             operator(&mut world)?;
         }
         result
@@ -159,11 +161,13 @@ impl World {
     }
 
     fn suffer_mixed_faults(&mut self, seed: u64, episodes: u32) -> Check {
+        self.upgrade.is_drawn = matches!(seed % 32, 6 | 9 | 15 | 28);
         if seed % 4 == 2 {
             self.change_members_under_faults(|world| world.suffer_episodes(episodes.div_ceil(4)))?;
         } else {
             self.suffer_episodes(episodes)?;
         }
+        self.settle_upgrade()?;
         self.tally.add("steps under faults", self.steps);
         // Chosen without the dice, so that it adds to the other seeds and changes none of them.
         match seed % 32 {

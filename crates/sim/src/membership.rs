@@ -31,6 +31,7 @@ impl World {
             self.run_for(time)?;
             faults(self)?;
         }
+        self.settle_upgrade()?;
         self.settle_members()
     }
 

@@ -22,6 +22,7 @@ impl World {
         for _ in 0..episodes {
             group = self.next_group(group);
             self.connect(group)?;
+            self.advance_upgrade()?;
             self.unsettle(group);
             if self.rng.percent(self.setup.hazards.linger) {
                 self.linger()?;

@@ -6,10 +6,15 @@
 use super::dice::{Dice, millis};
 use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet};
-use caulk_node::{Config, VerifyOnStart};
+use caulk_node::{Config, VerifyOnStart, Version, Versions};
 use std::time::Duration;
 
 pub const BLOCK_BYTES: u64 = 512;
+
+/// The two programs that a machine can run, and the version that only the new one supports.
+pub const NEXT: Version = Version(2);
+pub const OLD_PROGRAM: Versions = Versions { oldest: Version::FIRST, newest: Version::FIRST };
+pub const NEW_PROGRAM: Versions = Versions { oldest: Version::FIRST, newest: NEXT };
 
 #[derive(Clone, Debug)]
 pub struct Setup {

@@ -40,6 +40,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "earlier directories mounted again",
         "faults to the disk of a running node",
         "leases ended",
+        "old programs that refused",
         "older copies put back",
         "power losses that tore a write",
         "power losses that undid a sync",
@@ -50,6 +51,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "seeds with one member",
         "seeds with three members",
         "trims",
+        "upgrades finalized",
         "watch events checked",
         "wipes of a quorum whose members had moved",
     ];

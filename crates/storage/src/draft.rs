@@ -7,7 +7,7 @@ use crate::cluster::WORD;
 use crate::entry::{HEADER_BYTES, Header, Kind, MAX_PAYLOAD_BYTES};
 use crate::{ClusterId, envelope};
 use caulk_consensus::{
-    Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset,
+    Batch, Configuration, EntryId, EntryRange, Index, LeaderId, LoggedConfiguration, Offset, Version,
 };
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ pub struct Draft {
     leader_id: LeaderId,
     /// The one that is in force from the first entry that states it.
     configuration: Arc<Configuration>,
+    version: Version,
     headers: Vec<Header>,
     bytes: Vec<u8>,
 }
@@ -32,14 +33,31 @@ impl Draft {
         after: EntryId,
         leader_id: LeaderId,
         configuration: Arc<Configuration>,
+        directory_version: Version,
     ) -> Draft {
+        let version = configuration.version().min(directory_version);
         let (headers, bytes) = Default::default();
-        let mut draft =
-            Draft { cluster, block_bytes, segment_bytes, after, leader_id, configuration, headers, bytes };
+        let mut draft = Draft {
+            cluster,
+            block_bytes,
+            segment_bytes,
+            after,
+            leader_id,
+            configuration,
+            version,
+            headers,
+            bytes,
+        };
         if leader_id != after.leader_id {
             draft.place(Kind::Opening, &envelope::encode(&(after.leader_id, &*draft.configuration)));
         }
         draft
+    }
+
+    /// The newest version whose formats its entries may use (R15). The log has stated that version, and the leader's
+    /// directory is at it, which it is only once that has been committed.
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     /// The offset at which the draft ends so far. The next entry begins there, unless it has to start a new segment.

@@ -2,18 +2,16 @@
 //! checkpoint's manifest, and entries that were set aside.
 //!
 //! ```text
-//! hash (16 bytes)  magic (7)  format version (1)  length of the whole (8)  postcard record  zeros
+//! hash (16 bytes)  magic (7)  version (1)  length of the whole (8)  postcard record  zeros
 //! ```
 //!
-//! The first four fields, and how the hash is made, must stay the same in every format. That is how a program tells a
+//! The first four fields, and how the hash is made, must stay the same in every version. That is how a program tells a
 //! file that a later version wrote, which it must leave alone, from a damaged one, which it must repair.
 
 use crate::{ClusterId, File};
+use caulk_consensus::Version;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-/// The format of the whole directory. Any change to any layout must raise it.
-pub const VERSION: u8 = 2;
 
 const MAGIC: &[u8; 7] = b"caulk\0\0";
 const HASH_BYTES: usize = 16;
@@ -57,19 +55,27 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Wraps `value`, and pads it with zeros to a multiple of `unit`. The hash covers the padding too.
+///
+/// This is for a record whose layout is still that of the first version. Its bytes are then the same on every node,
+/// whichever version each knows the cluster to be at.
 pub fn seal(purpose: Purpose, value: &impl Serialize, unit: u64) -> Vec<u8> {
+    seal_at(Version::FIRST, purpose, value, unit)
+}
+
+/// As `seal`, for a record that also says which version its node is at.
+pub fn seal_at(version: Version, purpose: Purpose, value: &impl Serialize, unit: u64) -> Vec<u8> {
     let mut bytes = postcard::to_extend(value, vec![0; RECORD_AT]).expect("our own types encode");
     let length = (bytes.len() as u64).next_multiple_of(unit);
     bytes.resize(length as usize, 0);
     bytes[HASH_BYTES..VERSION_AT].copy_from_slice(MAGIC);
     bytes[LENGTH_AT..RECORD_AT].copy_from_slice(&length.to_le_bytes());
-    stamp(purpose, VERSION, &mut bytes);
+    stamp(purpose, version, &mut bytes);
     bytes
 }
 
 /// Gives an envelope its version, and then its hash.
-pub fn stamp(purpose: Purpose, version: u8, bytes: &mut [u8]) {
-    bytes[VERSION_AT] = version;
+pub fn stamp(purpose: Purpose, version: Version, bytes: &mut [u8]) {
+    bytes[VERSION_AT] = version.0;
     let hash = purpose.hash(&bytes[HASH_BYTES..]);
     bytes[..HASH_BYTES].copy_from_slice(&hash);
 }
@@ -93,15 +99,20 @@ fn intact(purpose: Purpose, bytes: &[u8]) -> Option<&[u8]> {
     (purpose.hash(&bytes[HASH_BYTES..]) == bytes[..HASH_BYTES]).then_some(bytes)
 }
 
-/// The format of the envelope that `bytes` begin with, if it is intact.
-pub fn version(purpose: Purpose, bytes: &[u8]) -> Option<u8> {
-    intact(purpose, bytes).map(|bytes| bytes[VERSION_AT])
+/// The version of the envelope that `bytes` begin with, if it is intact.
+pub fn version(purpose: Purpose, bytes: &[u8]) -> Option<Version> {
+    intact(purpose, bytes).map(|bytes| Version(bytes[VERSION_AT]))
 }
 
-/// The record in the envelope that `bytes` begin with, if that is intact and in this program's format.
+/// The record in the envelope that `bytes` begin with, if that is intact and `seal` made it.
 pub fn open<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<T> {
-    let bytes = intact(purpose, bytes).filter(|bytes| bytes[VERSION_AT] == VERSION)?;
-    postcard::from_bytes(&bytes[RECORD_AT..]).ok()
+    open_any(purpose, bytes).and_then(|(version, record)| (version == Version::FIRST).then_some(record))
+}
+
+/// The same for `seal_at`. The record means nothing unless the caller supports its version.
+pub fn open_any<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<(Version, T)> {
+    let bytes = intact(purpose, bytes)?;
+    Some((Version(bytes[VERSION_AT]), postcard::from_bytes(&bytes[RECORD_AT..]).ok()?))
 }
 
 /// The bytes of the envelope at `offset` in `file`, unchecked.

@@ -1,17 +1,14 @@
-//! Whose files a directory holds, and whether this program can read them. Nothing here writes.
+//! Whose files a directory holds. Nothing here writes.
 //!
 //! A node repairs whatever it takes for damage, so it must first be sure that it is not looking at something else: another
-//! member's directory, or files in a later format. But it must not take damage for those either. A disk can put a block
+//! member's directory, or files of a later `version`. But it must not take damage for those either. A disk can put a block
 //! in the wrong file, and on a shared disk that block may be another member's metadata, with a valid checksum.
 //!
 //! Each copy of the metadata names the file that it was written to, which tells the two apart. A copy that is still
 //! in that file is *in place*, and is good evidence of whose directory this is. One that is not may be misplaced.
 
-use crate::envelope::{self, Purpose};
-use crate::metadata::{self, COPIES, Copy, Owner};
-use crate::scan::file_length;
-use crate::writer::REPAIR_JOURNAL;
-use crate::{ClusterId, Disk, checkpoint, segments};
+use crate::metadata::{Copy, Owner};
+use crate::{ClusterId, Unsupported, segments};
 use caulk_consensus::DirectoryId;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,18 +21,9 @@ pub enum Refusal {
         /// That member's name.
         owner: String,
     },
-    /// A file is intact, but another version of caulk wrote it.
-    #[error(
-        "{file} is in format {version}, and this caulk reads only format {}; nothing was changed. Run the version \
-         of caulk that wrote it, or start this member on an empty directory and let it refill from its peers",
-        envelope::VERSION
-    )]
-    OtherFormat {
-        /// The first such file that was found.
-        file: String,
-        /// The format that it says it is in.
-        version: u8,
-    },
+    /// A program of another version wrote it.
+    #[error(transparent)]
+    Unsupported(#[from] Unsupported),
     /// It is either a copy of another member's directory, or this member's with most of its metadata overwritten.
     #[error(
         "the meta-* files name member {owner}, so this is either that member's data or badly damaged; nothing was \
@@ -128,36 +116,4 @@ pub fn own_copies(copies: Vec<Copy>, cluster: Option<ClusterId>, node: &Owner) -
         }
         _ => Ok(own),
     }
-}
-
-/// Refuses a directory in which anything has a valid checksum and another format. `copies` are those that could be read.
-///
-/// Entries carry no version of their own: any change to them also changes the version of the metadata.
-pub fn check_format(
-    disk: &dyn Disk,
-    files: &[(String, u64)],
-    copies: &[Copy],
-    cluster: Option<ClusterId>,
-) -> Result<(), Refusal> {
-    let unread = (0..COPIES).filter(|&number| copies.iter().all(|copy| copy.number != number));
-    let mut places: Vec<_> =
-        unread.map(|copy| (metadata::name(copy), Purpose::MetadataFile { copy }, 0)).collect();
-    if let Some(cluster) = cluster {
-        places.push((REPAIR_JOURNAL.into(), Purpose::RepairJournal(cluster), 0));
-        for (name, length) in files.iter().filter(|(name, _)| name.starts_with(checkpoint::PREFIX)) {
-            let last_block = length.saturating_sub(disk.block_bytes());
-            places.push((name.clone(), Purpose::Manifest(cluster), last_block));
-        }
-    }
-    places.retain(|(name, ..)| file_length(files, name) > Some(0));
-    for (file, purpose, offset) in places {
-        let bytes = disk.open(&file).ok().and_then(|open| envelope::read(&*open, offset, disk.block_bytes()));
-        match bytes.and_then(|bytes| envelope::version(purpose, &bytes)) {
-            Some(version) if version != envelope::VERSION => {
-                return Err(Refusal::OtherFormat { file, version });
-            }
-            _ => {}
-        }
-    }
-    Ok(())
 }

@@ -8,8 +8,8 @@ use crate::scan::{self, Depth, Scan};
 use crate::segments::{self, Segments};
 use crate::tail::Case;
 use crate::writer::REPAIR_JOURNAL;
-use crate::{ClusterId, Disk};
-use caulk_consensus::{AckBound, Chain, EntryId, Metadata};
+use crate::{ClusterId, Disk, version};
+use caulk_consensus::{AckBound, Chain, EntryId, Metadata, Version, Versions};
 use serde::Serialize;
 use std::io;
 use std::sync::Arc;
@@ -21,6 +21,8 @@ pub struct Inspection {
     pub name: Option<String>,
     /// The directory's id, in hexadecimal, if it has one.
     pub directory: Option<String>,
+    /// The version that the directory is at.
+    pub version: Version,
     /// The term in the metadata, if any copy can be read.
     pub term: Option<u32>,
     /// The first entry that is intact.
@@ -48,13 +50,14 @@ pub struct Inspection {
     pub damage: Vec<String>,
 }
 
-/// Verifies every byte that a node would rely on. Fails if the files cannot be listed, or are in another format.
-pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
+/// Verifies every byte that a node would rely on. Fails if the files cannot be listed, or are of a later version than
+/// those `supported`.
+pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspection> {
     let files = disk.list()?;
     let mut report = Inspection::default();
     let copies = report.read_metadata(&*disk, &files);
     let cluster = identify::cluster(&files, &copies);
-    identify::check_format(&*disk, &files, &copies, cluster).map_err(io::Error::other)?;
+    version::refuse_later(&*disk, &files, &copies, cluster, supported).map_err(io::Error::other)?;
     let owner = identify::owner(&copies);
     let (readable, mut copies) =
         (copies.len(), identify::own_copies(copies, cluster, &owner).unwrap_or_default());
@@ -76,6 +79,7 @@ pub fn inspect(disk: Arc<dyn Disk>) -> io::Result<Inspection> {
         );
     }
     report.metadata_copies = copies.len();
+    report.version = copies.iter().map(|copy| copy.version).fold(version::marked(&files), Version::max);
     let metadata =
         copies.into_iter().max_by_key(|copy| copy.stored.sequence).map(|copy| copy.stored.metadata);
     report.name = Some(owner.name).filter(|name| !name.is_empty());

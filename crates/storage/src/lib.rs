@@ -33,6 +33,7 @@ mod storage;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod version;
 mod writer;
 
 pub use aside::{ASIDE_CHECKPOINT_PREFIX, ASIDE_PREFIX};
@@ -49,3 +50,4 @@ pub use metadata::Owner;
 pub use reader::{ReadError, Reader, Suspect};
 pub use spare::Spare;
 pub use storage::{Boot, Effort, Fallback, OpenError, Settings, Storage};
+pub use version::Unsupported;

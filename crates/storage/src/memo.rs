@@ -8,12 +8,15 @@
 use crate::envelope::{self, Purpose};
 use crate::metadata::{Copy, Owner};
 use crate::{ClusterId, Memory, Origin};
-use caulk_consensus::{AckBound, DirectoryId, FoundMemo, MemoFile};
+use caulk_consensus::{AckBound, DirectoryId, FoundMemo, MemoFile, Version, Versions};
 use serde::{Deserialize, Serialize};
 use std::io;
 
 #[derive(Serialize, Deserialize)]
 pub struct StoredMemo {
+    /// The directory's, in the envelope.
+    #[serde(skip)]
+    pub version: Version,
     pub cluster: ClusterId,
     pub owner: Owner,
     pub directory: DirectoryId,
@@ -29,20 +32,22 @@ pub struct StoredMemo {
 }
 
 impl StoredMemo {
-    pub fn load(memory: &mut dyn Memory, node: &Owner) -> Option<StoredMemo> {
-        envelope::open(Purpose::Memo, &memory.load()?).filter(|memo: &StoredMemo| memo.owner.admits(node))
+    /// One of a version that the node does not support counts as none, which only costs a recovery.
+    pub fn load(memory: &mut dyn Memory, node: &Owner, supported: Versions) -> Option<StoredMemo> {
+        let (version, memo): (_, StoredMemo) = envelope::open_any(Purpose::Memo, &memory.load()?)?;
+        (supported.contains(version) && memo.owner.admits(node)).then_some(StoredMemo { version, ..memo })
     }
 
     /// If it cannot be stored, the old one is deleted. A missing memo only costs a recovery, but a stale one would be
     /// believed.
     pub fn store(&self, memory: &mut dyn Memory) -> io::Result<()> {
-        memory.store(&envelope::seal(Purpose::Memo, self, 1)).or_else(|_| memory.delete())
+        memory.store(&envelope::seal_at(self.version, Purpose::Memo, self, 1)).or_else(|_| memory.delete())
     }
 
     /// After a failed sync the memo cannot vouch for the disk, so this deletes all of it but `acked_at_most`. That is
     /// still true, and useful: the failure may have garbled the log's end, where nothing was acknowledged.
-    pub fn revoke(memory: &mut dyn Memory, node: &Owner) -> io::Result<()> {
-        let file = StoredMemo::load(memory, node);
+    pub fn revoke(memory: &mut dyn Memory, node: &Owner, supported: Versions) -> io::Result<()> {
+        let file = StoredMemo::load(memory, node, supported);
         memory.delete()?;
         let Some(file) = file else { return Ok(()) };
         let kept = MemoFile { acked_at_most: file.acked_at_most(), ..MemoFile::default() };

@@ -13,7 +13,7 @@ use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::{DirectoryId, Metadata, Offset, Records};
+use caulk_consensus::{DirectoryId, Metadata, Offset, Records, Version};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -64,6 +64,8 @@ pub struct MetadataFile {
 /// A copy that could be read.
 pub struct Copy {
     pub number: usize,
+    /// Its envelope's.
+    pub version: Version,
     pub stored: MetadataFile,
     /// It is not in the file that it was written to.
     pub copied: bool,
@@ -90,13 +92,13 @@ pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
 fn read_once(disk: &dyn Disk, copy: usize) -> Option<Copy> {
     let file = disk.open(&name(copy)).ok()?;
     let bytes = envelope::read(&*file, 0, disk.block_bytes())?;
-    let stored: MetadataFile = envelope::open(Purpose::MetadataFile { copy }, &bytes)?;
+    let (version, stored): (_, MetadataFile) = envelope::open_any(Purpose::MetadataFile { copy }, &bytes)?;
     let copied = file.origin().ok() != Some(stored.origin);
     let overlong = match file.read(bytes.len() as u64, &mut [0]) {
         Ok(read) => read > 0,
         Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(bytes.len() as u64)),
     };
-    Some(Copy { number: copy, stored, copied, overlong, length: bytes.len() as u64 })
+    Some(Copy { number: copy, version, stored, copied, overlong, length: bytes.len() as u64 })
 }
 
 /// Writes the copies, and knows what each holds.
@@ -109,6 +111,10 @@ pub struct Writer {
     /// them.
     rests_one: bool,
     machine: u64,
+    /// What each copy's envelope says when it is next written.
+    version: Version,
+    /// `stored.metadata` is the node's own.
+    has_saved: bool,
 }
 
 struct Summary {
@@ -144,7 +150,17 @@ impl Writer {
                 copies[copy.number] = Some(Summary::of(&copy.stored, copy.length));
             }
         }
-        Writer { stored, copies, rests_one, machine }
+        Writer { stored, copies, rests_one, machine, version: Version::FIRST, has_saved: false }
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Writes the same metadata again, in envelopes of this version.
+    pub fn raise_version(&mut self, disk: &dyn Disk, version: Version) -> Result<(), Failure> {
+        self.version = version;
+        if self.has_saved { self.save(disk, self.stored.metadata.clone()) } else { Ok(()) }
     }
 
     /// Writes every copy but the one that rests. The damaged and the oldest go first, so that the newest intact copy
@@ -211,7 +227,7 @@ impl Writer {
         if metadata.acked_at_most.is_none() {
             self.stored.machine = self.machine;
         }
-        self.stored.metadata = metadata;
+        (self.stored.metadata, self.has_saved) = (metadata, true);
         self.stored.sequence += 1;
         assert!(
             self.copies.iter().flatten().all(|copy| copy.sequence < self.stored.sequence),
@@ -235,7 +251,8 @@ impl Writer {
             opened => opened,
         }?;
         self.stored.origin = file.origin()?;
-        let sealed = |length| envelope::seal(Purpose::MetadataFile { copy }, &self.stored, length);
+        let sealed =
+            |length| envelope::seal_at(self.version, Purpose::MetadataFile { copy }, &self.stored, length);
         // The file is half a block longer than it need be, so that the metadata can still grow when the disk is full.
         let (needed, block) = (envelope::unpadded_length(&self.stored), disk.block_bytes());
         let mut length = (needed + block / 2).next_multiple_of(block);

@@ -1,7 +1,7 @@
 //! Reports, as text for a terminal.
 
 use super::diagnosis::{Condition, NodeReport, Report};
-use caulk_node::{Damage, State};
+use caulk_node::{Damage, State, Status, Versions};
 use caulk_server::units::format_size;
 use std::fmt::Debug;
 
@@ -9,7 +9,8 @@ use std::fmt::Debug;
 const MAX_DAMAGE_SHOWN: usize = 3;
 
 pub(super) fn cluster(report: &Report) -> String {
-    let header = ["NODE", "ENDPOINT", "STATE", "ROLE", "TERM", "COMMIT", "LOG", "DAMAGE"].map(String::from);
+    let header =
+        ["NODE", "ENDPOINT", "STATE", "ROLE", "TERM", "COMMIT", "LOG", "VERSION", "DAMAGE"].map(String::from);
     let rows: Vec<_> = std::iter::once(header).chain(report.nodes.iter().map(row)).collect();
     let details: Vec<_> = report.nodes.iter().filter_map(|node| detail(node, &report.summary)).collect();
     let action = report.action.as_deref().unwrap_or("nothing.");
@@ -95,9 +96,9 @@ fn counts(reports: &[Report]) -> impl Iterator<Item = (String, usize)> {
     reports.chunk_by(|a, b| a.condition == b.condition).map(|alike| (word(alike[0].condition), alike.len()))
 }
 
-fn row(node: &NodeReport) -> [String; 8] {
+fn row(node: &NodeReport) -> [String; 9] {
     let Some(status) = &node.status else {
-        return ["?", &node.endpoint, "unreachable", "", "", "", "", ""].map(String::from);
+        return ["?", &node.endpoint, "unreachable", "", "", "", "", "", ""].map(String::from);
     };
     let mut damage: Vec<_> = status.damage.iter().take(MAX_DAMAGE_SHOWN).map(describe).collect();
     match status.damage.len() {
@@ -117,8 +118,16 @@ fn row(node: &NodeReport) -> [String; 8] {
         status.term.to_string(),
         status.commit_index.to_string(),
         format_size(status.log_bytes),
+        version(status),
         damage.join("; "),
     ]
+}
+
+/// The cluster's version as this node knows it, and what its program supports if that is more.
+fn version(status: &Status) -> String {
+    let Versions { oldest, newest } = status.supported_versions;
+    let in_use = status.cluster_version.map_or("none".into(), |version| version.to_string());
+    if oldest == newest { in_use } else { format!("{in_use} (of {oldest}-{newest})") }
 }
 
 /// What a node that is not simply serving says, unless the `summary` has it.

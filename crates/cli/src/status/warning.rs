@@ -1,7 +1,7 @@
 //! Risks in how a cluster is set up. Nothing is wrong yet, so they change neither its condition nor the exit code.
 
 use super::list;
-use caulk_node::{MemberKind, MemberStatus, Status};
+use caulk_node::{MemberKind, MemberStatus, Status, Version};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,6 +16,7 @@ pub enum Warning {
     CrowdedRack { rack: String, members: Vec<String> },
     FourVoters,
     Removed { nodes: Vec<String> },
+    UpgradeNotFinalized { from: Version, to: Version, held_up_by: Vec<String> },
 }
 
 /// `nodes` are those that answered, apart from the `removed`. `members` are those that the cluster has on record.
@@ -31,14 +32,29 @@ pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]
         None => Some(Warning::NoRackLabel { members }),
         Some(rack) => (members.len() >= CROWDED_RACK).then_some(Warning::CrowdedRack { rack, members }),
     };
-    let nodes = Vec::from_iter(removed.iter().map(|node| node.name.clone()));
-    let removed = (!nodes.is_empty()).then_some(Warning::Removed { nodes });
+    let removed = Vec::from_iter(removed.iter().map(|node| node.name.clone()));
+    let removed = (!removed.is_empty()).then_some(Warning::Removed { nodes: removed });
     racks
         .into_iter()
         .filter_map(warning)
         .chain((voters.len() == 4).then_some(Warning::FourVoters))
         .chain(removed)
+        .chain(unfinished_upgrade(nodes, members))
         .collect()
+}
+
+/// If some program supports a newer version than the cluster is at, the members that are not known to.
+fn unfinished_upgrade(nodes: &[&Status], members: &[MemberStatus]) -> Option<Warning> {
+    let from = nodes.iter().filter_map(|node| node.cluster_version).max()?;
+    let to = nodes.iter().map(|node| node.supported_versions.newest).max().filter(|&to| to > from)?;
+    let supports = |member: &&MemberStatus| {
+        let own =
+            nodes.iter().find(|node| node.address == member.address).map(|node| node.supported_versions);
+        own.or(member.supported_versions).is_some_and(|its| its.contains(to))
+    };
+    let others = members.iter().filter(|member| !supports(member));
+    let held_up_by = others.map(|member| member.name_or_address().to_owned()).collect();
+    Some(Warning::UpgradeNotFinalized { from, to, held_up_by })
 }
 
 impl fmt::Display for Warning {
@@ -61,6 +77,17 @@ impl fmt::Display for Warning {
                     list(nodes)
                 )
             }
+            Warning::UpgradeNotFinalized { from, to, held_up_by } if held_up_by.is_empty() => write!(
+                f,
+                "The cluster is at version {from}, and every member supports {to}. Run `caulk finalize` once you will \
+                 not want to go back."
+            ),
+            Warning::UpgradeNotFinalized { from, to, held_up_by } => write!(
+                f,
+                "The cluster is at version {from}, and an upgrade to {to} is under way. It waits for {}. Going back is \
+                 still safe.",
+                list(held_up_by)
+            ),
             Warning::CrowdedRack { rack, members } => write!(
                 f,
                 "{} are all in rack {rack}, so its outage stops writes. Put at most two members in a rack.",

@@ -19,7 +19,7 @@ use crate::nonces::Nonces;
 use crate::quorum::{Conditions, Voters};
 use crate::{
     Config, Configuration, Configurations, EntryId, Event, HardState, Index, Log, Member, Members, Message,
-    Rng, Term, Time,
+    Rng, Term, Time, Versions,
 };
 use address_book::AddressBook;
 use ageing::LogAgeing;
@@ -98,6 +98,12 @@ impl Context {
 
     pub fn heard_lately(&self, peer: Member) -> bool {
         self.peers.heard_at(peer).is_some_and(|at| self.now < at + self.config.election_timeout)
+    }
+
+    /// R15: what `member`'s program supports, if it has lately said.
+    pub fn versions_of(&self, member: Member) -> Option<Versions> {
+        let own = (member == self.config.me).then_some(self.config.own.versions);
+        own.or_else(|| self.peers.versions(member, self.now.saturating_sub(self.patience())))
     }
 
     /// The peers that this node is connected to, or has heard from lately.

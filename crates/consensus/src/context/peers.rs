@@ -1,6 +1,6 @@
 //! What this node has noticed of each peer. It is used for timing and for reports, and never counts towards a quorum.
 
-use crate::{LeaderId, Link, Loss, Member, Members, PerMember, Time};
+use crate::{LeaderId, Link, Loss, Member, Members, PerMember, Time, Versions};
 
 #[derive(Default)]
 pub struct Peers(PerMember<Peer>);
@@ -15,6 +15,8 @@ struct Peer {
     attendance: (LeaderId, u32),
     /// A loss that it reports, and until when to believe that.
     loss: Option<(Loss, Time)>,
+    /// What its program supported when it last spoke.
+    versions: Option<Versions>,
 }
 
 impl Peers {
@@ -29,6 +31,15 @@ impl Peers {
 
     pub fn on_message(&mut self, peer: Member, now: Time) {
         self.0[peer].heard_at = Some(now);
+    }
+
+    pub fn learn_versions(&mut self, peer: Member, versions: Versions) {
+        self.0[peer].versions = Some(versions);
+    }
+
+    /// What its program supports, if it has spoken after `since` and is still connected. Otherwise it may run another now.
+    pub fn versions(&self, peer: Member, since: Time) -> Option<Versions> {
+        self.0[peer].versions.filter(|_| self.0[peer].heard_at.is_some_and(|at| at >= since))
     }
 
     pub fn is_linked(&self, peer: Member) -> bool {

@@ -5,7 +5,7 @@ use crate::health::Recovery;
 use crate::message::{History, Learn, Note, Reply};
 use crate::{
     AckBound, Change, ChangeError, Configuration, Configurations, Event, LoggedConfiguration, Member, Term,
-    TermIndex, Time,
+    TermIndex, Time, Versions,
 };
 use std::sync::Arc;
 
@@ -41,6 +41,18 @@ impl Consensus {
     pub fn change_members(&mut self, now: Time, change: Change) -> Result<(), ChangeError> {
         self.cx.now = now;
         self.health.leader_mut().ok_or(ChangeError::NotLeader)?.change_members(change, &self.cx)
+    }
+
+    /// R15: `peer`'s next message comes from a program that supports `versions`.
+    pub fn handle_versions(&mut self, peer: Member, versions: Versions) {
+        if self.cx.book.members().contains(peer) {
+            self.cx.peers.learn_versions(peer, versions);
+        }
+    }
+
+    /// What `member`'s program supports, if it has lately said. Only a leader hears from every member.
+    pub fn versions_of(&self, member: Member) -> Option<Versions> {
+        self.cx.versions_of(member)
     }
 
     /// On a leader: how many bytes of the committed log a learner lacks, if it has said.

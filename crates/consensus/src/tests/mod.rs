@@ -42,7 +42,13 @@ fn n(number: usize) -> Member {
 /// A node on the directory that it was founded with.
 fn node(number: usize) -> Introduction {
     let name = format!("n{number}");
-    Introduction { address: name.clone(), name, rack: None, directory: DirectoryId(number as u64) }
+    Introduction {
+        address: name.clone(),
+        name,
+        rack: None,
+        directory: DirectoryId(number as u64),
+        versions: Default::default(),
+    }
 }
 
 /// Members by the numbers in their names.

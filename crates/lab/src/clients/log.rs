@@ -4,8 +4,8 @@ use super::{CALL_TIMEOUT, SHORT_TIMEOUT, Shared, keys, outcome_of};
 use crate::grpc::{Failure, Pool};
 use crate::history::{Append, Id, Outcome, Page, Receipt};
 use anyhow::{Context, Result, ensure};
-use caulk_server::proto::log::check_response::Verdict;
-use caulk_server::proto::log::{self as wire, AppendRequest, CheckRequest, ReadRequest};
+use caulk_server::proto::caulk::check_response::Verdict;
+use caulk_server::proto::caulk::{self as wire, AppendRequest, CheckRequest, ReadRequest};
 use std::sync::Arc;
 use tonic::Code;
 

@@ -70,7 +70,7 @@ pub fn caulk(args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Result<Output
 
 /// Cargo puts the programs side by side, and the tests one directory below them. `cargo xtask test` names
 /// the directory of its release build instead.
-pub(super) fn built(name: &str) -> Result<PathBuf> {
+pub fn built(name: &str) -> Result<PathBuf> {
     if let Some(dir) = std::env::var_os("CAULK_TEST_BIN") {
         return Ok(Path::new(&dir).join(name));
     }

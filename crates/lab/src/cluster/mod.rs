@@ -12,7 +12,7 @@ pub mod tls;
 
 pub use crate::proxy::Link;
 pub use address::Subnet;
-pub use children::{ProcessGroup, caulk, program};
+pub use children::{ProcessGroup, built, caulk, program};
 pub use node::{Node, Program, empty, status_at};
 
 use crate::disk::{PowerLoss, Remains, Rng, wall_clock};

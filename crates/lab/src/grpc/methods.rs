@@ -1,6 +1,6 @@
 //! The gRPC method that takes each kind of request, and what it answers.
 
-use caulk_server::proto::{etcdserverpb as etcd, log, v3lockpb as lock};
+use caulk_server::proto::{caulk as log, etcdserverpb as etcd, v3lockpb as lock};
 use prost::Message;
 
 pub trait Request: Message {

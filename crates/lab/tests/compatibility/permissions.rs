@@ -10,7 +10,7 @@ use caulk_server::proto::etcdserverpb::{
 };
 use caulk_server::proto::v3electionpb::{self, election_client::ElectionClient};
 use caulk_server::proto::v3lockpb::{self, lock_client::LockClient};
-use caulk_server::proto::{authpb, authpb::permission::Type, log, log::log_client::LogClient};
+use caulk_server::proto::{authpb, authpb::permission::Type, caulk as log, caulk::log_client::LogClient};
 use futures_util::stream;
 use std::fmt::Debug;
 use tonic::service::interceptor::InterceptedService;
@@ -259,7 +259,7 @@ async fn not_by_the_gateway_a_snapshot_or_any_other_call_for_the_administrator()
     let site = Site::new().await;
     let paths = "kv/range kv/put kv/deleterange kv/compaction log/append log/read log/tail \
         maintenance/snapshot maintenance/hash maintenance/hashkv maintenance/defragment maintenance/alarm \
-        maintenance/transfer-leadership maintenance/downgrade \
+        maintenance/transfer-leadership maintenance/downgrade upgrade/finalize \
         cluster/member/add cluster/member/remove cluster/member/update cluster/member/promote";
     for path in paths.split_whitespace() {
         let body =

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use caulk_lab::cluster::{Link, PROMISED_RECOVERY, caulk};
 use caulk_lab::disk::Remains;
 use caulk_node::{Loss, State, Status};
-use caulk_server::proto::log::AppendRequest;
+use caulk_server::proto::caulk::AppendRequest;
 use tonic::Code;
 
 fn is_lost(status: &Status, test: impl Fn(&Loss) -> bool) -> bool {

@@ -9,7 +9,7 @@ use crate::api::{Founding, FoundingError, Level};
 use crate::packet::Packet;
 use caulk_consensus::{
     Configuration, Configurations, DirectoryId, Introduction, LoggedConfiguration, Member, Members,
-    PerMember, Time,
+    PerMember, Time, Version, Versions,
 };
 use caulk_storage::{Boot, ClusterId};
 
@@ -18,6 +18,8 @@ use caulk_storage::{Boot, ClusterId};
 pub struct Blank {
     /// What each peer last said its cluster is. `Some(None)` is a peer that is blank too.
     answers: PerMember<Option<Option<ClusterId>>>,
+    /// The version that each said it is at.
+    versions: PerMember<Version>,
     /// Whether the peers have been asked again since one of them first named a cluster.
     has_asked_again: bool,
     pub ask_at: Time,
@@ -118,9 +120,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_welcome(&mut self, from: Member, cluster: Option<ClusterId>) {
+    pub(super) fn on_welcome(&mut self, from: Member, cluster: Option<ClusterId>, version: Version) {
         if let Life::Blank(blank) = &mut self.life {
-            blank.answers[from] = Some(cluster);
+            (blank.answers[from], blank.versions[from]) = (Some(cluster), version);
         }
     }
 
@@ -137,8 +139,10 @@ impl Replica {
                 "this disk is empty, but its peers are of cluster {:x}: joining it",
                 cluster.public()
             );
+            let its_members = peers.iter().filter(|&peer| blank.answers[peer] == Some(Some(cluster)));
+            let version = its_members.map(|peer| blank.versions[peer]).max().unwrap_or_default();
             self.context.notice(Level::Warning, text);
-            _ = self.open_disk(Occasion::Wiped(cluster));
+            _ = self.open_disk(Occasion::Wiped(cluster, version));
         } else if blank.ask_at <= now {
             blank.ask_at = now + config.heartbeat_interval * 2;
             let has_heard = blank.named().next().is_some();
@@ -153,14 +157,17 @@ impl Context {
         DirectoryId(self.rng.draw().max(1))
     }
 
-    /// A backup names no members, so a restored directory takes them from `--initial-cluster` at its first start.
+    /// A backup names no members, so a restored directory takes them from `--initial-cluster` at its first start. It
+    /// stays at the backup's version, whatever the program supports.
     pub(super) fn configure_restored(&mut self, boot: &mut Boot) {
         let (cluster, config) = (boot.storage.cluster(), &self.config);
+        let versions = Versions { newest: boot.storage.version(), ..config.versions };
         let introduce = |(name, address): &(String, String)| Introduction {
             name: name.clone(),
             address: address.clone(),
             rack: None,
             directory: cluster.restored_directory(address),
+            versions,
         };
         let mut founders: Vec<Introduction> = config.initial_cluster.iter().map(introduce).collect();
         founders.sort_by(|a, b| a.name.cmp(&b.name));

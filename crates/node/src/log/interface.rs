@@ -62,15 +62,17 @@ impl Replica {
 
     /// Sends opaque bytes to a peer's service, after any news of commits. They may be lost, late or repeated.
     pub fn send_forward_batch(&mut self, to: Member, forwarded: Bytes) {
-        let Some(cluster) = self.cluster() else { return };
+        if self.context.cluster.is_none() {
+            return;
+        }
         if let Life::Open(open) = &mut self.life
             && self.context.roster.is_peer(to)
             && let Some(news) = open.consensus.commit_news(to)
         {
-            open.send(&mut self.context, to, news);
+            self.context.send(to, Packet::Consensus(Box::new(news)));
         }
         let era = self.era().leader_id;
-        self.context.send(to, Packet::ForwardBatch { cluster, era, forwarded });
+        self.context.send(to, Packet::ForwardBatch { era, forwarded });
     }
 
     /// The end of this node's log.

@@ -18,6 +18,7 @@ mod report;
 mod restore;
 mod roster;
 mod scrub;
+mod version;
 mod words;
 mod work;
 
@@ -28,12 +29,12 @@ pub use restore::{RestoreError, restore};
 use crate::api::{Level, Output};
 use crate::config::{Config, Machine};
 use crate::job::Pace;
-use crate::packet::{Outgoing, Packet};
+use crate::packet::{Outgoing, Packet, Stamp};
 use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
     self as consensus, AckBound, Configuration, Consensus, DirectoryId, EntryId, LeaderId, Link, Loss,
-    Member, PerMember, Rng, Term, Time, Unchained,
+    Member, PerMember, Rng, Term, Time, Unchained, Version,
 };
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Refusal, Storage};
 use founding::{Blank, Reservation};
@@ -62,8 +63,6 @@ pub struct Replica {
     /// The most that this process may have acknowledged, carried from one opening of the disk to the next (R6). What
     /// the disk shows after a failure is a looser bound. It holds only for the same directory.
     known_bound: Option<(DirectoryId, AckBound)>,
-    /// The public id of the cluster that the disk was last seen to be of.
-    last_cluster: Option<u64>,
     overheard: Option<Overheard>,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
@@ -78,6 +77,10 @@ struct Context {
     output: VecDeque<Output>,
     counters: Counters,
     loaded: bool,
+    /// The public id of the cluster that the disk was last seen to be of, unless it is blank.
+    cluster: Option<u64>,
+    /// The highest version that this node knows that cluster to be at. An open disk is at it too.
+    version: Version,
     /// The highest term so far. etcd's clients drop a node whose term falls, as it could when the disk is opened
     /// again.
     term: Term,
@@ -130,8 +133,8 @@ enum Occasion<'a> {
     /// To search it thoroughly, before or while a loss is reported. This holds the loss that has been reported so
     /// far.
     SecondLook(Option<Loss>),
-    /// It is empty, and its peers say that it is a member of this cluster.
-    Wiped(ClusterId),
+    /// It is empty, and its peers say that it is a member of this cluster, which is at this version.
+    Wiped(ClusterId, Version),
     /// `caulk init` is founding this cluster, with these members.
     Founding(ClusterId, &'a Configuration),
 }
@@ -141,6 +144,8 @@ impl Replica {
         let (rng, roster) = (Rng::new(!machine.seed), Roster::new(&config));
         let (output, counters, loaded, term, era, commit) = Default::default();
         let context = Context {
+            cluster: None,
+            version: config.versions.oldest,
             config,
             machine,
             roster,
@@ -161,7 +166,6 @@ impl Replica {
             links: PerMember::default(),
             lost: None,
             known_bound: None,
-            last_cluster: None,
             overheard: None,
             heard_at: PerMember::default(),
         };
@@ -178,24 +182,30 @@ impl Replica {
     pub fn handle_message(&mut self, from: Member, message: Bytes) -> Option<Bytes> {
         let (is_peer, is_departing) =
             (self.context.roster.is_peer(from), self.context.roster.is_departing(from));
-        match Packet::decode(&message)
-            .filter(|packet| is_peer || is_departing && matches!(packet, Packet::ForwardBatch { .. }))?
+        let (stamp, packet) = Stamp::split(&message).filter(|_| is_peer || is_departing)?;
+        if !self.accept_stamp(from, &stamp) {
+            return None;
+        }
+        let is_ours = stamp.cluster.is_some_and(|cluster| self.is_of(cluster));
+        match Packet::decode(&packet)
+            .filter(|packet| is_peer || matches!(packet, Packet::ForwardBatch { .. }))?
         {
             Packet::Hello => self.on_hello(from),
-            Packet::Welcome(cluster) => self.on_welcome(from, cluster),
-            Packet::Consensus { cluster, message } if self.is_of(cluster) => {
+            Packet::Welcome(cluster) => self.on_welcome(from, cluster, stamp.version),
+            Packet::Consensus(message) if is_ours => {
                 self.heard_at[from] = self.now();
                 if self.opened().is_none() {
                     self.overhear(from, &message);
                 }
-                self.with_open(|open, context| open.on_message(context, from, *message));
+                self.with_open(|open, context| {
+                    open.consensus.handle_versions(from, stamp.supported);
+                    open.on_message(context, from, *message)
+                });
             }
-            Packet::ForwardBatch { cluster, era, forwarded }
-                if self.is_of(cluster) && era == self.era().leader_id =>
-            {
+            Packet::ForwardBatch { era, forwarded } if is_ours && era == self.era().leader_id => {
                 return Some(forwarded);
             }
-            Packet::Consensus { .. } | Packet::ForwardBatch { .. } => {}
+            _ => {}
         }
         None
     }
@@ -222,6 +232,7 @@ impl Replica {
             Life::Failed { .. } | Life::Open(_) => {}
         }
         self.with_open(Open::step);
+        self.follow_committed_version();
         self.look_again();
         if self.context.roster.let_go(self.now()) {
             self.links.retain(self.context.roster.peers());
@@ -281,13 +292,9 @@ impl Replica {
         }
     }
 
+    /// A failed disk is still taken to be of the cluster that it was of.
     fn is_of(&self, cluster: u64) -> bool {
-        self.cluster() == Some(cluster)
-    }
-
-    /// The cluster's public id. A failed disk is still taken to be of the cluster that it was of.
-    fn cluster(&self) -> Option<u64> {
-        self.last_cluster.filter(|_| !matches!(self.life, Life::Blank(_)))
+        self.context.cluster == Some(cluster)
     }
 
     /// Does something with the disk, if it is open. If that fails, the disk is closed, and the result is `None`.
@@ -322,7 +329,8 @@ impl Replica {
     fn open_disk(&mut self, occasion: Occasion) -> Result<(), storage::OpenError> {
         let cluster = match occasion {
             Occasion::Start | Occasion::SecondLook(_) => None,
-            Occasion::Wiped(cluster) | Occasion::Founding(cluster, _) => Some(cluster),
+            Occasion::Wiped(cluster, version) => Some((cluster, version)),
+            Occasion::Founding(cluster, configuration) => Some((cluster, configuration.version())),
         };
         // An id is offered once. If the directory is wiped later, it must get another.
         let reserved = self.reserved.as_mut().and_then(|reserved| reserved.directory.take());
@@ -349,14 +357,19 @@ impl Replica {
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);
                 }
-                self.last_cluster = Some(open.storage.cluster().public());
+                self.follow_disk(&open.storage);
                 self.life = Life::Open(open);
+                self.with_open(|open, context| open.storage.raise_version(context.version));
                 self.with_open(Open::flush);
             }
-            Ok(None) => self.life = Life::Blank(Blank::default()),
+            Ok(None) => {
+                self.life = Life::Blank(Blank::default());
+                (self.context.cluster, self.context.version) = (None, self.context.config.versions.oldest);
+            }
             Err(error) => {
-                if self.last_cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
-                    self.last_cluster =
+                let Context { config, machine, cluster, .. } = &mut self.context;
+                if cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
+                    *cluster =
                         Storage::cluster_of(&*machine.disk, &config.storage().owner).map(ClusterId::public);
                 }
                 self.fail(&error);
@@ -373,8 +386,9 @@ impl Context {
     }
 
     fn send(&mut self, to: Member, packet: Packet) {
-        let bulk = matches!(&packet, Packet::Consensus { message, .. } if message.is_bulk());
-        self.output.push_back(Output::Send { to, message: Outgoing::new(packet), bulk });
+        let stamp = Stamp { version: self.version, supported: self.config.versions, cluster: self.cluster };
+        let bulk = matches!(&packet, Packet::Consensus(message) if message.is_bulk());
+        self.output.push_back(Output::Send { to, message: Outgoing::new(stamp, packet), bulk });
     }
 
     /// Takes the peers and the configuration from consensus.

@@ -122,19 +122,12 @@ impl Open {
             context.report(event);
         }
         while let Some((to, message)) = self.consensus.poll_message() {
-            self.send(context, to, message);
+            context.send(to, Packet::Consensus(Box::new(message)));
         }
         while let Some(task) = self.consensus.poll_task() {
             self.start_task(context, task);
         }
         Ok(())
-    }
-
-    pub(super) fn send(&self, context: &mut Context, to: Member, message: Message) {
-        context.send(
-            to,
-            Packet::Consensus { cluster: self.storage.cluster().public(), message: Box::new(message) },
-        );
     }
 
     pub(super) fn known_bound(&self) -> Option<(DirectoryId, AckBound)> {

@@ -7,10 +7,10 @@
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
     self as consensus, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId, MAX_PEERS,
-    Manifest, MemberReport, Members, Offset, RecoveryPlan, TermIndex,
+    Manifest, MemberReport, Members, Offset, RecoveryPlan, TermIndex, Version,
 };
 use caulk_kv::{Revision, Store};
-use caulk_storage::ClusterId;
+use caulk_storage::{ClusterId, Unsupported};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -58,6 +58,8 @@ pub enum RecoverStep {
     Fence {
         /// The cluster, which a blank member joins.
         cluster: ClusterId,
+        /// The version that it is at.
+        version: Version,
         /// The era that the recovery will begin.
         era: LeaderId,
     },
@@ -72,6 +74,8 @@ pub enum RecoverStep {
 pub struct RecoverReply {
     /// Who answers.
     pub own: Introduction,
+    /// The version that it knows the cluster to be at.
+    version: Version,
     /// Its `--initial-cluster`, for when no configuration is left.
     seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
@@ -138,6 +142,9 @@ pub enum RecoverError {
     /// Less can be kept than the operator accepted.
     #[error("the halted members have found more damage, so that less can be kept than was foreseen")]
     Worse,
+    /// A program does not support the version that the cluster is at.
+    #[error("{0}")]
+    Unsupported(String),
     /// A member cannot use its disk.
     #[error("the disk is failing: {0}")]
     Disk(String),
@@ -185,7 +192,13 @@ impl Plan {
 
     /// The first step that changes anything.
     pub fn fence(&self) -> RecoverStep {
-        RecoverStep::Fence { cluster: self.cluster, era: self.recovery.forced_recovery.era }
+        let era = self.recovery.forced_recovery.era;
+        RecoverStep::Fence { cluster: self.cluster, version: self.version(), era }
+    }
+
+    /// The version that the cluster is at, and stays at.
+    pub fn version(&self) -> Version {
+        self.recovery.forced_recovery.configuration.version()
     }
 
     /// Plans again from what the fenced members say now. Repeat this while the result has a [`Plan::next_step`]. If
@@ -252,7 +265,8 @@ impl Plan {
             |reply: &RecoverReply| (reply.own.clone(), reply.report.clone().map(|(_, report)| report));
         let seeds =
             replies.iter().map(|reply| &reply.seeds[..]).max_by_key(|seeds| seeds.len()).unwrap_or_default();
-        let recovery = consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), seeds, era);
+        let mut recovery = consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), seeds, era);
+        keep_version(&mut recovery.forced_recovery, replies)?;
         // The absent must be too few to carry the old history on.
         if recovery.answered < recovery.needed {
             return Err(RecoverError::TooFew { answered: recovery.answered, needed: recovery.needed });
@@ -266,6 +280,17 @@ impl Plan {
             recovery,
         })
     }
+}
+
+/// R15: the entry that raised the version may be among those given up, but what was written at that version may not be.
+fn keep_version(recovery: &mut ForcedRecovery, replies: &[RecoverReply]) -> Result<(), RecoverError> {
+    let known = replies.iter().filter(|reply| reply.report.is_some()).map(|reply| reply.version);
+    recovery.configuration = recovery.configuration.at_least_at(known.max().unwrap_or_default()).into();
+    let version = recovery.configuration.version();
+    replies.iter().try_for_each(|RecoverReply { own, .. }| {
+        Unsupported::check("the cluster", version, own.versions)
+            .map_err(|refusal| RecoverError::Unsupported(format!("{}: {refusal}", own.name)))
+    })
 }
 
 /// One search at a time, so that two never work on the same file.
@@ -293,9 +318,9 @@ impl Replica {
                 preview = self.opened().map(|open| open.preview(&self.context, &recovery, from));
                 Some(true)
             }
-            RecoverStep::Fence { cluster, era } => {
+            RecoverStep::Fence { cluster, version, era } => {
                 if let Life::Blank(_) = self.life {
-                    _ = self.open_disk(Occasion::Wiped(cluster));
+                    _ = self.open_disk(Occasion::Wiped(cluster, version));
                 }
                 if self.opened().is_some_and(|open| open.storage.cluster() != cluster) {
                     return Err(RecoverError::Mixed);
@@ -323,6 +348,7 @@ impl Replica {
         }
         Ok(RecoverReply {
             own: self.introduction(),
+            version: self.version(),
             seeds: self.context.config.initial_cluster.clone(),
             clock: None,
             preview,

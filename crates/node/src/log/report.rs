@@ -30,6 +30,8 @@ impl Replica {
             members: self.members(),
             address: config.address.clone(),
             rack: config.rack.clone(),
+            cluster_version: self.context.cluster.map(|_| self.version()),
+            supported_versions: config.versions,
             term: term.0,
             leader_silent_ms: self.leader_silence().as_millis() as u64,
             counters: *counters,
@@ -72,6 +74,7 @@ impl Replica {
             kind: kind_of(info, configuration),
             promote: info.promote,
             directory: info.directory.map(hexadecimal),
+            supported_versions: self.consensus().and_then(|consensus| consensus.versions_of(info.member())),
             lag_bytes: self.consensus().and_then(|consensus| consensus.learner_lag(info.member())),
         };
         configuration.members().iter().map(describe).collect()

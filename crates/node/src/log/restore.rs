@@ -1,7 +1,7 @@
 //! `caulk restore`: writes the first files of a new cluster that does not start empty.
 
 use crate::config::{Config, Machine};
-use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Metadata, Stage, Write};
+use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Metadata, Stage, Version, Write};
 use caulk_kv::Store;
 use caulk_storage::{self as storage, ClusterId, Failure, Storage};
 
@@ -17,12 +17,13 @@ pub enum RestoreError {
 }
 
 /// Gives an empty disk this state, as if the log that led to it had been trimmed. Every member must be given the same
-/// `cluster` and `store`. They start unproven, so the cluster serves once all of them are up. With no `member`, the
+/// `cluster`, `version` and `store`. They start unproven, so the cluster serves once all of them are up. With no `member`, the
 /// disk belongs to the first that runs on it.
 pub fn restore(
     member: Option<&str>,
     mut machine: Machine,
     cluster: ClusterId,
+    version: Version,
     store: &Store,
 ) -> Result<(), RestoreError> {
     if !machine.disk.list().map_err(Failure::Write)?.is_empty() {
@@ -36,7 +37,7 @@ pub fn restore(
     let at = EntryId { index, end: machine.disk.block_bytes(), ..EntryId::GENESIS };
     let memory = &mut *machine.memory;
     memory.delete().map_err(Failure::Write)?;
-    let fallback = storage::Fallback { cluster: Some(cluster), directory: None };
+    let fallback = storage::Fallback { cluster: Some((cluster, version)), directory: None };
     let mut storage = match Storage::open(machine.disk, memory, config.storage(), machine.seed, fallback) {
         Ok(Some(boot)) => boot.storage,
         Err(storage::OpenError::Disk(failure)) => return Err(failure.into()),

@@ -6,7 +6,8 @@ use crate::dial::Dialer;
 use crate::settings::Url;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status};
+use caulk_node::storage::Unsupported;
+use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status, Versions};
 use futures_util::future::join_all;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
@@ -78,6 +79,7 @@ impl Inquiry {
             bail!("no member answers: {first:#}");
         }
         let plan = Plan::new(&replies, wall_clock())?;
+        Unsupported::check("the cluster", plan.version(), Versions::SUPPORTED)?;
         Ok(Inquiry { dialer, present, silences, plan })
     }
 

@@ -1,7 +1,7 @@
 //! Every call that the port answers: its gRPC name, its paths on the JSON gateway, and its function.
 
 use super::services::{
-    auth, cluster, election, health, kv, lease, log, maintenance, members, outline, range_stream, unbuilt,
+    auth, cluster, election, health, kv, lease, log, maintenance, members, outline, range_stream, upgrade,
     watch,
 };
 use super::transport::Call;
@@ -45,7 +45,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("etcdserverpb.Maintenance/Hash", &["maintenance/hash"], maintenance::hash),
         Call::unary("etcdserverpb.Maintenance/HashKV", &["maintenance/hashkv"], maintenance::hash_kv),
         Call::stream("etcdserverpb.Maintenance/Snapshot", &["maintenance/snapshot"], maintenance::snapshot),
-        Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], unbuilt::downgrade),
+        Call::unary("etcdserverpb.Maintenance/Downgrade", &["maintenance/downgrade"], upgrade::downgrade),
 
         Call::unary("etcdserverpb.Auth/AuthEnable", &["auth/enable"], auth::enable),
         Call::unary("etcdserverpb.Auth/AuthDisable", &["auth/disable"], auth::disable),
@@ -72,5 +72,7 @@ pub fn all() -> Vec<Call> {
         Call::unary("caulk.v1.Log/Read", &["log/read"], log::read),
         Call::stream("caulk.v1.Log/Tail", &["log/tail"], log::tail),
         Call::unary("caulk.v1.Log/Check", &["log/check"], log::check),
+
+        Call::unary("caulk.v1.Upgrade/Finalize", &["upgrade/finalize"], upgrade::finalize).blocking(),
     ]
 }

@@ -56,6 +56,9 @@ fn condition(page: &mut Page, status: &Status) {
     use State::*;
     page.family("caulk_build_info", "caulk's own version.");
     page.sample(concat!(r#"version=""#, env!("CARGO_PKG_VERSION"), '"'), 1);
+    page.one("caulk_cluster_version", "The version of the formats in use. Zero while blank.", status.cluster_version.map_or(0, |version| version.0));
+    page.one("caulk_oldest_supported_version", "The oldest that this program supports.", status.supported_versions.oldest);
+    page.one("caulk_newest_supported_version", "The newest that this program supports.", status.supported_versions.newest);
     page.family("caulk_state", "1 for the state that the node is in.");
     for state in [Blank, Recovering, Repairing, Waiting, Serving, Lost] {
         page.sample(&format!(r#"state="{state:?}""#).to_lowercase(), u8::from(status.state == state));

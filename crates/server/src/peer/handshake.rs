@@ -9,6 +9,7 @@ use crate::handle::Handle;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
 use crate::tls::{Credentials, Tls};
+use caulk_node::Versions;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -18,7 +19,6 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_128;
 
-const VERSION: u32 = 14;
 const MAX_BYTES: usize = 16 << 10;
 
 /// Each lane is a connection of its own, so that a heartbeat never queues behind a megabyte of repair.
@@ -30,9 +30,11 @@ pub(super) enum Lane {
     Founding,
 }
 
+/// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at
+/// the end, where an older program ignores them.
 #[derive(Serialize, Deserialize)]
 struct Hello {
-    version: u32,
+    versions: Versions,
     /// The public id, or zero from a node that is blank.
     cluster: u64,
     token: u128,
@@ -175,7 +177,7 @@ impl Handshaker {
     fn hello(&self, to: String, lane: Lane) -> Hello {
         let roster = &self.roster;
         Hello {
-            version: VERSION,
+            versions: Versions::SUPPORTED,
             cluster: self.handle.header_info().cluster_id,
             token: xxh3_128(roster.token.as_bytes()),
             fsync_window: roster.fsync_window,
@@ -190,8 +192,11 @@ impl Handshaker {
     fn check_settings(&self, theirs: &Hello) -> Result<(), String> {
         let ours = self.hello(String::new(), theirs.lane);
         let me = &ours.name;
-        Err(if theirs.version != ours.version {
-            format!("the caller speaks version {}, and {me} version {VERSION}", theirs.version)
+        Err(if !theirs.versions.overlaps(ours.versions) {
+            format!(
+                "the caller supports {}, and {me} {}: upgrade the older in steps, and finalize each",
+                theirs.versions, ours.versions
+            )
         } else if theirs.cluster != ours.cluster && theirs.cluster != 0 && ours.cluster != 0 {
             format!("the caller is of another cluster, {:x}; {me} is of {:x}", theirs.cluster, ours.cluster)
         } else if theirs.token != ours.token {

@@ -10,6 +10,7 @@ use crate::net::Port;
 use crate::peer::{Event, Handshaker, Links};
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
+use caulk_node::storage::Unsupported;
 use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId};
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -43,7 +44,7 @@ pub(crate) struct NodeThread {
 }
 
 impl NodeThread {
-    /// Opens the node and drives it on the calling thread, until it is told to stop.
+    /// Opens the node and drives it on the calling thread, until it is told to stop, or the cluster is too new for it.
     pub fn run(self, runtime: &Runtime, standby: &StandbyThread) -> Result<()> {
         let NodeThread { config, machine, budget, handshaker, ports, limits, handle } = self;
         handle.metrics().disk_wait.watch_this_thread();
@@ -62,6 +63,7 @@ impl NodeThread {
             requests: 0,
             advice: None,
             status_due: Instant::now(),
+            refusal: None,
             events: Vec::new(),
             inputs: Vec::new(),
             deliveries: Vec::new(),
@@ -77,7 +79,7 @@ impl NodeThread {
         }
         // Closing the node's files may block too.
         standby.take_over();
-        Ok(())
+        driver.refusal.take().map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 }
 
@@ -94,6 +96,8 @@ struct Driver {
     advice: Option<String>,
     /// When the status is next published, even if nobody has asked for it.
     status_due: Instant,
+    /// Why the node cannot go on.
+    refusal: Option<Unsupported>,
     // Empty between steps, and kept for their memory.
     events: Vec<Event>,
     inputs: Vec<Input>,
@@ -139,7 +143,7 @@ impl Driver {
             self.publish_status();
         }
         self.handle.0.outbox.post_all(&mut self.deliveries);
-        ControlFlow::Continue(())
+        if self.refusal.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     fn publish_status(&mut self) {
@@ -212,6 +216,7 @@ impl Driver {
             }
             Output::Send { to, message, bulk } => self.links.send(to, message, bulk),
             Output::PeersChanged => self.links.set_peers(&self.node.peers()),
+            Output::Exit(refusal) => self.refusal = Some(refusal),
             Output::Job(job) => {
                 let handle = self.handle.clone();
                 self.jobs.start(job, move |done| handle.0.inbox.post(Input::Done(done)));

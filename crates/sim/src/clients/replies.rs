@@ -110,6 +110,7 @@ impl Clients {
                     Change::Add { address, .. } => configuration.get(Member::at(address)).is_some(),
                     Change::Promote(member) => configuration.voters().contains(*member),
                     Change::Remove(member) => configuration.get(*member).is_none(),
+                    Change::Finalize(version) => configuration.version() >= *version,
                 };
                 expect(is_done, "the members do not show it")
             }

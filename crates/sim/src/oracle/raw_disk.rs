@@ -94,5 +94,6 @@ fn inspect_files(host: &Host, prefix: &str) -> Inspection {
             copy.create(name).and_then(|file| file.write(0, bytes)).expect("memory does not fail");
         }
     });
-    caulk_storage::inspect(Arc::new(copy)).expect("memory does not fail")
+    // Only files that `fuzz` has forged are refused. The node then refuses them too, and that ends the run.
+    caulk_storage::inspect(Arc::new(copy), crate::setup::NEW_PROGRAM).unwrap_or_default()
 }

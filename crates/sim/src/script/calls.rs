@@ -22,7 +22,7 @@ impl Story {
     }
 
     /// Returns as soon as there is an answer, or the node is dead.
-    fn await_answer(&mut self, member: NodeId, id: RequestId) -> Result<RequestId> {
+    pub fn await_answer(&mut self, member: NodeId, id: RequestId) -> Result<RequestId> {
         while self.world.clients.answer(id).is_none() && self.world.running().contains(member) {
             self.world.run_for(millis(5))?;
         }
@@ -35,7 +35,7 @@ impl Story {
     }
 
     /// The node that is named, or else the first that runs.
-    fn server(&self, named: NodeSet) -> Result<NodeId> {
+    pub fn server(&self, named: NodeSet) -> Result<NodeId> {
         Ok(named.iter().chain(self.world.running().iter()).next().ok_or("no node runs")?)
     }
 
@@ -153,7 +153,7 @@ impl Story {
 }
 
 /// Which of the errors that mean "try later" a client gets is a matter of timing.
-fn refusal(error: &caulk_node::Error) -> String {
+pub fn refusal(error: &caulk_node::Error) -> String {
     use caulk_node::Error::*;
     if matches!(error, NoLeader | TimedOut | OutcomeUnknown) {
         "unavailable".into()

@@ -10,9 +10,11 @@ mod calls;
 mod findings;
 mod harm;
 mod story;
+mod upgrades;
 
 use super::outcome::Stop;
 use super::process::Input;
+use super::setup::{NEW_PROGRAM, OLD_PROGRAM};
 use args::{Args, Result};
 use goldenscript::{Command, Context};
 use story::Story;
@@ -68,6 +70,10 @@ impl Story {
                 world.recover_at_once(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
             }
             "add" | "promote" | "remove" => return self.change(args),
+            "upgrade" => self.restart_with(NEW_PROGRAM, nodes)?,
+            "roll-back" => self.restart_with(OLD_PROGRAM, nodes)?,
+            "finalize" => return self.finalize(args, nodes),
+            "versions" => return Ok(self.versions()),
             "members" => return self.members(),
             "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,

@@ -1,6 +1,7 @@
 //! The event loop: it feeds real nodes, carries out what they ask, and shows each step to the oracle.
 
 mod eras;
+mod programs;
 mod turn;
 
 use super::clients::{Clients, LONGEST_TTL};
@@ -11,14 +12,15 @@ use super::network::{Network, Packet};
 use super::oracle::Oracle;
 use super::outcome::{Check, Tally, require};
 use super::process::{Input, Milestone, Process};
-use super::setup::{Setup, address};
+use super::setup::{OLD_PROGRAM, Setup, address};
 use super::trace::{Detail, Trace, note};
 use crate::disk::damage::Backup;
 use crate::disk::{Image, Rng};
 use crate::nodes::{MAX_NODES, NodeId, NodeSet};
-use caulk_consensus::{Configuration, Introduction, Link, Member, Members};
+use caulk_consensus::{Configuration, Introduction, Link, Member, Members, Versions};
 use caulk_node::{ClusterId, Founding, Job, Pace, Role, State, Status};
 pub use eras::Eras;
+use programs::Upgrade;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -42,6 +44,7 @@ pub struct World {
     pub is_changing_members: bool,
     /// In the rack climate: the rack may have committed alone, so damage to it can rightly end in a reported loss.
     pub may_lose_to_damage: bool,
+    pub upgrade: Upgrade,
     sites: Vec<Site>,
     /// By time, and then in the order of scheduling.
     events: BTreeMap<(Duration, u64), Event>,
@@ -64,6 +67,8 @@ pub struct Site {
     /// Counts the processes that have run here.
     pub life: u64,
     pub address: String,
+    /// What the program that is installed supports.
+    pub program: Versions,
     /// Jobs of this name do not start until a script says so.
     pub held: Option<(String, Vec<Job>)>,
 }
@@ -71,7 +76,7 @@ pub struct Site {
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
         let (process, backup, shelf, pending_kill, held) = Default::default();
-        Site { host, process, backup, shelf, pending_kill, life: 0, address, held }
+        Site { host, process, backup, shelf, pending_kill, life: 0, address, program: OLD_PROGRAM, held }
     }
 }
 
@@ -129,6 +134,7 @@ impl World {
             eras: None,
             is_changing_members: false,
             may_lose_to_damage: false,
+            upgrade: Upgrade::default(),
             sites,
             setup,
             rng,

@@ -11,6 +11,7 @@ use crate::process::{Input, Milestone, Process, milestones, peers_of};
 use crate::trace::{Detail, note, standing};
 use caulk_consensus::{Link, Members};
 use caulk_node::{Config, Job, Level, Node, Output, Priority, Role};
+use caulk_storage::Refusal;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -22,7 +23,10 @@ const MAX_BUSY_STEPS: u32 = 5_000;
 
 impl World {
     pub fn start_all(&mut self, members: NodeSet) -> Check {
-        members.except(self.running()).iter().try_for_each(|member| self.start(member))
+        members.except(self.running()).iter().try_for_each(|member| {
+            self.draw_program(member);
+            self.start(member)
+        })
     }
 
     /// Its flags. The operator keeps `--initial-cluster` up to date.
@@ -35,20 +39,26 @@ impl World {
             address,
             initial_cluster,
             rack: self.setup.rack_of(member),
+            versions: self[member].program,
             ..self.setup.config.clone()
         }
     }
 
-    fn start(&mut self, member: NodeId) -> Check {
+    pub fn start(&mut self, member: NodeId) -> Check {
         note!(self, Story, "{member:?} starts");
         let seed = self.rng.u64(..);
         let config = self.config_of(member);
         let machine = self[member].host.machine(seed);
         self[member].life += 1;
         self.oracle.handle_start(member);
-        let Some((opened, _)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))? else {
+        let Some((opened, activity)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))?
+        else {
             return Ok(());
         };
+        if let Err(Refusal::Unsupported(refusal)) = &opened {
+            require!(activity.writes.is_empty(), "{member:?} wrote to a directory that it refuses");
+            return self.handle_unsupported(member, refusal);
+        }
         let node = opened.map_err(|error| Stop::Violation(format!("{member:?} did not start: {error}")))?;
         let busy_until = self[member].host.state().time;
         let (status, peers, inbox) = (node.status(), peers_of(&node), Vec::new());
@@ -149,6 +159,7 @@ impl World {
         if self.trace.detail > Detail::Off {
             self.note_changes(member, &observed, &outputs);
         }
+        self.check_version(member, &observed)?;
         if self.is_changing_members {
             self.tell_oracle_of_voters(member);
         }
@@ -172,7 +183,7 @@ impl World {
         }
         if self.eras.is_some() {
             self.judge_step_in_era(member, &observed)?;
-            outputs.into_iter().try_for_each(|output| self.carry_out(member, output, observed.time))?;
+            self.carry_out_all(member, outputs, observed.time)?;
             return Ok(milestones);
         }
         let committed = self.oracle.handle_step(member, &observed, after)?;
@@ -185,7 +196,7 @@ impl World {
         if let Some(packet) = heard.filter(|_| activity.synced && self.rng.percent(20)) {
             self.network.remember(packet, &mut self.rng);
         }
-        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, observed.time))?;
+        self.carry_out_all(member, outputs, observed.time)?;
         Ok(milestones)
     }
 
@@ -201,9 +212,17 @@ impl World {
         }
     }
 
+    /// As in the server, a node that must exit does so after the rest of its step's output.
+    fn carry_out_all(&mut self, member: NodeId, mut outputs: Vec<Output>, at: Duration) -> Check {
+        outputs.sort_by_key(|output| matches!(output, Output::Exit(_)));
+        outputs.dedup_by(|a, b| matches!((a, b), (Output::Exit(_), Output::Exit(_))));
+        outputs.into_iter().try_for_each(|output| self.carry_out(member, output, at))
+    }
+
     fn carry_out(&mut self, member: NodeId, output: Output, at: Duration) -> Check {
         match output {
             Output::PeersChanged => {}
+            Output::Exit(refusal) => self.handle_unsupported(member, &refusal)?,
             Output::Reply { id, result } if self.eras.is_some() => {
                 self.judge_reply_in_era(member, id, result)?
             }

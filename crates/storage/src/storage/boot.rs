@@ -12,9 +12,9 @@ use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
 use crate::writer::Writer;
-use crate::{ClusterId, Disk, HEADER_BYTES, Memory};
+use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
-    Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng, Stage,
+    Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng, Stage, Version,
 };
 use std::sync::Arc;
 
@@ -32,8 +32,8 @@ pub enum OpenError {
 /// What a directory becomes if it cannot say what it is.
 #[derive(Clone, Copy, Debug)]
 pub struct Fallback {
-    /// Its cluster, if the memo names none either.
-    pub cluster: Option<ClusterId>,
+    /// Its cluster, if the memo names none either, and the version that that is at.
+    pub cluster: Option<(ClusterId, Version)>,
     /// Its id, which must never have been used. `None` is for a restore, whose directory gets its id at its first start.
     pub directory: Option<DirectoryId>,
 }
@@ -70,22 +70,28 @@ impl Storage {
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
         let files = disk.list().map_err(Failure::Write)?;
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
-        let memo = StoredMemo::load(memory, &settings.owner);
+        let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
         let cluster = identify::cluster(&files, &copies);
-        identify::check_format(&*disk, &files, &copies, cluster)?;
+        version::refuse_later(&*disk, &files, &copies, cluster, settings.versions).map_err(Refusal::from)?;
         let mut copies = identify::own_copies(copies, cluster, &settings.owner)?;
-        let Some(cluster) = cluster.or(memo.as_ref().map(|memo| memo.cluster)).or(fallback.cluster) else {
+        let known = [memo.as_ref().map(|memo| (memo.cluster, memo.version)), fallback.cluster];
+        let Some(cluster) = cluster.or(known.iter().flatten().next().map(|&(cluster, _)| cluster)) else {
             return Ok(None);
         };
+        let told = known.into_iter().flatten().filter(|&(of, _)| of == cluster).map(|(_, version)| version);
+        let version =
+            copies.iter().map(|copy| copy.version).chain(told).fold(version::marked(&files), Version::max);
+        Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
         let directory = match identify::directory(&files, cluster, &mut copies) {
             Some(known) => known,
             None if copies.is_empty() => fallback.directory.unwrap_or(NO_DIRECTORY),
             None => cluster.restored_directory(&settings.owner.address),
         };
-        let (memo, owner) = (memo.filter(|memo| memo.cluster == cluster), settings.owner.clone());
+        let memo = memo.filter(|memo| memo.cluster == cluster);
         let segments = Segments::new(disk, cluster, directory, &files);
-        let opened = Storage::boot(segments, memory, settings, seed, files, copies, memo);
-        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &owner))?))
+        let opened = Storage::boot(segments, memory, settings.clone(), seed, files, copies, memo);
+        let opened = opened.and_then(|mut boot| boot.storage.raise_version(version).map(|()| boot));
+        Ok(Some(opened.map_err(|failure| forget_on_failed_sync(failure, memory, &settings))?))
     }
 
     /// The cluster that a disk says it is of. This only reads, so it can succeed where `open` fails.
@@ -186,7 +192,9 @@ impl Storage {
             log: Writer::new(segments, settings.segment_bytes, rng.draw()),
             metadata: metadata::Writer::new(stored, copies, moved, settings.may_lie),
             checkpoints: Checkpoints::new(disk, cluster),
+            marked: version::marked(files),
             memo_file: StoredMemo {
+                version: Version::FIRST,
                 cluster,
                 owner: settings.owner.clone(),
                 directory,

@@ -13,9 +13,10 @@ use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::spare::Spare;
 use crate::writer::Writer;
-use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader};
+use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader, version};
 use caulk_consensus::{
-    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Write,
+    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Version,
+    Versions, Write,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,6 +29,8 @@ const UNITS_KEPT_OF_A_CUT: u64 = 8;
 pub struct Settings {
     /// The node that is to use the directory.
     pub owner: Owner,
+    /// What its program supports.
+    pub versions: Versions,
     /// The size of new segments. It is rounded up to whole blocks.
     pub segment_bytes: u64,
     /// How many bytes of trimmed segments may wait to be recycled.
@@ -63,6 +66,8 @@ pub struct Storage {
     metadata: metadata::Writer,
     checkpoints: Checkpoints,
     memo_file: StoredMemo,
+    /// The version that the directory's marker names.
+    marked: Version,
     /// Consensus no longer needs the log before this offset.
     deletable_to: Offset,
     /// Files that are out of use. Removing them is slow, and is left to another thread.
@@ -79,6 +84,27 @@ impl Storage {
     /// The id of this directory (R12).
     pub fn directory(&self) -> DirectoryId {
         self.log.segments.directory
+    }
+
+    /// The version that this directory is at. It holds no bytes of a later one.
+    pub fn version(&self) -> Version {
+        self.metadata.version()
+    }
+
+    /// Puts the directory at `version`, durably, unless it is at a higher one. Call this before any bytes of that version
+    /// are written. It also replaces a marker that has been lost.
+    pub fn raise_version(&mut self, version: Version) -> Result<(), Failure> {
+        let (disk, version) = (self.log.segments.disk.clone(), version.max(self.version()));
+        assert!(self.settings.versions.contains(version));
+        if self.marked < version {
+            version::mark(&*disk, version)?;
+            self.marked = version;
+        }
+        if self.version() < version {
+            self.memo_file.version = version;
+            self.metadata.raise_version(&*disk, version)?;
+        }
+        Ok(())
     }
 
     /// The most that this node may have acknowledged, according to the memo that it last wrote.
@@ -100,6 +126,7 @@ impl Storage {
             after,
             leader_id,
             configuration,
+            self.version(),
         )
     }
 
@@ -302,14 +329,14 @@ impl Storage {
 
     /// Ends the use of a disk that has failed, and gives the failure back.
     pub fn close(self, failure: Failure, memory: &mut dyn Memory) -> Failure {
-        forget_on_failed_sync(failure, memory, &self.settings.owner)
+        forget_on_failed_sync(failure, memory, &self.settings)
     }
 }
 
 /// R6: a failed sync is as bad as a power loss, so the memo must not vouch for the disk.
-fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory, node: &Owner) -> Failure {
+fn forget_on_failed_sync(failure: Failure, memory: &mut dyn Memory, settings: &Settings) -> Failure {
     if let Failure::Sync(_) = failure {
-        StoredMemo::revoke(memory, node)
+        StoredMemo::revoke(memory, &settings.owner, settings.versions)
             .expect("a memo that cannot be deleted would vouch for a failed disk");
     }
     failure

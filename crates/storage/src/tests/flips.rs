@@ -89,11 +89,14 @@ fn inspect_notices_a_change_to_any_byte_of_any_file() {
     let at = node.append(&[13, 200]).range.last;
     node.checkpoint(at, &["state"]);
     node.save();
-    assert_eq!(inspect(Arc::new(node.disk.clone())).unwrap().damage, [""; 0]);
+    assert_eq!(inspect(Arc::new(node.disk.clone()), Default::default()).unwrap().damage, [""; 0]);
     let files = node.disk.state().files.clone();
     for (name, byte) in files.iter().flat_map(|(name, file)| (0..file.len()).map(move |byte| (name, byte))) {
         let disk = node.disk.copy();
         disk.change(name, |file| file[byte] ^= 1);
-        assert!(!inspect(Arc::new(disk)).unwrap().damage.is_empty(), "byte {byte} of {name}");
+        assert!(
+            !inspect(Arc::new(disk), Default::default()).unwrap().damage.is_empty(),
+            "byte {byte} of {name}"
+        );
     }
 }

@@ -1,13 +1,10 @@
-//! Another member's directory, and files in another format, are left alone. Damage that resembles them is repaired.
+//! Another member's directory is left alone. Damage that resembles it is repaired.
 
-use super::{BLOCK, CLUSTER, Node, open, owner, reopen, settings};
-use crate::envelope::{self, Purpose};
+use super::{Node, open, owner, settings};
 use crate::metadata::{self, COPIES};
-use crate::writer::REPAIR_JOURNAL;
-use crate::{Boot, Directory, OpenError, Refusal, Settings, checkpoint, inspect};
+use crate::{Boot, Directory, OpenError, Refusal, Settings};
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 use tempfile::TempDir;
 
 /// A real directory, since only real files can be told from copies of themselves.
@@ -80,32 +77,5 @@ fn another_members_directory_is_refused_even_if_it_is_damaged() {
         for home in [overwritten, ruined] {
             assert_eq!(home.refusal_for("n1").may_be_damage(), copies == COPIES - 1);
         }
-    }
-}
-
-#[test]
-fn an_intact_file_in_a_later_format_is_refused_and_a_damaged_version_is_repaired() {
-    let mut node = Node::new();
-    let at = node.append(&[10]).range.last;
-    node.checkpoint(at, &["chunk"]);
-    node.save();
-    let journal = envelope::seal(Purpose::RepairJournal(CLUSTER), &(), BLOCK);
-    node.disk.change(REPAIR_JOURNAL, |file| *file = journal);
-    let pointer = node.disk.state().files[&checkpoint::name(at)].len() - BLOCK as usize;
-    for (name, purpose, offset) in [
-        (metadata::name(2), Purpose::MetadataFile { copy: 2 }, 0),
-        (REPAIR_JOURNAL.into(), Purpose::RepairJournal(CLUSTER), 0),
-        (checkpoint::name(at), Purpose::Manifest(CLUSTER), pointer),
-    ] {
-        let disk = node.disk.copy();
-        disk.change(&name, |file| envelope::stamp(purpose, envelope::VERSION + 1, &mut file[offset..]));
-        let before = disk.copy();
-        let error = open(disk.clone(), settings()).err().expect("it is refused").to_string();
-        assert!(error.contains(&format!("{name} is in format {}", envelope::VERSION + 1)), "{error}");
-        assert_eq!(inspect(Arc::new(disk.clone())).unwrap_err().to_string(), error);
-        assert!(disk.state().files == before.state().files);
-
-        disk.change(&name, |file| file[offset] ^= 1);
-        reopen(&disk);
     }
 }

@@ -5,12 +5,13 @@ mod boot;
 mod directory;
 mod disk;
 mod flips;
-mod format;
 mod identify;
 mod members;
 mod recycling;
 mod repair;
 mod tail;
+mod version_1;
+mod versions;
 
 use crate::segments::{Segments, parse_name};
 use crate::{Boot, ClusterId, Disk, Effort, Failure, Fallback, OpenError, Owner, Settings, Storage, entries};
@@ -18,6 +19,7 @@ use caulk_consensus::{
     Batch, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Introduction, LeaderId, Metadata,
     Offset, Term, Write,
 };
+use caulk_consensus::{Version, Versions};
 use disk::{BLOCK, TestDisk, TestMemory};
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +29,7 @@ const LEADER: LeaderId = LeaderId { term: Term(1), nonce: 7 };
 const SEGMENT: u64 = 16 * BLOCK;
 
 const DIRECTORY: DirectoryId = DirectoryId(0xd1);
-const FALLBACK: Fallback = Fallback { cluster: Some(CLUSTER), directory: Some(DIRECTORY) };
+const FALLBACK: Fallback = Fallback { cluster: Some((CLUSTER, Version::FIRST)), directory: Some(DIRECTORY) };
 
 fn owner(name: &str) -> Owner {
     Owner { name: name.into(), address: name.to_uppercase() }
@@ -36,7 +38,7 @@ fn owner(name: &str) -> Owner {
 fn configuration() -> Configuration {
     let introduce = |name| {
         let Owner { name, address } = owner(name);
-        Introduction { name, address, rack: None, directory: DIRECTORY }
+        Introduction { name, address, rack: None, directory: DIRECTORY, versions: Versions::default() }
     };
     Configuration::founding(&["n1", "n2", "n3"].map(introduce)).unwrap()
 }
@@ -44,6 +46,7 @@ fn configuration() -> Configuration {
 fn settings() -> Settings {
     Settings {
         owner: owner("n1"),
+        versions: Versions::default(),
         segment_bytes: SEGMENT,
         recyclable_bytes: 2 * SEGMENT,
         io_unit_bytes: 2 * BLOCK,

@@ -76,7 +76,7 @@ fn the_log_shows_its_end_in_every_block_of_a_recycled_segment() {
         let mut node = Node::recycling(earlier);
         for _ in 0..SEGMENT / BLOCK {
             assert_eq!(node.acked_at_most(), node.end());
-            assert_eq!(inspect(Arc::new(node.disk.clone())).unwrap().damage, [""; 0]);
+            assert_eq!(inspect(Arc::new(node.disk.clone()), Default::default()).unwrap().damage, [""; 0]);
             node.append(&[10]);
         }
     }
@@ -154,8 +154,13 @@ fn a_put_that_ends_within_a_block_leaves_the_rest_of_it_blank() {
 #[test]
 fn a_lone_member_recycles_nothing() {
     let mut node = Node::new();
-    let me =
-        Introduction { name: "n1".into(), address: "N1".into(), rack: None, directory: super::DIRECTORY };
+    let me = Introduction {
+        name: "n1".into(),
+        address: "N1".into(),
+        rack: None,
+        directory: super::DIRECTORY,
+        versions: Default::default(),
+    };
     node.metadata.configurations = Metadata::founding(Configuration::founding(&[me]).unwrap()).configurations;
     node.grow_to(2 * SEGMENT, &[10]);
     node.trim_all();

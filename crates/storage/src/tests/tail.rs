@@ -128,6 +128,7 @@ fn case_f_repairing_padding_does_not_make_up_a_missing_segment() {
         node.metadata.synced_to.end(),
         LEADER,
         configuration().into(),
+        Default::default(),
     );
     draft.push(&[b'x'; 2000]);
     let batch = draft.finish();

@@ -11,6 +11,7 @@ use crate::message::{Learn, Request};
 use crate::quorum::Voters;
 use crate::{
     Change, ChangeError, Configuration, Introduction, MAX_VOTERS, Member, MemberInfo, Members, Offset, Step,
+    Version,
 };
 use std::sync::Arc;
 
@@ -57,6 +58,7 @@ impl Leader {
                 }
                 next
             }
+            Change::Finalize(version) => self.finalization(version, cx)?,
         };
         self.next_configuration = Some(Arc::new(next));
         Ok(())
@@ -211,6 +213,18 @@ impl Leader {
             () if !self.has_caught_up(member, cx) => Err(ChangeError::LearnerBehind),
             () if voters.len() == MAX_VOTERS => Err(ChangeError::TooManyVoters),
             () => self.announcement(voters.with(member), cx),
+        }
+    }
+
+    /// R15: a member that cannot read the new version would stop. So every one must have said that it can, learners too.
+    fn finalization(&self, version: Version, cx: &Context) -> Result<Configuration, ChangeError> {
+        let supports = |member| cx.versions_of(member).is_some_and(|its| its.contains(version));
+        let others = cx.log.configuration().everyone().filter(|member| !supports(member));
+        match () {
+            () if others.is_empty() => Ok(cx.log.configuration().at_least_at(version)),
+            // A new leader has yet to hear from everyone.
+            () if cx.now < self.since + cx.config.election_timeout => Err(ChangeError::Busy),
+            () => Err(ChangeError::HeldUp(others)),
         }
     }
 

@@ -3,10 +3,10 @@
 use super::{Expect, connect, flood};
 use crate::cluster::BACKGROUND;
 use crate::hostile::Row;
+use caulk_server::proto::caulk::log_client::LogClient;
+use caulk_server::proto::caulk::{AppendRequest, ReadRequest};
 use caulk_server::proto::etcdserverpb::LeaseGrantRequest;
 use caulk_server::proto::etcdserverpb::lease_client::LeaseClient;
-use caulk_server::proto::log::log_client::LogClient;
-use caulk_server::proto::log::{AppendRequest, ReadRequest};
 use caulk_server::proto::v3lockpb::LockRequest;
 use caulk_server::proto::v3lockpb::lock_client::LockClient;
 use tokio::task::JoinSet;

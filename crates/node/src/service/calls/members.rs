@@ -16,6 +16,7 @@ fn shows(configuration: &Configuration, change: &Change) -> bool {
         Change::Add { ref address, .. } => configuration.get(Member::at(address)).is_some(),
         Change::Promote(member) => configuration.voters().contains(member) && !configuration.is_changing(),
         Change::Remove(member) => configuration.was_removed(member),
+        Change::Finalize(version) => configuration.version() >= version,
     }
 }
 
@@ -23,8 +24,9 @@ impl Calls {
     /// Answers the call if its change is committed or refused. Otherwise it stays held, and comes here again.
     pub(super) fn change_members(&mut self, number: u64, change: Change, cx: &mut Context) {
         let call = self.calls.get_mut(&number).expect("it is being routed");
-        // Before any attempt can have begun it, a configuration that shows the change is an error, as in etcd.
-        if call.may_have_begun {
+        // Before any attempt can have begun it, a configuration that shows the change is an error, as in etcd. But to
+        // finalize a version twice is none.
+        if call.may_have_begun || matches!(change, Change::Finalize(_)) {
             if let Some(committed) = cx.replica.committed_configuration().filter(|it| shows(it, &change)) {
                 return self.finish(number, Ok(WireReply::Members(committed)), cx);
             }

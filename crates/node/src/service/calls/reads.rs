@@ -217,7 +217,11 @@ impl Calls {
                 let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
                 self.reply(
                     number,
-                    Reply::Snapshot(Snapshot { revision: state.store.revision(), chunks }),
+                    Reply::Snapshot(Snapshot {
+                        version: cx.replica.version(),
+                        revision: state.store.revision(),
+                        chunks,
+                    }),
                     cx,
                 );
             }

@@ -10,7 +10,7 @@ use super::super::lease_clock::LeaseClock;
 use super::lanes::Kind;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
-use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time};
+use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version};
 use caulk_kv::{
     self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, Meter, NotRun, Revision,
     Store, WriteId, WriteTag,
@@ -166,7 +166,11 @@ impl BatchBuilder {
 
     fn push(&mut self, effects: Effects) -> Index {
         self.payload.clear();
-        effects.encode(&mut self.payload);
+        match self.draft.version() {
+            #[cfg(feature = "next-version")]
+            Version(2) => effects.encode_in_version_2(&mut self.payload),
+            Version(_) => effects.encode(&mut self.payload),
+        }
         let index = self.draft.push(&self.payload);
         self.effects.push((index, effects));
         index

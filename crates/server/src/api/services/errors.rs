@@ -51,7 +51,9 @@ pub fn members(error: ChangeError) -> Status {
             Code::FailedPrecondition,
             format_args!("re-configuration failed due to not enough started members: {error}"),
         ),
-        ChangeError::TooManyVoters => Status::failed_precondition(format!("caulk: {error}")),
+        ChangeError::TooManyVoters | ChangeError::HeldUp(_) => {
+            Status::failed_precondition(format!("caulk: {error}"))
+        }
         ChangeError::NotLeader | ChangeError::Busy => Status::unavailable(format!("caulk: {error}")),
     }
 }

@@ -1,7 +1,7 @@
 //! caulk's own log service: opaque records, and receipts for them.
 
 use super::{Answer, Backend, mismatch};
-use crate::proto::log::{self as pb, check_response};
+use crate::proto::caulk::{self as pb, check_response};
 use caulk_node::{Hash, Index, Receipt, Reply, Request, Verdict};
 use futures_util::stream::{self, Stream};
 use std::sync::Arc;

@@ -16,7 +16,7 @@ mod passwords;
 mod queue;
 pub mod range_stream;
 mod tokens;
-pub mod unbuilt;
+pub mod upgrade;
 pub mod watch;
 
 pub use caller::{Caller, ClientCertificate};
@@ -30,7 +30,8 @@ use std::sync::Arc;
 
 /// The release of etcd whose API this is. Kubernetes and others choose what to use by it.
 pub const ETCD_VERSION: &str = "3.6.9";
-/// What etcd calls the cluster's version, and its storage's.
+/// What etcd calls the cluster's version, and its storage's. Clients compare it with releases of etcd, so it is not
+/// the version of caulk's own formats.
 pub const ETCD_MINOR_VERSION: &str = "3.6.0";
 
 pub type Answer<T> = Result<T, tonic::Status>;

@@ -1,0 +1,48 @@
+//! `caulk finalize`: the last step of an upgrade, after which the cluster uses the newer formats.
+
+use crate::grpc::connect_to_any;
+use crate::session::Session;
+use anyhow::{Result, anyhow};
+use caulk_node::Versions;
+use caulk_server::dial::DialArgs;
+use caulk_server::proto::caulk::{FinalizeRequest, upgrade_client::UpgradeClient};
+use std::io::{Write, stdout};
+use std::time::Duration;
+use tonic::{Code, Status};
+
+/// Longer than a node's own timeout for a request, so that this ends only a call whose node has gone silent.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Finalize {
+    /// The version to go to. The default is the newest that this program supports
+    #[arg(long, value_name = "VERSION", default_value_t = Versions::SUPPORTED.newest.0)]
+    to: u8,
+    #[command(flatten)]
+    dial: DialArgs,
+}
+
+impl Finalize {
+    pub async fn run(mut self) -> Result<()> {
+        let channel = connect_to_any(&self.dial.dialer()?, &mut self.dial.endpoints).await?;
+        let mut client = UpgradeClient::new(Session::new(channel, self.dial.user.clone()));
+        let answer =
+            tokio::time::timeout(TIMEOUT, client.finalize(FinalizeRequest { version: self.to.into() }));
+        let answer = answer.await.unwrap_or_else(|_| Err(Status::unavailable("no answer")));
+        let version = answer.map_err(explain)?.into_inner().version;
+        Ok(writeln!(
+            stdout(),
+            "The cluster is at version {version}. A caulk that does not support it cannot take part."
+        )?)
+    }
+}
+
+fn explain(error: Status) -> anyhow::Error {
+    let message = error.message().trim_start_matches("caulk: ");
+    match error.code() {
+        Code::FailedPrecondition | Code::InvalidArgument | Code::PermissionDenied | Code::Unauthenticated => {
+            anyhow!("{message}")
+        }
+        _ => anyhow!("{message}. It may still take effect, so do not roll back now: run this again"),
+    }
+}

@@ -1,0 +1,62 @@
+//! How a node follows the cluster's version (R15).
+//!
+//! The version is decided in the log, as part of the configuration. But a node can be sent bytes of a new version before
+//! it knows of that decision: it may be behind, or have lost its disk. So every message is stamped with the version that
+//! its sender knows of, and the receiver deals with the stamp first. If it supports that version, it marks its directory
+//! with it. If not, it stops, and so never takes for damage, stores or acknowledges what it cannot read.
+
+use super::{Life, Replica};
+use crate::api::{Level, Output};
+use crate::packet::Stamp;
+use caulk_consensus::{Member, Time, Version};
+use caulk_storage::{Storage, Unsupported};
+
+impl Replica {
+    /// The cluster's version, as far as this node knows.
+    pub fn version(&self) -> Version {
+        self.context.version
+    }
+
+    /// A disk has been opened. What this node heard while it had failed still holds, unless it is another cluster's.
+    pub(super) fn follow_disk(&mut self, storage: &Storage) {
+        let (cluster, context) = (storage.cluster().public(), &mut self.context);
+        let heard = if context.cluster == Some(cluster) { context.version } else { Version::FIRST };
+        (context.cluster, context.version) = (Some(cluster), storage.version().max(heard));
+    }
+
+    /// Returns whether the message that has this stamp may be read.
+    pub(super) fn accept_stamp(&mut self, from: Member, stamp: &Stamp) -> bool {
+        let is_supported = self.context.config.versions.contains(stamp.version);
+        let is_news = match (&self.life, stamp.cluster) {
+            (_, None) => false,
+            // A blank node takes the version when it joins. It must not join a cluster that it could not follow.
+            (Life::Blank(_), Some(_)) => !is_supported,
+            (_, Some(cluster)) => self.is_of(cluster) && stamp.version > self.version(),
+        };
+        if is_news {
+            let source = format!("the cluster, according to {},", self.context.roster.name(from));
+            self.learn_version(&source, stamp.version);
+        }
+        is_supported
+    }
+
+    /// Only a committed version counts. One that is merely in the log may yet be cut, and the cluster be rolled back.
+    pub(super) fn follow_committed_version(&mut self) {
+        let committed = self.consensus().and_then(|consensus| consensus.committed_configuration());
+        if let Some(version) = committed.map(|it| it.version()).filter(|&version| version > self.version()) {
+            self.learn_version("the cluster", version);
+        }
+    }
+
+    fn learn_version(&mut self, source: &str, version: Version) {
+        if let Err(refusal) = Unsupported::check(source, version, self.context.config.versions) {
+            self.life = Life::Failed { error: refusal.to_string(), retry_at: Time::MAX };
+            return self.context.output.push_back(Output::Exit(refusal));
+        }
+        self.context.version = version;
+        self.with_open(|open, _| open.storage.raise_version(version));
+        let text =
+            format!("the cluster is at version {version} now, so an older caulk can no longer run here");
+        self.context.notice(Level::Info, text);
+    }
+}

@@ -1,0 +1,45 @@
+//! The cluster's version: caulk's own call that raises it, and etcd's call that would lower it.
+
+use super::{Answer, Backend, errors, mismatch};
+use crate::proto::caulk as pb;
+use caulk_node::{Change, ChangeError, Error, Member, MemberStatus, Members, Reply, Request, Version};
+use std::sync::Arc;
+use tonic::Status;
+
+pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> Answer<pb::FinalizeResponse> {
+    backend.require_administrator().await?;
+    let version = u8::try_from(request.version).ok().map(Version).filter(|&it| it >= Version::FIRST);
+    let version = version.ok_or_else(|| Status::invalid_argument("caulk: there is no such version"))?;
+    let request = Request::ChangeMembers(Change::Finalize(version));
+    match backend.handle.request(backend.caller.credential.clone(), request).await {
+        Ok(Reply::Members(configuration)) => {
+            Ok(pb::FinalizeResponse { version: configuration.version().0.into() })
+        }
+        Ok(_) => Err(mismatch()),
+        Err(Error::Members(ChangeError::HeldUp(those))) => Err(Status::failed_precondition(format!(
+            "caulk: the upgrade is held up by {}; nothing was changed. Every member must be running a caulk that \
+             supports version {version}, or be removed. `caulk status` shows what each is running",
+            names(those, &backend.handle.status().await.members)
+        ))),
+        Err(error) => Err(errors::status(error)),
+    }
+}
+
+fn names(those: Members, members: &[MemberStatus]) -> String {
+    let name = |member: Member| match members.iter().find(|known| Member::at(&known.address) == member) {
+        Some(known) => known.name_or_address().to_owned(),
+        None => "a member that has just been added".to_owned(),
+    };
+    let mut names = Vec::from_iter(those.iter().map(name));
+    names.sort();
+    names.join(", ")
+}
+
+/// etcd's call takes a version of etcd, and rewrites the data for it. Neither has a counterpart here.
+pub async fn downgrade(backend: Arc<Backend>, (): ()) -> Answer<()> {
+    backend.require_administrator_if_enabled().await?;
+    Err(Status::unimplemented(
+        "caulk: there is no downgrade. Until `caulk finalize` is run, just put the older program back; after it, \
+         restore a backup from before",
+    ))
+}

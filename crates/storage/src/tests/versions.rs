@@ -1,0 +1,71 @@
+//! A directory of a version that the program does not support is left alone. Damage that resembles one is repaired.
+
+use super::disk::TestDisk;
+use super::{BLOCK, CLUSTER, Node, open, reopen, settings};
+use crate::envelope::{self, Purpose};
+use crate::metadata::{self, COPIES};
+use crate::writer::REPAIR_JOURNAL;
+use crate::{Disk, Settings, checkpoint, inspect};
+use caulk_consensus::{Version, Versions};
+use std::sync::Arc;
+
+const NEXT: Version = Version(2);
+
+fn supporting(oldest: Version, newest: Version) -> Settings {
+    Settings { versions: Versions { oldest, newest }, ..settings() }
+}
+
+/// Also checks that nothing was changed.
+fn refusal(disk: &TestDisk, settings: Settings) -> String {
+    let before = disk.copy();
+    let error = open(disk.clone(), settings).err().expect("it is refused");
+    assert!(disk.state().files == before.state().files);
+    error.to_string()
+}
+
+#[test]
+fn the_marker_or_the_metadata_alone_keeps_an_older_program_out() {
+    let (disk, newer) = (Node::new().disk, supporting(Version::FIRST, NEXT));
+    let mut node = Node::found(disk.clone(), open(disk, newer.clone()).unwrap().storage);
+    reopen(&node.disk.copy());
+    node.storage.raise_version(NEXT).unwrap();
+    for lost in [vec!["version-2".into()], Vec::from_iter((0..COPIES).map(metadata::name))] {
+        let disk = node.disk.copy();
+        lost.iter().for_each(|name| disk.remove(name).unwrap());
+        assert!(refusal(&disk, settings()).contains("run a caulk that supports version 2"));
+        assert_eq!(open(disk.clone(), newer.clone()).unwrap().storage.version(), NEXT);
+        assert!(disk.state().files.contains_key("version-2"));
+    }
+}
+
+#[test]
+fn a_program_that_has_dropped_a_version_refuses_a_directory_at_it() {
+    assert!(refusal(&Node::new().disk, supporting(NEXT, NEXT)).contains("Upgrade in steps"));
+}
+
+#[test]
+fn an_intact_file_of_a_later_version_is_refused_and_a_damaged_version_is_repaired() {
+    let mut node = Node::new();
+    let at = node.append(&[10]).range.last;
+    node.checkpoint(at, &["chunk"]);
+    node.save();
+    let journal = envelope::seal(Purpose::RepairJournal(CLUSTER), &(), BLOCK);
+    node.disk.change(REPAIR_JOURNAL, |file| *file = journal);
+    let pointer = node.disk.state().files[&checkpoint::name(at)].len() - BLOCK as usize;
+    for (name, purpose, offset) in [
+        (metadata::name(2), Purpose::MetadataFile { copy: 2 }, 0),
+        (REPAIR_JOURNAL.into(), Purpose::RepairJournal(CLUSTER), 0),
+        (checkpoint::name(at), Purpose::Manifest(CLUSTER), pointer),
+    ] {
+        let disk = node.disk.copy();
+        disk.change(&name, |file| envelope::stamp(purpose, NEXT, &mut file[offset..]));
+        let before = disk.copy();
+        let error = open(disk.clone(), settings()).err().expect("it is refused").to_string();
+        assert!(error.contains(&format!("{name} is at version 2")), "{error}");
+        assert_eq!(inspect(Arc::new(disk.clone()), Default::default()).unwrap_err().to_string(), error);
+        assert!(disk.state().files == before.state().files);
+
+        disk.change(&name, |file| file[offset] ^= 1);
+        reopen(&disk);
+    }
+}
