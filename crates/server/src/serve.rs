@@ -34,6 +34,7 @@ const TASKS_PER_POLL: u32 = 256;
 /// It takes over the process: the logger, the signals, the umask, and what a panic does.
 pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
     process::abort_on_panic();
+    process::return_memory_in_background().context("cannot start a thread")?;
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     crate::logging::start(&args.logging);
     args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));

@@ -1,10 +1,11 @@
-//! What belongs to the whole process: its limit on files, its signals, and its notifications to systemd.
+//! What belongs to the whole process: its limit on files, its free memory, its signals, and its notifications to systemd.
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 /// Raises the limit on open files as far as is allowed, and returns it.
@@ -14,6 +15,24 @@ pub fn raise_file_limit() -> u64 {
     // If this is refused, the old limit stands.
     let _ = setrlimit(Resource::Nofile, limit);
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Gives free memory back to the kernel from a thread that does nothing else.
+///
+/// The allocator would leave that to whichever thread next allocates, which is mostly the node's. After the deletion of a
+/// million keys it takes over 100 ms, and a leader that is silent for 150 is suspected.
+pub(crate) fn return_memory_in_background() -> io::Result<()> {
+    /// As often as the allocator does it by itself.
+    const INTERVAL: Duration = Duration::from_secs(4);
+    const ALLOCATORS_OWN_DELAY_MS: std::ffi::c_long = 60_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, ALLOCATORS_OWN_DELAY_MS);
+    let purge = || {
+        loop {
+            std::thread::sleep(INTERVAL);
+            mimalloc::collect(true);
+        }
+    };
+    std::thread::Builder::new().name("purge".into()).spawn(purge).map(drop)
 }
 
 /// A panic means that an invariant is broken. No other thread may go on voting or acknowledging after one.
