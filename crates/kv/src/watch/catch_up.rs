@@ -28,6 +28,11 @@ impl CatchUp {
         self.index.watches(key)
     }
 
+    /// The work of delivering `changes`: how often a watcher would be compared with one. It counts no further than `most`.
+    pub fn looks(&self, changes: &[Change], most: usize) -> usize {
+        changes.iter().flat_map(|change| self.index.candidates(change.record.key())).take(most).count()
+    }
+
     /// Whether any of them wants the previous versions of `key`. If not, the cost of finding them can be
     /// spared.
     pub fn wants_previous(&self, key: &[u8]) -> bool {

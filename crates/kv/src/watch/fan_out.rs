@@ -14,6 +14,8 @@ use std::sync::Arc;
 /// at watchers 16,384 times, and takes on two million events of large revisions.
 const WINDOW_BYTES_PER_LOOK: u64 = 256;
 const WINDOW_BYTES_PER_LARGE_EVENT: u64 = 2;
+/// Off the node's thread, only the other watchers wait for a pass. So it may look this many times as often.
+const LOOKS_IN_BACKGROUND: usize = 32;
 /// What it counts for to begin a message for a watcher.
 const LOOKS_PER_MESSAGE: usize = 8;
 /// Each change adds this many, so that the last few watchers of a pass always get to its end.
@@ -94,10 +96,18 @@ impl Watcher {
 }
 
 impl Watchers {
+    /// Does `work` with a larger budget for each pass. A watcher that a pass leaves behind may have to read the log again.
+    pub fn in_background(&mut self, work: impl FnOnce(&mut Watchers)) {
+        self.is_in_background = true;
+        work(self);
+        self.is_in_background = false;
+    }
+
     /// Shows whole revisions to the watchers of `index`. Those that become unsynced are taken out of it.
     pub(super) fn show<'a>(&mut self, changes: impl Iterator<Item = &'a Change> + Clone, index: &mut Index) {
         let [looks, large_events] =
             [WINDOW_BYTES_PER_LOOK, WINDOW_BYTES_PER_LARGE_EVENT].map(|each| (self.window / each) as usize);
+        let looks = if self.is_in_background { LOOKS_IN_BACKGROUND * looks } else { looks };
         let mut budget = Budget { looks, large_events, revision: Revision(0), large_keys: Vec::new() };
         let (mut told, mut left_behind, mut rest) = (Vec::new(), Vec::new(), changes.clone());
         while let Some(change) = rest.clone().next().filter(|_| !index.is_empty()) {

@@ -61,6 +61,7 @@ pub struct Watchers {
     /// The streams that wait for an answer to a progress request.
     asking: BTreeSet<u64>,
     out: VecDeque<Delivery>,
+    is_in_background: bool,
 }
 
 #[derive(Default)]
@@ -109,6 +110,7 @@ impl Watchers {
             turn: 0,
             asking: BTreeSet::new(),
             out: VecDeque::new(),
+            is_in_background: false,
         }
     }
 

@@ -61,7 +61,7 @@ impl LendableWatchers {
             Self::Lent { count: self.count(), streams: self.streams().map(|stream| (stream, 0)).collect() };
         let Self::Here(mut watchers) = std::mem::replace(self, lent) else { panic!("they are lent already") };
         out.spawn("watch", Priority::Client, move |_| {
-            work(&mut watchers);
+            watchers.in_background(work);
             Finished::Watchers(watchers)
         });
     }

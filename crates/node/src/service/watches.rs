@@ -45,6 +45,8 @@ pub(super) struct CaughtUp {
     catch_up: Box<CatchUp>,
     versions: Versions,
     result: Result<(Vec<Change>, Revision), ReadError>,
+    /// Delivering it is too much work for the node's thread.
+    is_bulk: bool,
 }
 
 impl Watches {
@@ -104,7 +106,8 @@ impl Watches {
     pub fn has_bulk_work(&mut self, cx: &Context) -> bool {
         let watchers = self.watchers.here().filter(|watchers| watchers.count() > 0);
         cx.visible_state().is_some()
-            && watchers.is_some_and(|it| is_bulk(cx.applier.recent().count_after(it.revision()), cx.config))
+            && watchers
+                .is_some_and(|it| cx.applier.recent().count_after(it.revision()) > most_looks(cx.config))
     }
 
     /// Has a job do the work that `has_bulk_work` found. `recent` must end where the state stands.
@@ -197,16 +200,19 @@ impl Watches {
             self.reading = true;
             let mut versions = self.versions.take().unwrap_or_default().0;
             let history = History::of(cx).ok_or(ReadError::Absent);
+            let most = most_looks(cx.config);
             cx.out.spawn("catch up", Priority::Client, move |_| {
                 let result = history.and_then(|history| history.changes(&catch_up, &mut versions));
-                Finished::CatchUp(CaughtUp { catch_up: Box::new(catch_up), versions, result })
+                let is_bulk =
+                    result.as_ref().is_ok_and(|(changes, _)| catch_up.looks(changes, most + 1) > most);
+                Finished::CatchUp(CaughtUp { catch_up: Box::new(catch_up), versions, result, is_bulk })
             });
         }
     }
 
     pub fn finish_catch_up(&mut self, caught_up: CaughtUp, cx: &mut Context) {
         let Some(watchers) = self.watchers.here() else { return self.caught_up = Some(caught_up) };
-        let CaughtUp { catch_up, versions, result } = caught_up;
+        let CaughtUp { catch_up, versions, result, is_bulk } = caught_up;
         self.reading = false;
         self.versions = Some((versions, cx.now + KEEP_VERSIONS));
         let first = catch_up.first;
@@ -229,7 +235,6 @@ impl Watches {
                 self.close(streams.into_iter().map(StreamId), Error::TimedOut, cx);
             }
         }
-        let is_bulk = is_bulk(changes.len(), cx.config);
         let deliver =
             move |watchers: &mut Watchers| watchers.finish_catch_up(*catch_up, changes.iter(), next);
         match self.watchers.here() {
@@ -256,6 +261,6 @@ impl Watches {
     }
 }
 
-fn is_bulk(changes: usize, config: &Config) -> bool {
-    changes as u64 > config.io_unit_bytes / IO_UNIT_BYTES_PER_CHANGE
+fn most_looks(config: &Config) -> usize {
+    (config.io_unit_bytes / IO_UNIT_BYTES_PER_CHANGE) as usize
 }
