@@ -6,18 +6,26 @@
 //! action   0 | 1 lease ttl | 2 lease (renew) | 3 lease (revoke) | 4 revision (compact)
 //!          | 5 checkpoint? anchor (trim unit) | 6 bytes (a record of the log service) | 7 era
 //!          | 9 change (to users, roles or tokens: see `auth/change.rs`)
-//! change   body prev
+//! change   body prev | 0 0 shared rest prev (a deletion, whose key begins with `shared` bytes of the last change's)
 //! body     key 0 (a deletion) | key version created lease value
 //! prev     0 (none) | 1 offset | 2 revision place body | 3 (forgotten)
 //! ```
+//!
+//! The short form makes the deletion of a range less than half as long, and all writes wait while that is stored.
 
 use crate::api::{LeaseId, Revision};
 use crate::auth;
 use crate::codec::{Malformed, Sink, Source};
 use crate::leases::MAX_TTL_SECONDS;
-use crate::record::{LogOffset, Record};
+use crate::record::{Header, LogOffset, Record};
 use crate::write_id::WriteTag;
 use bytes::Bytes;
+use std::ops::RangeInclusive;
+
+/// What the short form of a deletion begins with. It would otherwise be the deletion of the empty key.
+const SHORT_DELETION: [u8; 2] = [0, 0];
+/// Sharing fewer bytes saves none. Sharing more would let a small entry stand for very many.
+const SHARED_KEY_BYTES: RangeInclusive<usize> = 4..=127;
 
 /// What one entry does to the store. These, and not requests, are what the log holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,8 +132,9 @@ impl Effects {
         out.number(self.offset);
         self.write_tag.encode(out);
         self.action.encode(out);
+        let mut last_key: &[u8] = &[];
         for (record, prev) in &self.changes {
-            record.encode_body(out);
+            encode_change(record, std::mem::replace(&mut last_key, record.key()), out);
             prev.encode(out);
         }
     }
@@ -150,8 +159,20 @@ impl Effects {
     pub fn decode(payload: &[u8]) -> Result<Effects, Malformed> {
         let from = &mut Source(payload);
         let mut effects = Effects::decode_head(from)?;
+        let mut key = Vec::new();
         while !from.is_empty() {
-            let record = Record::decode_body(from, effects.revision, effects.offset)?;
+            let record = match decode_short_deletion(from)? {
+                Some((shared, rest)) => {
+                    let last_key = effects.changes.last().map_or(&[][..], |(last, _)| last.key());
+                    key.clear();
+                    key.extend_from_slice(last_key.get(..shared).ok_or(Malformed)?);
+                    key.extend_from_slice(rest);
+                    let header =
+                        Header { modified: effects.revision, offset: effects.offset, ..Header::default() };
+                    Record::new(header, &key, &[])
+                }
+                None => Record::decode_body(from, effects.revision, effects.offset)?,
+            };
             #[cfg(feature = "next-version")]
             if let Some(rest) = from.0.strip_prefix(&[4]) {
                 from.0 = rest;
@@ -179,7 +200,9 @@ impl Effects {
             if from.is_empty() {
                 break;
             }
-            Record::skip_body(from)?;
+            if decode_short_deletion(from)?.is_none() {
+                Record::skip_body(from)?;
+            }
             PrevVersion::skip(from)?;
         }
         Ok(!from.is_empty())
@@ -189,6 +212,29 @@ impl Effects {
     pub fn revision_of(payload: &[u8]) -> Result<Revision, Malformed> {
         Source(payload).natural().map(Revision)
     }
+}
+
+fn encode_change(record: &Record, last_key: &[u8], out: &mut Vec<u8>) {
+    let key = record.key();
+    let shared = key.iter().zip(last_key).take(*SHARED_KEY_BYTES.end()).take_while(|(a, b)| a == b).count();
+    if record.is_deletion() && (SHARED_KEY_BYTES.contains(&shared) || key.is_empty()) {
+        out.extend_from_slice(&SHORT_DELETION);
+        out.number(shared as u64);
+        out.bytes(&key[shared..]);
+    } else {
+        record.encode_body(out);
+    }
+}
+
+/// How many bytes the key shares with the last, and the rest of it. A change of any other form is left unread.
+fn decode_short_deletion<'a>(from: &mut Source<'a>) -> Result<Option<(usize, &'a [u8])>, Malformed> {
+    let Some(after) = from.0.strip_prefix(&SHORT_DELETION) else { return Ok(None) };
+    from.0 = after;
+    let shared = from.number()?;
+    if shared > *SHARED_KEY_BYTES.end() as u64 {
+        return Err(Malformed);
+    }
+    Ok(Some((shared as usize, from.bytes()?)))
 }
 
 impl Action {

@@ -71,6 +71,18 @@ fn a_checkpoint_that_lacks_a_chunk_is_refused() {
 }
 
 #[test]
+fn a_deletion_of_a_range_does_not_repeat_what_its_keys_share() {
+    let mut cluster = Cluster::new();
+    (0..1000).for_each(|key| _ = cluster.op(put(&format!("/registry/pods/default/{key:04}"), "value")));
+    // These share more than an entry can leave out.
+    (0..3).for_each(|length| _ = cluster.op(put(&format!("/{}", "x".repeat(200 + length)), "value")));
+    let end = cluster.end;
+    cluster.op(delete("/", "0")).unwrap();
+    assert!(cluster.end - end < 11_000, "{}", cluster.end - end);
+    assert_eq!(cluster.follower.key_count(), 0);
+}
+
+#[test]
 fn a_deletion_too_large_to_carry_its_old_values_ends_history() {
     let mut cluster = Cluster::new();
     (0..70).for_each(|key| _ = cluster.op(put(&format!("k{key}"), vec![0; 1 << 20])));
