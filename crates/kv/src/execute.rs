@@ -330,14 +330,17 @@ impl<'a> Execution<'a> {
         let lease = self.store.leases.get(id).ok_or(Error::LeaseNotFound)?.clone();
         meter.charge(Resource::Changes, lease.keys.len())?;
         meter.charge(Resource::DeletedKeyBytes, lease.key_bytes)?;
-        self.all_or_nothing(meter, |execution, meter| {
+        // With the lease gone first, its keys need not be taken off it one by one.
+        self.store.leases.revoke(id);
+        let revoked = self.all_or_nothing(meter, |execution, meter| {
             lease
                 .keys
                 .iter()
                 .try_for_each(|key| execution.change(Record::new(execution.header(), key, &[]), meter))?;
             execution.effects.action = Action::Revoke(id);
             Ok(Outcome::Revoked)
-        })
+        });
+        revoked.inspect_err(|_| self.store.leases.insert(lease))
     }
 
     fn renew(&mut self, lease: LeaseId) -> Outcome {

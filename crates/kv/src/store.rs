@@ -172,6 +172,10 @@ impl Store {
         if !follows {
             return Err(Malformed);
         }
+        // As in executing it, this spares taking each key off the lease.
+        if let Action::Revoke(lease) = effects.action {
+            self.leases.revoke(lease);
+        }
         for (record, _) in &effects.changes {
             let previous = self.set(record.clone());
             observe(Change { record: record.clone(), previous });

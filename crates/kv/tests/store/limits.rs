@@ -92,6 +92,23 @@ fn a_lease_holds_no_more_than_one_entry_can_delete() {
 }
 
 #[test]
+fn a_revocation_that_is_stopped_half_way_leaves_the_lease_with_all_its_keys() {
+    let (mut cluster, lease) = (Cluster::new(), LeaseId(1));
+    cluster.run(&Command::Grant { lease, ttl_seconds: 60 }).unwrap();
+    for key in ["a", "b", "c", "d"] {
+        let value = vec![7; 4096].into();
+        cluster.op(Op::Put(Put { key: key.into(), value, lease, ..Put::default() })).unwrap();
+    }
+    // The entry must now carry the old values, and copying those is charged key by key.
+    (0..3).for_each(|_| cluster.begin_trim_unit());
+    let meter = Meter::new(Cost { visits: 10, ..Cost::WRITE_LIMIT });
+    let refused = refusal(&mut cluster.leader, Command::Revoke(lease), meter);
+    assert_eq!(refused, Some(Error::TooCostly(Resource::Visits)));
+    cluster.run(&Command::Revoke(lease)).unwrap();
+    assert_eq!([cluster.leader.key_count(), cluster.follower.key_count()], [0, 0]);
+}
+
+#[test]
 fn a_store_at_its_quota_refuses_only_what_would_grow_it() {
     let mut store = store_of(10, 1000);
     let meter = Meter::new(Cost::WRITE_LIMIT).with_quota(store.memory_bytes());
