@@ -41,6 +41,25 @@ acknowledged and nobody has.
 - **Our benchmark filled the log with values of 200 kB,** so every recycled block needed the fill, and it showed no gain.
   It now fills the log with values of the load's own sizes.
 
+A second reader then found five more faults. Each has a test in `crates/storage/src/tests/recycling.rs`.
+
+- **The plainest tear of all could look corrupt:** one block of a batch lands, and the next does not. We looked for old
+  headers only within the entry that spans the two, and the first one often lies after its end. Now one anywhere in its last block counts.
+- **A start could empty a backup's file.** With `--fsync-window 0` a start truncates old spares, and a trimmed segment that
+  waits to be recycled is one. If it has a second hard link, it is now only unlinked.
+- **A forced recovery could make old headers new again,** by taking the log back to where a recycled file had been. A
+  misplaced block of the new entries would then have passed for blank space. Such a cut now removes those files.
+- **A power loss could undo the renaming of a half-prepared file,** and so leave the next segment's fill under a name that no
+  start empties. The directory is now synced first.
+- **A write that both begins and ends inside a block** could still cover its only old header.
+
+## What it costs in proof
+
+- A word of fill has 64 bits, and a header's checksum 32. A client cannot compute one, but can fill a value with guesses. The
+  largest value holds some 200,000, so if that very entry is then the last in the log and is corrupted, it passes for torn about once in 20,000 times.
+- The block at the log's end may have a single old header. Damage to that makes the log seem a block longer, which errs on the safe side.
+- A cluster that shrinks to one voter still uses up the one or two recycled segments that it has.
+
 ## Decision
 
 A trimmed segment's file waits under a temporary name, up to one trim's worth of them. When it is needed, a background

@@ -41,7 +41,7 @@ impl Blank {
     }
 
     /// A header that runs on into the next block does not count. Writing that block alone would destroy it.
-    fn has_old_header(self, span: Range<Offset>, bytes: &[u8]) -> bool {
+    pub fn has_old_header(self, span: Range<Offset>, bytes: &[u8]) -> bool {
         let Some(distance) = self.recycled_after else { return false };
         let last_start = (span.start + 1).next_multiple_of(self.block_bytes) - HEADER_BYTES as u64;
         words(span.start..span.end.min(last_start + 1), bytes)

@@ -117,6 +117,15 @@ impl<'a> Cursor<'a> {
         })
     }
 
+    /// Whether an old header lies between `start` and the next boundary of blocks.
+    pub fn has_old_header_in_rest_of_block(&mut self, start: Offset) -> bool {
+        let rest = start..start.next_multiple_of(self.segments.block_bytes());
+        !rest.is_empty() && {
+            let (blank, bytes) = self.part_of_block(&rest);
+            blank.has_old_header(rest, bytes)
+        }
+    }
+
     /// Whether all of `part`, which lies in one block, is blank.
     pub fn is_blank(&mut self, part: Range<Offset>) -> bool {
         let (blank, bytes) = self.part_of_block(&part);

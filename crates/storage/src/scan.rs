@@ -229,7 +229,6 @@ impl Scan {
                     at += WORD as u64;
                     continue;
                 }
-
                 at = match cursor.intact(at, segments.end()) {
                     Some(entry) => self.collect(cursor, &entry),
                     None => {

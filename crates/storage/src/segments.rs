@@ -176,7 +176,6 @@ impl Segments {
 
     pub fn insert(&mut self, name: Name) {
         let segment = name.span.clone();
-
         assert!(!segment.is_empty() && self.is_aligned(&segment), "{segment:?} is not whole blocks");
         assert_eq!(self.within(segment.clone()).next(), None, "{segment:?} overlaps a segment");
         Arc::make_mut(&mut self.names).insert(segment.start, name);

@@ -99,12 +99,13 @@ pub fn is_corrupt(cursor: &mut Cursor, header: &Header) -> bool {
 }
 
 fn classify_entry(cursor: &mut Cursor, header: &Header) -> Case {
-    // A tear inside an entry's last word leaves no whole word of fill in it, but does in the next.
+    // A tear inside an entry's last word leaves no whole word of fill in it, but does in the next. Old headers are
+    // further apart: one that shows that the entry's last block never landed may lie anywhere in that block.
     let end = header.id.end.min(cursor.segments.end());
     let end = (end + WORD as u64).min(end.next_multiple_of(cursor.segments.block_bytes()));
     if cursor.intact(header.start, cursor.segments.end()).is_some() {
         Case::Intact
-    } else if cursor.shows_blank(header.start..end) {
+    } else if cursor.shows_blank(header.start..end) || cursor.has_old_header_in_rest_of_block(end) {
         Case::TornPayload
     } else {
         Case::Corrupt

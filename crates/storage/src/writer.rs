@@ -78,7 +78,6 @@ impl Writer {
             open,
             ordered: None,
             recyclable: VecDeque::new(),
-
             rng: Rng::new(seed),
         }
     }
@@ -119,8 +118,38 @@ impl Writer {
         self.make_room(end)?;
         self.restore_fill(end..self.written_to)?;
         self.written_to = end;
+        self.sync()?;
+        self.remove_files_recycled_from_beyond(end)?;
+        self.make_room(end)?;
         assert!(self.room() >= HEADER_BYTES as u64, "nothing would show where the log ends");
-        self.sync()
+        Ok(())
+    }
+
+    /// A forced recovery can take the log back to a place that was trimmed. The headers that are then written there
+    /// are just what a file that is recycled from that place counts as blank, so a misplaced block of them would make
+    /// an entry look unwritten.
+    fn remove_files_recycled_from_beyond(&mut self, end: Offset) -> Result<(), Failure> {
+        let reaches_beyond = |span: &Range<Offset>, from: Offset| from + (span.end - span.start) > end;
+        let is_unsafe =
+            |spare: &mut Spare| spare.recycled_from.is_some_and(|from| reaches_beyond(&spare.span, from));
+        if let Some(spare) = self.ordered.take_if(is_unsafe) {
+            self.cancel(spare)?;
+        }
+        let kept = self.recyclable.iter().take_while(|(_, from)| from + self.segment_bytes <= end).count();
+        let mut names: Vec<_> = self.recyclable.drain(kept..).map(|(name, _)| name).collect();
+        for segment in self.segments.within(end..Offset::MAX).collect::<Vec<_>>() {
+            let from =
+                self.segments.blank_at(segment.start).recycled_after.map(|after| segment.start - after);
+            if segment.start > end && from.is_some_and(|from| reaches_beyond(&segment, from)) {
+                names.push(self.segments.name(&segment));
+                self.segments.remove(&segment);
+            }
+        }
+        if names.is_empty() {
+            return Ok(());
+        }
+        names.iter().try_for_each(|name| self.segments.disk.remove(name))?;
+        sync_names(&*self.segments.disk)
     }
 
     /// The block that a write which begins or ends at `edge` would share, if that cannot be read.
@@ -204,7 +233,6 @@ impl Writer {
         let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
         self.segments.disk.rename(&spare.name, &name.to_string())?;
         self.segments.insert(name);
-
         sync_names(&*self.segments.disk)
     }
 
@@ -213,7 +241,7 @@ impl Writer {
     pub fn retire_up_to(&mut self, offset: Offset, recyclable_bytes: u64) -> Result<Vec<String>, Failure> {
         self.sync()?;
         let old: Vec<_> = self.segments.all().take_while(|segment| segment.end <= offset).collect();
-        let mut retired = Vec::new();
+        let (mut retired, has_renames) = (Vec::new(), !old.is_empty());
         for segment in old {
             let name = self.retire(&self.segments.name(&segment));
             self.segments.remove(&segment);
@@ -225,6 +253,11 @@ impl Writer {
             }
         }
         retired.extend(self.recycle_at_most(recyclable_bytes));
+        // Otherwise a power loss could give a file its old name back after it has got the fill of a segment to come. A
+        // start would not know it for a spare, and so would not empty it.
+        if has_renames && !self.recyclable.is_empty() {
+            sync_names(&*self.segments.disk)?;
+        }
         Ok(retired)
     }
 
@@ -330,17 +363,25 @@ impl Writer {
             let is_twin =
                 |late: &mut Spare| late.span.start < spare.span.end && spare.span.start < late.span.end;
             if let Some(late) = self.ordered.take_if(is_twin) {
-                late.cancelled.store(true, Relaxed);
-                self.empty(&late.name)?;
+                self.cancel(late)?;
             }
             let spare = spare.prepare(&mut |_| {})?;
             self.install(spare)?;
         }
     }
 
-    /// Truncates a spare that will not be used. Removing it is slow, and is left for later.
+    fn cancel(&self, spare: Spare) -> Result<(), Failure> {
+        spare.cancelled.store(true, Relaxed);
+        self.empty(&spare.name)
+    }
+
+    /// Truncates a spare that will not be used. Removing it is slow, and is left for later. But a trimmed segment that
+    /// a backup has linked must keep its bytes, and removing one of two names is quick.
     pub fn empty(&self, name: &str) -> Result<(), Failure> {
         let Ok(file) = self.segments.disk.open(name) else { return Ok(()) };
+        if file.has_other_links()? {
+            return Ok(self.segments.disk.remove(name)?);
+        }
         file.set_len(0)?;
         sync_file(&*file)
     }
@@ -402,7 +443,7 @@ impl Writer {
             return Err(Failure::Write(io::Error::other("a block that is to be rewritten cannot be read")));
         }
         // The write may cover the only old header in its last block. The rest of that must still show as blank.
-        let last = end - end % block..end.next_multiple_of(block);
+        let last = start.max(end - end % block)..end.next_multiple_of(block);
         let is_recycled = self.segments.blank_at(last.start).recycled_after.is_some();
         if is_recycled && !last.is_empty() && Cursor::new(&self.segments).is_blank(last.clone()) {
             self.segments.cluster.fill(end, &mut image[place(end, last.end - end)]);

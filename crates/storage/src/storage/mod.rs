@@ -318,7 +318,6 @@ impl Storage {
         let recyclable_bytes = if self.metadata.is_lone() { 0 } else { self.settings.recyclable_bytes };
         let end = self.deletable_to.min(self.metadata.log_start());
         self.retired.extend(self.log.retire_up_to(end, recyclable_bytes)?);
-
         Ok(())
     }
 

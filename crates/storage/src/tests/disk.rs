@@ -18,6 +18,7 @@ pub struct State {
     /// So many reads will fail.
     pub read_errors: usize,
     pub syncs_fail: bool,
+    pub has_unsynced_renames: bool,
     pub free_bytes: Option<u64>,
     pub open_files: usize,
     pub most_open_files: usize,
@@ -68,6 +69,7 @@ impl Disk for TestDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.state().has_unsynced_renames = true;
         let files = &mut self.state().files;
         let bytes = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
         files.insert(to.into(), bytes);
@@ -79,6 +81,7 @@ impl Disk for TestDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.state().has_unsynced_renames = false;
         Ok(())
     }
 }

@@ -1,10 +1,11 @@
 //! Trimmed segments that are used again.
 
-use super::{BLOCK, LEADER, Node, SEGMENT, configuration, each, open, reopen, settings};
-use crate::segments::parse_name;
-use crate::{Directory, Disk, HEADER_BYTES, Settings, inspect};
+use super::{BLOCK, LEADER, Node, SEGMENT, TestMemory, configuration, each, open, reopen, settings};
+use crate::segments::{Name, parse_name};
+use crate::{Boot, Directory, Disk, HEADER_BYTES, Settings, inspect};
 use caulk_consensus::{AckBound, Batch, Configuration, Introduction, Metadata, Offset, Write};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 impl<D> Node<D> {
@@ -103,6 +104,15 @@ fn any_block_that_never_landed_shows_that_its_entry_was_not_acknowledged() {
 }
 
 #[test]
+fn a_block_that_never_landed_shows_it_though_its_old_header_lies_after_the_entry() {
+    // Each old block has its header in its second half, and the new entry reaches only 16 bytes into its second.
+    let mut node = Node::recycling(&[128, 64, 64, 0]);
+    let start = node.end();
+    node.append_torn(&[80, 0], |_| start + BLOCK..start + 2 * BLOCK);
+    assert_eq!(node.acked_at_most(), start);
+}
+
+#[test]
 fn a_tear_that_spares_no_old_header_may_have_been_acknowledged() {
     let mut node = Node::recycling(&[60]);
     let batch = node.append_torn(&[50], |batch| batch.range.last.end - 32..batch.range.last.end);
@@ -152,6 +162,25 @@ fn a_put_that_ends_within_a_block_leaves_the_rest_of_it_blank() {
 }
 
 #[test]
+fn no_file_keeps_old_headers_of_a_place_that_the_log_is_cut_back_to() {
+    let mut node = Node::recycling(&[10]);
+    node.write(Write::Cut(0)).unwrap();
+    node.metadata = Metadata::founding(configuration());
+    node.save();
+    node.grow_to(5 * SEGMENT, &[10]);
+    let files = node.disk.list().unwrap();
+    assert!(files.iter().filter_map(|(name, _)| parse_name(name)).all(|name| name.recycled_from.is_none()));
+}
+
+#[test]
+fn a_power_loss_cannot_give_a_half_recycled_file_its_old_name_back() {
+    let mut node = Node::new();
+    node.grow_to(2 * SEGMENT, &[10]);
+    node.trim_all();
+    assert!(!node.disk.state().has_unsynced_renames);
+}
+
+#[test]
 fn a_lone_member_recycles_nothing() {
     let mut node = Node::new();
     let me = Introduction {
@@ -169,23 +198,81 @@ fn a_lone_member_recycles_nothing() {
     assert!(files.iter().filter_map(|(name, _)| parse_name(name)).all(|name| name.recycled_from.is_none()));
 }
 
+const REAL_SEGMENT: u64 = 4 * 4096;
+
+fn start_on(root: &Path) -> Boot {
+    let (segment_bytes, recyclable_bytes) = (REAL_SEGMENT, 2 * REAL_SEGMENT);
+    let settings = Settings { segment_bytes, recyclable_bytes, may_lie: false, ..settings() };
+    open(Directory::open(root).unwrap(), settings).unwrap()
+}
+
+fn segments_in(root: &Path) -> Vec<Name> {
+    let files = std::fs::read_dir(root).unwrap().map(|file| file.unwrap().file_name());
+    let mut names: Vec<_> = files.filter_map(|name| parse_name(name.to_str()?)).collect();
+    names.sort_by_key(|name| name.span.start);
+    names
+}
+
+/// On a real disk: a node that has trimmed two segments, and a backup's hard link to the first of them.
+struct Linked {
+    node: Node<()>,
+    root: tempfile::TempDir,
+    backup: tempfile::TempDir,
+    backed_up: Vec<u8>,
+}
+
+impl Linked {
+    fn new() -> Linked {
+        let (root, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut node = Node::found((), start_on(root.path()).storage);
+        node.grow_to(2 * REAL_SEGMENT, &[10]);
+        let first = root.path().join(segments_in(root.path())[0].to_string());
+        std::fs::hard_link(&first, backup.path().join("link")).unwrap();
+        let backed_up = std::fs::read(first).unwrap();
+        node.trim_all();
+        Linked { node, root, backup, backed_up }
+    }
+}
+
 #[test]
 fn a_segment_that_a_backup_has_linked_is_not_overwritten() {
-    let (root, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let segment_bytes = 4 * 4096;
-    let settings = Settings { segment_bytes, recyclable_bytes: 2 * segment_bytes, ..settings() };
-    let mut node = Node::found((), open(Directory::open(root.path()).unwrap(), settings).unwrap().storage);
-    node.grow_to(2 * segment_bytes, &[10]);
-    let names =
-        || std::fs::read_dir(&root).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
-    let first = names().find(|name| parse_name(name).is_some_and(|it| it.span.start == 0)).unwrap();
-    let link = backup.path().join(&first);
-    std::fs::hard_link(root.path().join(&first), &link).unwrap();
-    let before = std::fs::read(&link).unwrap();
+    let Linked { mut node, root, backup, backed_up } = Linked::new();
+    node.grow_to(5 * REAL_SEGMENT, &[10]);
+    assert!(std::fs::read(backup.path().join("link")).unwrap() == backed_up);
+    let recycled = segments_in(root.path()).into_iter().filter_map(|name| name.recycled_from);
+    assert_eq!(Vec::from_iter(recycled), [REAL_SEGMENT], "the other one is recycled");
+}
 
+#[test]
+fn a_start_does_not_empty_a_segment_that_a_backup_has_linked() {
+    let Linked { node, root, backup, backed_up } = Linked::new();
+    drop(node);
+    start_on(root.path());
+    assert!(std::fs::read(backup.path().join("link")).unwrap() == backed_up);
+}
+
+/// The blocks of the disk in memory are too small for this.
+#[test]
+fn a_put_that_begins_and_ends_within_a_block_leaves_the_rest_of_it_blank() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::found((), start_on(root.path()).storage);
+    node.grow_to(2 * REAL_SEGMENT, &[3000, 10]);
     node.trim_all();
-    node.grow_to(5 * segment_bytes, &[10]);
-    assert_eq!(std::fs::read(&link).unwrap(), before);
-    let recycled: Vec<_> = names().filter_map(|name| parse_name(&name)?.recycled_from).collect();
-    assert_eq!(recycled, [segment_bytes], "the other one is recycled");
+    node.grow_to(3 * REAL_SEGMENT, &[10]);
+    node.save();
+    let file = root.path().join(segments_in(root.path()).pop().unwrap().to_string());
+    let mut torn = std::fs::read(&file).unwrap();
+    let batch = node.append(&[8, 3200, 10]);
+    // Only the first entry lands. The one old header that is left in its block lies where the second belongs.
+    torn[..72].copy_from_slice(&batch.bytes[..72]);
+    std::fs::write(&file, torn).unwrap();
+
+    drop(node);
+    let (mut storage, memory) = (start_on(root.path()).storage, &mut TestMemory::default());
+    let [first, second, _] = each(&batch)[..] else { panic!("there are three entries") };
+    storage.write(Write::Cut(first.last.end), memory).unwrap();
+    storage.write(Write::Put(batch.within(&second).unwrap()), memory).unwrap();
+    storage.sync().unwrap();
+    drop(storage);
+    assert_eq!(start_on(root.path()).found.tail.end, second.last.end);
 }

@@ -87,7 +87,6 @@ impl Open {
                 if failure.is_disk_full() {
                     self.storage.release_space();
                 }
-
                 self.checkpointer.rests_until = context.now() + context.config.election_timeout;
                 let text =
                     format!("checkpoint {} was not written: {failure}; the log is kept instead", at.index.0);
