@@ -147,4 +147,11 @@ are in [the glossary](../../docs/internals/glossary.md).
 |---|---|---|
 | A node that can no longer be a voter may report the loss of a commit, if damage took that from every voter of a set that it was in. The cluster must serve all the same | Damage cut a removed member's log back to when it was the only voter, and took its metadata. The cluster refuses it, so it cannot learn better, and a report is its only safe answer (harsh seed 61430602 at 9979170, script `members/a_removed_founder_falls_back_and_refuses`) | Sound. It covers only the report of a node that can no longer be a voter, of an entry that damage took |
 
+## In the simulator, for recycled segments
+
+| The change | Why | Verdict |
+|---|---|---|
+| The oracle counts a recycled segment's old headers as blank space, as it does the fill | They now show that a write never finished | **Tightened.** It finds them by itself, from the file's name and bytes. But a tear that it sees nothing blank in can excuse a refusal, and it looked only within the entry, as the node did. So it excused the node's mistake. It now looks at all of the entry's last block. A tear that really spares no old header is still excused, and [is counted](../recycling-segments.md#refusals) |
+| The ledger joins writes that overlap, and not only those that adjoin | A block can be filled and then written in one step | Sound. All the pieces are read from the disk after the step, so they agree where they overlap. The ledger can only come to know more entries |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

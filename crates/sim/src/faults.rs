@@ -97,6 +97,10 @@ impl World {
             let aftermath = lose_power(&*host.disk, loss, &mut world.rng).expect("memory does not fail");
             note!(world, Story, "{member:?} LOSES POWER: {remains:?} of the last {forget:?}, {aftermath:?}");
             world.tally.add("power losses that tore a write", (aftermath.torn > 0).into());
+            let is_recycled = world.oracle.ends_in_recycled_segment(member);
+            world.tally.add("power losses in a recycled segment", is_recycled.into());
+            let is_torn = is_recycled && aftermath.torn > 0;
+            world.tally.add("power losses in a recycled segment that tore a write", is_torn.into());
             world.tally.add("power losses that undid a sync", (aftermath.broken_promises > 0).into());
             // The slowest clock takes a ninth longer over it.
             let since = world.now.saturating_sub(forget * 10 / 9);

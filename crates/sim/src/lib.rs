@@ -13,7 +13,8 @@
 //! 4. If it was right to refuse, `operator` runs `caulk recover`, and the cluster must serve after that.
 //!
 //! In a quarter of the seeds the members are changed during the second step (`membership`), and in an eighth the program
-//! is upgraded and rolled back (`upgrades`). `--climate rack` replaces the second step with rack outages alone (`rack`).
+//! is upgraded and rolled back (`upgrades`). `--climate rack` replaces the second step with rack outages alone (`rack`),
+//! and `--climate blackout` with power cuts of all five (`blackout`).
 //!
 //! # Two judges
 //!
@@ -63,6 +64,7 @@
 //! | `script`, `fuzz` | stories that are written by hand, and forged bytes |
 
 mod absences;
+mod blackout;
 mod campaign;
 mod clients;
 mod dice;
@@ -139,6 +141,7 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
         let episodes = world.rng.pick(climate.episodes());
         let result = match climate {
             Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),
+            Climate::Blackout => world.suffer_blackouts(episodes),
             Climate::Rack => world.suffer_rack_outages(episodes).map_err(|stop| {
                 let is_damage = world.may_lose_to_damage && !world.oracle.has_lost_a_commit_to_drops_alone();
                 stop.excusing_no_lost_write(is_damage)

@@ -39,6 +39,8 @@ pub enum Climate {
     Harsh,
     /// Only rack outages: any three of five lose power, drop fsyncs and suffer any damage. No lost write is excused
     Rack,
+    /// Only blackouts: all five lose power in the middle of a batch, on disks that tear writes and do nothing worse
+    Blackout,
 }
 
 impl Climate {
@@ -46,7 +48,7 @@ impl Climate {
         match self {
             Climate::Usual => &[3, 10, 30, 60, 100],
             Climate::Harsh => &[2, 3, 5, 10, 20],
-            Climate::Rack => &[1, 3, 6, 12],
+            Climate::Rack | Climate::Blackout => &[1, 3, 6, 12],
         }
     }
 }
@@ -131,6 +133,7 @@ impl Setup {
             Climate::Usual => hazards,
             Climate::Harsh => harshen(hazards, rng),
             Climate::Rack => rack_hazards(rng),
+            Climate::Blackout => Hazards::default(),
         };
         Setup { members: NodeSet::all(config.initial_cluster.len()), racks, hazards, config, timing, load }
     }
@@ -225,7 +228,7 @@ fn small_config(size: usize) -> Config {
 }
 
 fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
-    let is_rack = climate == Climate::Rack;
+    let is_rack = matches!(climate, Climate::Rack | Climate::Blackout);
     let size = if is_rack { 5 } else { rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]) };
     let election_timeout = millis(rng.pick(&[150, 300, 300, 1000]));
     let config = Config {

@@ -42,6 +42,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "leases ended",
         "old programs that refused",
         "older copies put back",
+        "power losses in a recycled segment that tore a write",
         "power losses that tore a write",
         "power losses that undid a sync",
         "rack outages just after the rack had run alone",
@@ -64,6 +65,7 @@ fn rack_outages_lose_no_write() {
     let report = simulate(Climate::Rack, 0, 200);
     assert_eq!(report.excused_lost_writes, 0);
     for kind in [
+        "power losses in a recycled segment that tore a write",
         "power losses that undid a sync",
         "racks whose switch died before their power",
         "disks wiped",
@@ -71,6 +73,13 @@ fn rack_outages_lose_no_write() {
     ] {
         assert!(report.tally.contains_key(kind), "there were no {kind}");
     }
+}
+
+#[test]
+fn blackouts_that_tear_a_batch_cause_no_refusal() {
+    let report = simulate(Climate::Blackout, 0, 100);
+    assert_eq!(report.excused + report.correct_refusals, 0, "{report}");
+    assert!(report.tally.contains_key("power losses in a recycled segment that tore a write"));
 }
 
 #[test]

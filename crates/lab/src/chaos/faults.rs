@@ -112,6 +112,9 @@ impl Trial<'_> {
                 PowerLoss { at, forget: self.window.mul_f64(share), remains: Remains::random(&mut self.rng) };
             let aftermath = self.cluster[node].lose_power(loss, &mut self.rng.fork())?;
             self.tally("power loss");
+            if self.cluster[node].is_recycling()? {
+                self.tally("power loss in a recycled segment");
+            }
             if aftermath.broken_promises > 0 {
                 self.tally("forgotten syncs");
             }

@@ -216,6 +216,13 @@ impl Node {
         Ok(aftermath)
     }
 
+    /// Whether its log surely ends in a recycled segment. That is one of the newest two, whose names then have a fifth part.
+    pub fn is_recycling(&self) -> Result<bool> {
+        let segments = Files::Segments.on(&self.disk()?)?;
+        let is_recycled = |(name, _): &(String, u64)| name.split('-').nth(5).is_some();
+        Ok(segments.last_chunk::<2>().is_some_and(|newest| newest.iter().all(is_recycled)))
+    }
+
     pub fn pause(&mut self) {
         self.paused = self.signal(Signal::STOP);
     }

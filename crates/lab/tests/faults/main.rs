@@ -14,6 +14,7 @@ mod loss;
 mod moved_disks;
 mod outages;
 mod recorded;
+mod recycling;
 mod replacement;
 mod revisions;
 mod running_damage;

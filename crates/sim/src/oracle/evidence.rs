@@ -60,9 +60,18 @@ impl Oracle {
         entry.bytes.starts_with(&raw_disk::read_log(self.host(member), header))
     }
 
+    /// Fill or an old header shows in it, or an old header in the rest of its last block.
     pub(super) fn shows_blank(&self, member: NodeId, entry: &Written) -> bool {
-        raw_disk::first_blank(self.host(member), self.cluster(), entry.start()..entry.id.end, |_| true)
-            .is_some()
+        let (host, end) = (self.host(member), entry.id.end);
+        let is_fill = |at: Offset| raw_disk::read_log(host, at..at + 8) == format::fill(self.cluster(), at);
+        let span = entry.start()..end.next_multiple_of(BLOCK_BYTES);
+        raw_disk::first_blank(host, self.cluster(), span, |at| at < end || !is_fill(at)).is_some()
+    }
+
+    /// Whether the next entry of this node's log would go into a recycled segment.
+    pub fn ends_in_recycled_segment(&self, member: NodeId) -> bool {
+        let spot = self.spot(member, self.nodes[member].end.end);
+        spot.is_some_and(|spot| format::recycled_from(&spot.file).is_some())
     }
 
     /// Whether, past `synced_to`, the last thing before blank space is an intact entry or a visibly unfinished one.

@@ -6,6 +6,7 @@ use crate::nodes::{NodeId, NodeSet};
 use crate::outcome::Stop;
 use caulk_consensus::EntryId;
 use caulk_node::{Role, Status};
+use caulk_storage::Disk;
 
 impl Story {
     /// Nodes in the same state share a line. Terms and indexes are left out: they are not what a story is about.
@@ -97,6 +98,18 @@ impl Story {
             [] => format!("{member:?}'s disk is whole"),
             damage => damage.join("\n"),
         }
+    }
+
+    /// What each node's log ends in, and whether it has files that are out of use.
+    pub fn recycling(&self, nodes: NodeSet) -> Result {
+        let mut output = String::new();
+        for member in nodes.iter() {
+            let kind = if self.world.oracle.ends_in_recycled_segment(member) { "recycled" } else { "new" };
+            let files = self.world[member].host.disk.list()?;
+            let waiting = if files.iter().any(|(name, _)| name.starts_with("tmp-")) { "some" } else { "no" };
+            output += &format!("{member:?} writes to a {kind} segment, and {waiting} files wait\n");
+        }
+        Ok(output)
     }
 
     /// `caulk recover --accept-loss`, on these nodes. From here on each era is judged apart.

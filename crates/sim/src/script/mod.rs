@@ -63,6 +63,7 @@ impl Story {
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
+            "recycling" => return self.recycling(nodes),
             "verdict" => return Ok(self.verdict()),
             "fence" => world.fence(nodes)?.then_some(()).ok_or("they were not fenced")?,
             "recover" => return self.recover(nodes),

@@ -1,0 +1,37 @@
+//! `--climate blackout`: all five lose power while a batch is being written, and there is no other fault.
+//!
+//! The disks are honest and nothing rots, so no acknowledged write can be gone, and any refusal is needless to whoever
+//! runs the cluster. This shows how well a design tells torn writes from corrupt ones.
+
+use super::fault_kinds::Kill;
+use super::outcome::Check;
+use super::trace::note;
+use super::world::World;
+use crate::disk::Remains;
+use std::time::Duration;
+
+impl World {
+    pub fn suffer_blackouts(&mut self, blackouts: u32) -> Check {
+        for _ in 0..blackouts {
+            self.await_normal_operation()?;
+            self.work()?;
+            self.cut_power_within_a_batch()?;
+            self.everyone_resumes()?;
+            self.everything_is_repaired()?;
+        }
+        self.audit()
+    }
+
+    /// Each node dies between its next write and the sync. Half of the time, the leader lasts until the others are dead.
+    fn cut_power_within_a_batch(&mut self) -> Check {
+        note!(self, Story, "== blackout");
+        self.tally.add("blackouts", 1);
+        let everyone = self.setup.everyone();
+        let kill = Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Prefix };
+        let last = self.leader().filter(|_| self.rng.bool());
+        let first = last.map_or(everyone, |leader| everyone.without(leader));
+        first.iter().for_each(|member| self.light_fuse(member, 1, kill));
+        self.burn_fuses(first)?;
+        last.map_or(Ok(()), |leader| self.kill(leader, kill))
+    }
+}
