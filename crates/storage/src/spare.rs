@@ -16,6 +16,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 /// The size of one read or write while a segment is prepared: small enough not to hold up the log's own writes.
 pub const STEP_BYTES: u64 = 256 << 10;
 
+/// After a step that held hardly any old header, so many are filled without being read. In a log of large values,
+/// reading every step would only add to the writing.
+const UNREAD_STEPS: u32 = 7;
+
 /// The next segment, under a temporary name. Preparing it is slow, so that is done ahead of time, on any thread.
 #[derive(Clone)]
 pub struct Spare {
@@ -47,10 +51,19 @@ impl Spare {
         let file = self.open()?;
         let fill_from = self.fill_from.clamp(start, end);
         assert!(self.recycled_from.is_none() || fill_from == start, "old headers would show in a hole");
+        let mut unread_steps = 0;
         for at in (fill_from / block * block..end).step_by(STEP_BYTES as usize) {
             let step = at..end.min(at + STEP_BYTES);
             spend(step.end - step.start);
-            for span in self.parts_to_fill(&*file, step) {
+            let parts = if unread_steps > 0 {
+                unread_steps -= 1;
+                None
+            } else {
+                let parts = self.parts_to_fill(&*file, step.clone());
+                unread_steps = if parts.is_some() { 0 } else { UNREAD_STEPS };
+                parts
+            };
+            for span in parts.unwrap_or(vec![step]) {
                 let mut bytes = vec![0; (span.end - span.start) as usize];
                 let from = fill_from.max(span.start);
                 self.segments.cluster.fill(from, &mut bytes[(from - span.start) as usize..]);
@@ -78,21 +91,20 @@ impl Spare {
         Ok(disk.create(&self.name)?)
     }
 
-    /// The blocks of `step` that are not blank. If most are not, one long write costs less than many short ones.
-    fn parts_to_fill(&self, file: &dyn File, step: Range<Offset>) -> Vec<Range<Offset>> {
-        let Some(recycled_from) = self.recycled_from else { return vec![step] };
+    /// The blocks of `step` that are not blank. `None` if most are not, since one long write then costs less than many
+    /// short ones.
+    fn parts_to_fill(&self, file: &dyn File, step: Range<Offset>) -> Option<Vec<Range<Offset>>> {
+        let recycled_from = self.recycled_from?;
         let (block_bytes, length) = (self.segments.block_bytes(), step.end - step.start);
         // A header may begin in the step's last block, and end in the next.
         let mut bytes = vec![0; (length + block_bytes) as usize];
-        if !file.read(step.start - self.span.start, &mut bytes).is_ok_and(|read| read as u64 >= length) {
-            return vec![step];
-        }
+        file.read(step.start - self.span.start, &mut bytes).ok().filter(|&read| read as u64 >= length)?;
         let recycled_after = Some(self.span.start - recycled_from);
         let blank = Blank { cluster: self.segments.cluster, block_bytes, recycled_after };
         let lacking = blank::by_block(step.clone(), block_bytes)
             .filter(|block| !blank.is_whole(block.clone(), &bytes[(block.start - step.start) as usize..]));
         let parts = blank::joined(lacking, STEP_BYTES);
         let lacking_bytes: u64 = parts.iter().map(|part| part.end - part.start).sum();
-        if lacking_bytes > length - length / 4 { vec![step] } else { parts }
+        (lacking_bytes <= length - length / 4).then_some(parts)
     }
 }

@@ -53,9 +53,11 @@ impl Layout {
         Ok(Layout { clusters, log_bytes, shape: Shape { keys, ..self.shape }, ..self })
     }
 
-    /// How much is written to the cluster with this `number` before the run. Each gets a little more than the last, or
-    /// all would write their checkpoints at the same moments.
+    /// How much is written to the cluster with this `number` before the run: an eighth more than it retains, so that it has
+    /// begun to trim and recycle. Each gets a little more than the last, or all would write their checkpoints at the same
+    /// moments.
     pub fn fill_bytes(self, number: u32) -> u64 {
-        self.log_bytes + self.log_bytes / CHECKPOINTS_PER_LOG * u64::from(number) / u64::from(self.clusters)
+        let stagger = self.log_bytes / CHECKPOINTS_PER_LOG * u64::from(number) / u64::from(self.clusters);
+        self.log_bytes + self.log_bytes / 8 + stagger
     }
 }
