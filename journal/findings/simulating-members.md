@@ -49,6 +49,18 @@ both voted. The two were all the voters that either knew of, and n7 refused both
 entry that removed n4 had been committed by n1 alone, and the copy took it back. A disk that has merely moved looks the same,
 so this is not fixed. It is now among the limits, and the simulator puts no copy back on a member that has been the lone voter.
 
+It takes no lone voter either (harsh seed 205013026 at f22e012). Of three voters, one was removed and left running, one later
+got back a copy from before that, and the third was wiped. The first two denied that the change had gone beyond its announcement,
+and elected a leader beside the real one. So the rule behind both cases is that **half of the old voters must not be made to
+forget a change.** The limits now say that, and the simulator puts back every copy except those.
+
+## A voter that falls back
+
+Damage can take a voter's metadata, and cut its log back to when it was the only voter. It then knows of nobody to wait for. It
+reported a certain loss within a millisecond of its start, while the other voter's answer was on its way (harsh seeds 202021214
+and 190024258 at f22e012). A node now gives everyone whom it asks three heartbeats before it reports a loss without them
+(`members/a_founder_falls_back_and_asks_before_it_reports`). If they are out of reach it still reports, as it must.
+
 ## The gap in directory ids
 
 An earlier directory can come back with entries of a term that every mounted disk has forgotten. They outrank what was

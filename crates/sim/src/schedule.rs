@@ -207,6 +207,7 @@ impl World {
         }
         for member in self.victims(hazards.wipe * 3, group).iter() {
             self[member].backup = Backup::take(&*self[member].host.disk).ok();
+            self[member].backed_up_to = self.oracle.synced_commit(member);
         }
         if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.transfer)) {
             note!(self, Story, "{leader:?} is asked to transfer its leadership");
@@ -368,9 +369,9 @@ impl World {
                 }
             }
             if self.rng.percent(wipe) && self[member].process.is_none() {
-                // What a lone voter committed is on no other voter's disk, so nobody need tell an earlier copy that it is old.
-                let was_lone = self.oracle.voter_sets().contains(&NodeSet::default().with(member));
-                let can_restore = self[member].backup.is_some() && !self.setup.trusts_disks() && !was_lone;
+                let can_restore = self[member].backup.is_some()
+                    && !self.setup.trusts_disks()
+                    && !self.oracle.could_fork_from_a_copy(member, self[member].backed_up_to);
                 let disk_damage = match self.rng.u32(..3) {
                     0 => DiskDamage::AllMetadata,
                     1 if can_restore => DiskDamage::OlderCopy,

@@ -41,6 +41,14 @@ impl Oracle {
         sets.filter(|&voters| possible.iter().any(|configuration| is_in(voters, configuration))).collect()
     }
 
+    /// The nodes that all of those configurations name. The voters may refuse any other.
+    pub(super) fn sure_members(&self) -> NodeSet {
+        let possible = self.possible_configurations();
+        self.setup
+            .everyone()
+            .filter(|node| possible.iter().all(|it| it.get(Member::at(&address(node))).is_some()))
+    }
+
     /// For each of those configurations, its voters, and which of them are on another directory or are vacant.
     pub(super) fn unnamed_voters(&self) -> Vec<(NodeSet, NodeSet)> {
         let everyone = self.setup.everyone();

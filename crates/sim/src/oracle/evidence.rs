@@ -120,27 +120,6 @@ impl Oracle {
         self.nodes.0.iter().map(|known| known.trim).max().unwrap_or_default()
     }
 
-    /// Whether a fault took this commit from the voters, and only others have heard that it is trimmed. Nobody waits for a
-    /// learner, so the voters may report it until one answers.
-    pub(super) fn is_trimmed_unknown_to_voters(&self, index: Index) -> bool {
-        let Some(entry) = self.ledger.committed(index) else { return false };
-        let misses_it = |voter| self.nodes[voter].trim < index && !self.holds(voter, entry);
-        index <= self.owed_after()
-            && entry.fate.get().destroyed
-            && self.possible_voter_sets().iter().any(|voters| voters.iter().all(misses_it))
-    }
-
-    /// Whether `member` votes no more, and a fault took this commit from all of a set of voters that it was in. The cluster
-    /// refuses a removed member, so one whose log has fallen back to that time cannot learn better, and must not go on.
-    pub(super) fn is_lost_to_a_former_voter(&self, member: NodeId, index: Index) -> bool {
-        let Some(entry) = self.ledger.committed(index) else { return false };
-        let lacks_it =
-            |voters: &NodeSet| voters.contains(member) && voters.iter().all(|it| !self.holds(it, entry));
-        entry.fate.get().destroyed
-            && self.possible_voter_sets().iter().all(|voters| !voters.contains(member))
-            && self.voter_sets.iter().any(lacks_it)
-    }
-
     /// The checkpoints whose every piece is intact on one of `nodes`, newest first.
     pub(super) fn whole_checkpoints(&self, nodes: NodeSet) -> impl Iterator<Item = Index> {
         let is_whole = move |(name, bytes): &(&String, &bytes::Bytes)| {

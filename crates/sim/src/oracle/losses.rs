@@ -320,7 +320,11 @@ impl Oracle {
             voters.iter().flat_map(|member| self.intact_entries(member)).map(|entry| entry.id.hash).collect();
         held.sort();
         let is_gone = |entry: &Rc<Written>| held.binary_search(&entry.id.hash).is_err();
-        for gone in self.ledger.committed_after(self.owed_after()).iter().filter(|entry| is_gone(entry)) {
+        // That a removed member has heard of a trim does not help the voters.
+        let heard = self.sure_members().union(voters).iter().map(|member| self.nodes[member].trim).max();
+        for gone in
+            self.ledger.committed_after(heard.unwrap_or_default()).iter().filter(|entry| is_gone(entry))
+        {
             // Nodes that have already set out to go on without a traceless entry cut its predecessors themselves.
             let is_excusable = self.excusable.is_some_and(|(from, _)| from <= gone.id.index);
             // A copy on a node that is no voter may not be asked for.

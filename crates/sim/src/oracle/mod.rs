@@ -9,6 +9,7 @@
 //! - `losses`: what each fault destroyed, and what follows from that.
 //! - `checks`: what must hold after each step.
 //! - `directories`: which disks count for their members.
+//! - `former_voters`: which sets of voters cannot know that they have been replaced.
 //! - `duties`: that permits are kept, and that a failed sync leaves its node unproven.
 //! - `forced_recovery`: what `caulk recover` should keep.
 //! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
@@ -21,6 +22,7 @@ mod duties;
 mod evidence;
 mod forced_recovery;
 mod format;
+mod former_voters;
 mod ledger;
 mod losses;
 mod raw_disk;
@@ -449,14 +451,13 @@ impl Oracle {
     }
 
     /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
-    pub fn check_report(&self, member: NodeId, loss: &Loss, context: &str) -> Check {
+    pub fn check_report(&self, loss: &Loss, context: &str) -> Check {
         let fits = |reason| {
             reason != Stop::Excused(Excuse::MajorityOutranked) || loss.cause == LossCause::TwoHistories
         };
         let is_founded = self.has_misread()
             || self.why_refuse().is_some_and(fits)
-            || self.is_trimmed_unknown_to_voters(Index(loss.first))
-            || self.is_lost_to_a_former_voter(member, Index(loss.first));
+            || self.is_lost_to_some_voters(Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
 }

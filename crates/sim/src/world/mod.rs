@@ -60,6 +60,8 @@ pub struct Site {
     pub host: Arc<Host>,
     pub process: Option<Process>,
     pub backup: Option<Backup>,
+    /// The backup surely knows of the commits up to here.
+    pub backed_up_to: caulk_consensus::Index,
     /// The directories that it has had, and that are not mounted.
     pub shelf: Vec<Image>,
     /// What happens when the host's fuse blows.
@@ -75,8 +77,19 @@ pub struct Site {
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, shelf, pending_kill, held) = Default::default();
-        Site { host, process, backup, shelf, pending_kill, life: 0, address, program: OLD_PROGRAM, held }
+        let (process, backup, backed_up_to, shelf, pending_kill, held) = Default::default();
+        Site {
+            host,
+            process,
+            backup,
+            backed_up_to,
+            shelf,
+            pending_kill,
+            life: 0,
+            address,
+            program: OLD_PROGRAM,
+            held,
+        }
     }
 }
 
