@@ -162,4 +162,10 @@ are in [the glossary](../../docs/internals/glossary.md).
 | No older copy is put back if half of some replaced voters would then deny the change, or on a lone voter. That replaces "never on a member that has been the lone voter". Such a member now gets copies from after its growth, and some members of larger clusters are wiped instead. Seeds with fixed members are unchanged | Harsh seed 205013026 at f22e012 is [a real fork](simulating-members.md#a-copy-from-when-there-was-one-voter), and is not fixed. An old image is beyond what caulk assumes | Not yet checked |
 | A trim that only a removed member has heard of no longer makes a refusal needless. The entry must still be gone from every voter. With fixed members nothing changes | A lone voter's disk forgot a trim, the learner that knew of it was removed, and an entry below it rotted (harsh seed 201031038 at f22e012). We could not script it, since a node hears of a trim again unless its newest checkpoint is later. The seed passes with this change alone | Not yet checked |
 
+## In the simulator, after a forced recovery has given up commits
+
+| The change | Why | Verdict |
+|---|---|---|
+| Every failure that clients were told of in the history that was given up is forgotten, and not only the store's own errors. Entries that both histories share were judged before, and nothing changes if `caulk recover` keeps every commit | A write was in a deposed leader's branch. It was sent again, found no leader, and failed. Every disk that knew of the later leader was then lost, and `recover` kept that branch (harsh seed 330115004, just before 084d474). Any error can follow such a second sending. There is no script | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

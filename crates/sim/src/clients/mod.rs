@@ -231,9 +231,8 @@ impl Clients {
         self.committed = Index(0);
         self.leases.forget_history();
         for call in &mut self.calls {
-            call.effect = None;
-            // A write that the old history turned down may be in a branch that has been kept in its place.
-            call.answer.take_if(|answer| matches!(answer, Ok(_) | Err(Error::Kv(_) | Error::Contradicted)));
+            // A write that failed in the old history, for whatever reason, may be in a branch that is kept in its place.
+            (call.effect, call.answer) = (None, None);
         }
     }
 
