@@ -120,7 +120,7 @@ fn build_next_version(programs: &Path) -> Result<()> {
 }
 
 fn write_fixtures() -> Result<()> {
-    let mut test = cargo(["test", "--release", "--locked", "--workspace", "--lib", "version_1"]);
+    let mut test = cargo(["test", "--release", "--locked", "--workspace", "--tests", "_as_ever"]);
     test.env("UPDATE_FIXTURES", "1");
     run(test)
 }

@@ -151,6 +151,7 @@ pub(crate) fn read(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use caulk_node::kv::KeyValue;
 
     fn file(chunks: Vec<Vec<u8>>) -> Vec<u8> {
         write(Snapshot {
@@ -172,6 +173,30 @@ mod tests {
             read(&file[..], |chunk| read_back.push(chunk)).unwrap();
             assert_eq!(read_back, chunks);
         }
+    }
+
+    #[test]
+    fn a_backup_of_version_1_is_written_and_read_as_ever() {
+        let (mut store, revision) = (Store::default(), Revision(7));
+        store.detach_from_log(revision);
+        let (key, value) = ("key".into(), "value".into());
+        let (create_revision, mod_revision) = (revision, revision);
+        store
+            .import_key(&KeyValue {
+                key,
+                value,
+                create_revision,
+                mod_revision,
+                version: 1,
+                ..Default::default()
+            })
+            .unwrap();
+        caulk_fixtures::pin("backup", &file(store.chunks(CHUNK_BYTES).collect()));
+        let backup = load(&caulk_fixtures::path("version-1/backup")).unwrap();
+        assert_eq!(
+            (backup.version, backup.store.revision(), backup.store.key_count()),
+            (Version::FIRST, revision, 1)
+        );
     }
 
     #[test]

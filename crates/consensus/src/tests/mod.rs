@@ -11,6 +11,7 @@ mod records;
 mod recovery;
 mod revision;
 mod survey;
+mod version_1;
 
 use crate::{
     Chain, Config, Configuration, Configurations, DirectoryId, EntryId, EntryRange, Holdings, Index,

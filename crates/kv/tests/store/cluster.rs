@@ -37,7 +37,7 @@ impl Cluster {
         }
     }
 
-    fn exec_context(&self) -> ExecContext {
+    pub fn exec_context(&self) -> ExecContext {
         ExecContext { offset: self.end, lease_clock: self.lease_clock, salt: 7 }
     }
 
@@ -106,7 +106,7 @@ impl Cluster {
         apply(&mut self.follower);
     }
 
-    fn commit(&mut self, effects: Effects) {
+    pub fn commit(&mut self, effects: Effects) {
         let mut payload = Vec::new();
         effects.encode(&mut payload);
         let decoded = Effects::decode(&payload).unwrap();

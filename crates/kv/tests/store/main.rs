@@ -8,4 +8,5 @@ mod old_revisions;
 mod permissions;
 mod random;
 mod stories;
+mod version_1;
 mod watches;

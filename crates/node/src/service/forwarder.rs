@@ -9,8 +9,6 @@
 
 use super::write_request::WriteRequest;
 use crate::api::{Error, Receipt, Reply, Request, Verdict};
-use crate::config::Config;
-use crate::log::Replica;
 use bytes::Bytes;
 use caulk_consensus::{Configuration, Index, LeaderId, Member, PerMember, Time};
 use caulk_kv as kv;
@@ -187,7 +185,8 @@ impl Forwarder {
         messages.filter(is_ours).collect()
     }
 
-    pub fn flush(&mut self, config: &Config, replica: &mut Replica) {
+    /// Gives `send` all that waits, in batches of about `batch_bytes`.
+    pub fn flush(&mut self, batch_bytes: u64, mut send: impl FnMut(Member, Bytes)) {
         let waiting = self.outgoing.iter().filter(|(_, messages)| !messages.is_empty());
         for to in Vec::from_iter(waiting.map(|(to, _)| to)) {
             let mut messages = self.outgoing[to].drain(..).peekable();
@@ -208,11 +207,11 @@ impl Forwarder {
                         let response = ForwardResponse::Done(Err(Error::TooLargeToForward));
                         encode(&ForwardMessage::Response { id, response }, &mut batch);
                     }
-                    if batch.len() as u64 >= config.io_unit_bytes {
+                    if batch.len() as u64 >= batch_bytes {
                         break;
                     }
                 }
-                replica.send_forward_batch(to, batch.into());
+                send(to, batch.into());
             }
         }
     }

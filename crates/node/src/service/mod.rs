@@ -21,6 +21,8 @@ mod load_meter;
 mod outbox;
 mod proposer;
 mod state;
+#[cfg(test)]
+mod version_1;
 mod views;
 mod watches;
 mod write_request;
@@ -188,7 +190,7 @@ impl Service {
         handlers.watches.step(handlers.calls.has_caught_up(&cx), &mut cx);
         cx.views.forget_unused(cx.applier.state().map_or(0, |state| state.store.bytes()), cx.out, cx.now);
 
-        self.forwarder.flush(&self.config, replica);
+        self.forwarder.flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));
         self.applier.shrink_recent(&self.config, &mut self.out);
         self.out.has_replied = false;
     }

@@ -16,6 +16,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -235,7 +236,7 @@ impl Handshaker {
     }
 }
 
-pub(super) async fn send(stream: &mut Box<dyn Stream>, value: &impl Serialize) -> io::Result<()> {
+pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
     frame::write(stream, &[postcard::to_stdvec(value).map_err(io::Error::other)?.into()]).await
 }
 
@@ -243,4 +244,48 @@ pub(super) async fn receive<T: DeserializeOwned>(stream: &mut Box<dyn Stream>) -
     let bytes = frame::read(stream, MAX_BYTES).await?;
     postcard::from_bytes(&bytes)
         .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "its greeting is unreadable"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::settings::tests::parse;
+    use caulk_node::Version;
+
+    #[test]
+    fn peers_are_admitted_if_they_have_a_version_in_common() {
+        let roster = parse("--name a").roster().unwrap();
+        let ours = Handshaker::new(roster.clone(), Handle::new(&roster), None, Vec::new());
+        let check = |oldest, newest| {
+            let versions = Versions { oldest: Version(oldest), newest: Version(newest) };
+            ours.check_settings(&Hello { versions, ..ours.hello(roster.address.to_string(), Lane::Prompt) })
+        };
+        assert_eq!(check(1, 9), Ok(()));
+        assert!(check(8, 9).unwrap_err().contains("the caller supports versions 8 to 9"));
+    }
+
+    /// With the frames around them, which all messages have.
+    #[tokio::test]
+    async fn a_handshake_of_version_1_is_written_as_ever() {
+        let hello = Hello {
+            versions: Versions::default(),
+            cluster: 0x1234,
+            token: xxh3_128(b"etcd-cluster"),
+            fsync_window: Duration::from_secs(2),
+            name: "a".into(),
+            address: "http://a:2380".into(),
+            to: "http://b:2380".into(),
+            lane: Lane::Bulk,
+            process: 11,
+        };
+        let welcome = Ok(Welcome { process: 22, client_urls: vec!["http://b:2379".into()] });
+        let mut frames = [("hello", Vec::new()), ("welcome", Vec::new()), ("refusal", Vec::new())];
+        send(&mut frames[0].1, &hello).await.unwrap();
+        for (answer, (_, frame)) in
+            [welcome, Err(Refusal::Settings("why".into()))].iter().zip(&mut frames[1..])
+        {
+            send(frame, answer).await.unwrap();
+        }
+        caulk_fixtures::pin_each("handshake.txt", frames);
+    }
 }

@@ -2,9 +2,9 @@
 
 use super::disk::TestDisk;
 use super::{LEADER, Node, configuration, each, open, reopen, settings};
-use crate::{Content, entries};
-use caulk_consensus::{Checkpoint, EntryId, Metadata, Records, Stage};
-use caulk_fixtures::{directory, pin_directory};
+use crate::{Content, Memory, entries};
+use caulk_consensus::{Checkpoint, EntryId, Memo, MemoFile, Metadata, Records, Stage, Write};
+use caulk_fixtures::{directory, pin, pin_directory};
 
 /// Every kind of entry, a checkpoint, and metadata that names them.
 fn sample() -> Node {
@@ -40,6 +40,16 @@ fn a_directory_is_written_and_read_as_ever() {
         ["Opening", "3", "1500", "Seal", "400", "Trim(e2t1@224)", "Configuration"]
     );
     assert_eq!(reader.checkpoint(metadata.trim).map(Result::unwrap).collect::<Vec<_>>(), ["first", "second"]);
+}
+
+/// A program that is started in place of another reads that one's memo, and is spared a recovery.
+#[test]
+fn a_memo_is_written_as_ever() {
+    let mut node = sample();
+    let Metadata { hard_state, synced_to: chain, configurations, trim, .. } = node.metadata.clone();
+    let memo = Some(Memo { hard_state, chain, configurations, trim });
+    node.write(Write::Memo(Box::new(MemoFile { memo, ..MemoFile::default() }))).unwrap();
+    pin("memo", &node.memory.load().unwrap());
 }
 
 /// Its envelopes say 1 too, but it had no directory ids, and no configurations in its log.
