@@ -31,6 +31,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [The members are in the log](members-in-the-log.md)
 - [A member counts on one directory only](directory-ids.md)
 - [Moving a member: `caulk replace`, and who may connect](moving-a-member.md)
+- [Upgrades: one version in the log, and a stamp on every message](upgrades.md)
 
 ## Repair, and the way out of a refusal
 
