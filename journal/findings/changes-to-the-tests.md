@@ -158,8 +158,8 @@ are in [the glossary](../../docs/internals/glossary.md).
 
 | The change | Why | Verdict |
 |---|---|---|
-| One rule replaces the excuses for a removed member and for a trim that only a learner heard of. A passing report of a commit is allowed if damage took it from all of a set of voters, and none of them has heard that it is trimmed, or has any record that they were replaced. It is stricter, since a removed member's report now needs that last condition. It is looser, since the reporter may still be a voter. The cluster must serve all the same | A voter's log fell back to when it was the only one, and the other voter was out of reach (`members/a_founder_falls_back_and_reports_until_it_is_answered`) | Not yet checked |
-| No older copy is put back if half of some replaced voters would then deny the change, or on a lone voter. That replaces "never on a member that has been the lone voter". Such a member now gets copies from after its growth, and some members of larger clusters are wiped instead. Seeds with fixed members are unchanged | Harsh seed 205013026 at f22e012 is [a real fork](simulating-members.md#a-copy-from-when-there-was-one-voter), and is not fixed. An old image is beyond what caulk assumes | Not yet checked |
+| One rule replaces the excuses for a removed member and for a trim that only a learner heard of. A passing report of a commit is allowed if damage took it from all of a set of voters, none of them has heard that it is trimmed, and neither they nor the reporter have any record that they were replaced. It is stricter, since a removed member's report now needs that last condition. It is looser, since the reporter may still be a voter. The cluster must serve all the same | A voter's log fell back to when it was the only one, and the other voter was out of reach (`members/a_founder_falls_back_and_reports_until_it_is_answered`) | Not yet checked |
+| No older copy is put back if half of some replaced voters would then deny the change, or on a lone voter. That replaces "never on a member that has been the lone voter". Such a member now gets copies from after its growth, and some members of larger clusters are wiped instead. Seeds with fixed members are unchanged | Harsh seed 205013026 at f22e012 is [a real fork](simulating-members.md#a-copy-from-when-there-was-one-voter), and is not fixed. An old image is beyond what caulk assumes (`members/which_older_copies_are_put_back`) | Not yet checked |
 | A trim that only a removed member has heard of no longer makes a refusal needless. The entry must still be gone from every voter. With fixed members nothing changes | A lone voter's disk forgot a trim, the learner that knew of it was removed, and an entry below it rotted (harsh seed 201031038 at f22e012). We could not script it, since a node hears of a trim again unless its newest checkpoint is later. The seed passes with this change alone | Not yet checked |
 
 ## In the simulator, after a forced recovery has given up commits

@@ -7,7 +7,7 @@ use super::outcome::Check;
 use super::setup::BLOCK_BYTES;
 use super::trace::note;
 use super::world::World;
-use crate::disk::damage::{self, Harm};
+use crate::disk::damage::{self, Backup, Harm};
 use crate::disk::{Medium, PowerLoss, Remains, lose_power};
 use crate::nodes::NodeId;
 use caulk_consensus::Link;
@@ -111,6 +111,18 @@ impl World {
                 since,
             }
         })
+    }
+
+    pub fn back_up(&mut self, member: NodeId) {
+        self[member].backup = Backup::take(&*self[member].host.disk).ok();
+        self[member].backed_up_to = self.oracle.synced_commit(member);
+    }
+
+    /// Whether `member` has a backup that the cluster is meant to withstand.
+    pub fn may_restore(&self, member: NodeId) -> bool {
+        self[member].backup.is_some()
+            && !self.setup.trusts_disks()
+            && !self.oracle.could_fork_from_a_copy(member, self[member].backed_up_to)
     }
 
     pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {

@@ -13,7 +13,6 @@ use super::fault_kinds::Kill;
 use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
-use crate::disk::damage::Backup;
 use crate::nodes::{NodeId, NodeSet};
 use std::time::Duration;
 
@@ -80,7 +79,8 @@ impl World {
         let switch_dies = !self.setup.racks.is_empty() && self.rng.bool();
         for member in rack.iter() {
             let is_alone = switch_dies || self.is_changing_members;
-            self[member].backup = Backup::take(&*self[member].host.disk).ok().filter(|_| !is_alone);
+            self.back_up(member);
+            self[member].backup.take_if(|_| is_alone);
         }
         if switch_dies {
             self.cut_switch_of(rack)?;

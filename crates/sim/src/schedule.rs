@@ -10,7 +10,7 @@ use super::outcome::Check;
 use super::process::{Input, Milestone};
 use super::trace::note;
 use super::world::World;
-use crate::disk::damage::{Backup, Files, Harm, Spot};
+use crate::disk::damage::{Files, Harm, Spot};
 use crate::disk::{Faults, Remains};
 use crate::nodes::{NodeId, NodeSet};
 use std::mem::discriminant;
@@ -206,8 +206,7 @@ impl World {
             self.steer(member, |faults| Faults { capacity, ..faults });
         }
         for member in self.victims(hazards.wipe * 3, group).iter() {
-            self[member].backup = Backup::take(&*self[member].host.disk).ok();
-            self[member].backed_up_to = self.oracle.synced_commit(member);
+            self.back_up(member);
         }
         if let Some(leader) = self.leader().filter(|_| self.rng.percent(hazards.transfer)) {
             note!(self, Story, "{leader:?} is asked to transfer its leadership");
@@ -369,12 +368,9 @@ impl World {
                 }
             }
             if self.rng.percent(wipe) && self[member].process.is_none() {
-                let can_restore = self[member].backup.is_some()
-                    && !self.setup.trusts_disks()
-                    && !self.oracle.could_fork_from_a_copy(member, self[member].backed_up_to);
                 let disk_damage = match self.rng.u32(..3) {
                     0 => DiskDamage::AllMetadata,
-                    1 if can_restore => DiskDamage::OlderCopy,
+                    1 if self.may_restore(member) => DiskDamage::OlderCopy,
                     _ => DiskDamage::Wipe,
                 };
                 self.damage_disk(member, disk_damage);

@@ -4,7 +4,7 @@
 //! disk back to before a change, and a removed member never hears of the end of one.
 
 use super::{Oracle, raw_disk};
-use crate::nodes::{NodeId, NodeSet};
+use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use crate::setup::address;
 use caulk_consensus::{Index, Member, Step};
 
@@ -18,30 +18,32 @@ impl Oracle {
     fn replacements(&self) -> impl Iterator<Item = Replacement> {
         self.ledger.committed_after(Index(0)).iter().filter_map(|entry| {
             let old = entry.configuration.as_ref().filter(|it| it.step() == Step::Switch)?.other_voters();
-            let old_voters = self.setup.everyone().filter(|node| old.contains(Member::at(&address(node))));
+            let old_voters = NodeSet::all(MAX_NODES).filter(|node| old.contains(Member::at(&address(node))));
             Some(Replacement { at: entry.id.index, old_voters })
         })
     }
 
-    /// The old voters whose disks show neither the Switch nor any later configuration.
-    fn unaware_of(&self, &Replacement { at, old_voters }: &Replacement) -> NodeSet {
-        let since = self.ledger.committed_after(Index(at.0 - 1));
-        old_voters.filter(|voter| {
-            let synced_to = raw_disk::synced_to(self.host(voter));
+    /// The machines that still take part, and whose disks show neither that Switch nor anything later about the members.
+    fn unaware_of(&self, replacement: &Replacement) -> NodeSet {
+        let since = self.ledger.committed_after(Index(replacement.at.0 - 1));
+        self.setup.everyone().filter(|node| {
+            let synced_to = raw_disk::synced_to(self.host(node));
             !since.iter().any(|entry| {
-                synced_to == Some(entry.id) || entry.configuration.is_some() && self.holds(voter, entry)
+                synced_to == Some(entry.id) || entry.configuration.is_some() && self.holds(node, entry)
             })
         })
     }
 
-    /// Whether damage took this commit from all of a set of voters, and none of them has heard that it is trimmed or that
-    /// they were replaced. Nobody waits for anyone else, so they may report it until someone else answers.
-    pub(super) fn is_lost_to_some_voters(&self, index: Index) -> bool {
+    /// Whether damage took this commit from all of a set of voters, none of whom has heard that it is trimmed. The set may
+    /// have been replaced, if neither they nor `reporter` can know that. Nobody waits for anyone else.
+    pub(super) fn is_lost_to_some_voters(&self, reporter: NodeId, index: Index) -> bool {
         let Some(entry) = self.ledger.committed(index) else { return false };
         let misses_it = |voter| self.nodes[voter].trim < index && !self.holds(voter, entry);
-        let unaware = self.replacements().filter(|it| self.unaware_of(it) == it.old_voters);
-        let mut sets = self.possible_voter_sets().into_iter().chain(unaware.map(|it| it.old_voters));
-        entry.fate.get().destroyed && sets.any(|voters| !voters.is_empty() && voters.iter().all(misses_it))
+        let is_unknown =
+            |it: &Replacement| it.old_voters.with(reporter).except(self.unaware_of(it)).is_empty();
+        let replaced = self.replacements().filter(is_unknown).map(|it| it.old_voters);
+        let mut sets = self.possible_voter_sets().into_iter().chain(replaced);
+        entry.fate.get().destroyed && sets.any(|voters| voters.iter().all(misses_it))
     }
 
     /// Whether a copy of `member`'s disk, whose log ends at `end`, could begin a second history. It could if it were the
@@ -49,7 +51,8 @@ impl Oracle {
     pub fn could_fork_from_a_copy(&self, member: NodeId, end: Index) -> bool {
         let is_denied = |it: Replacement| {
             let old = it.old_voters;
-            end < it.at && old.contains(member) && self.unaware_of(&it).with(member).len() >= old.half()
+            let denying = || self.unaware_of(&it).with(member).filter(|node| old.contains(node));
+            end < it.at && old.contains(member) && denying().len() >= old.half()
         };
         self.possible_voter_sets().contains(&NodeSet::default().with(member))
             || self.replacements().any(is_denied)

@@ -451,13 +451,13 @@ impl Oracle {
     }
 
     /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
-    pub fn check_report(&self, loss: &Loss, context: &str) -> Check {
+    pub fn check_report(&self, member: NodeId, loss: &Loss, context: &str) -> Check {
         let fits = |reason| {
             reason != Stop::Excused(Excuse::MajorityOutranked) || loss.cause == LossCause::TwoHistories
         };
         let is_founded = self.has_misread()
             || self.why_refuse().is_some_and(fits)
-            || self.is_lost_to_some_voters(Index(loss.first));
+            || self.is_lost_to_some_voters(member, Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::args::{Args, Result};
 use super::story::Story;
-use crate::disk::damage::{Backup, Files, Harm, Spot};
+use crate::disk::damage::{Files, Harm, Spot};
 use crate::disk::{Faults, MemoryDisk, Remains};
 use crate::fault_kinds::{DiskDamage, Kill};
 use crate::nodes::NodeId;
@@ -55,7 +55,7 @@ impl Story {
             }
             "power-loss" => world.kill(member, Kill::PowerLoss { forget, remains: Remains::Nothing })?,
             "tear" => self.tear(member, args)?,
-            "back-up" => world[member].backup = Some(Backup::take(&*world[member].host.disk)?),
+            "back-up" => world.back_up(member),
             "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),

@@ -61,6 +61,9 @@ impl Story {
             "status" => return Ok(self.status()),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
+            "may-restore" => {
+                return Ok(format!("{:?} may be restored", nodes.filter(|node| world.may_restore(node))));
+            }
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),

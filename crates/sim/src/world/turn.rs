@@ -268,7 +268,7 @@ impl World {
                 if text.contains(" lost: ") && self.eras.is_none() =>
             {
                 if let Some(loss) = self.status(member).and_then(|status| status.loss.as_ref()) {
-                    self.oracle.check_report(loss, &format!("{member:?} says: {text}"))?;
+                    self.oracle.check_report(member, loss, &format!("{member:?} says: {text}"))?;
                 }
             }
             Output::Notice { .. } => {}
