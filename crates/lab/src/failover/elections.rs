@@ -1,18 +1,21 @@
 //! Counts the elections on a busy machine where nothing fails. Quick detection of a silent leader must not take a
 //! slow one for dead again and again.
 //!
-//! In each cluster one node is starved of CPU: all such nodes share one processor with a thread that only spins.
-//! Another has a slow disk that stalls now and then. From cluster to cluster they move on by one place, so some
-//! clusters begin with a starved leader. Every term after the first counts, whatever its reason.
+//! In each cluster one node is starved of CPU: all such nodes share one processor with threads that only spin, so that
+//! each gets about a tenth of it. A fifth of the clients call that node all the same. Another node has a slow disk that
+//! stalls now and then. From cluster to cluster they move on by one place, so some clusters begin with a starved
+//! leader. Every term after the first counts, whatever its reason.
 
 use super::Args;
 use super::testbed::Testbed;
 use crate::cluster::{Cluster, Options};
 use crate::disk::Faults;
-use crate::load::{Checks, Shape, State, Threads, Window};
+use crate::load::{Checks, Load, Shape, State, Threads, Window};
+use crate::usage::{Usage, stolen_seconds};
 use anyhow::{Context, Result};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -22,6 +25,10 @@ const PERIOD: Duration = Duration::from_secs(30 * 60);
 const DISK_LATENCY: Duration = Duration::from_millis(20);
 /// A slow disk works for the first of these times, and hangs for the second.
 const STALL_CYCLE: (Duration, Duration) = (Duration::from_millis(4700), Duration::from_millis(300));
+/// How many starved nodes and spinning threads share the one processor, if there are too few clusters to make more.
+const SHARERS: usize = 10;
+/// A run is measured in about this many parts, and each is printed as it ends.
+const PARTS: u32 = 15;
 /// A tenth of the usual state and of the usual log, so that 45 nodes fit on a test machine's disk.
 const KEYS: u32 = 10_000;
 const RETAIN: &str = "--retain-bytes=200MB";
@@ -32,16 +39,77 @@ pub struct Elections {
     /// For each cluster.
     pub allowed: u32,
     pub clusters: Vec<BusyCluster>,
+    pub cores: Cores,
 }
 
+/// Where the machine's time went, in cores. It shows whether a poor result is the nodes' or the machine's.
 #[derive(Serialize)]
+pub struct Cores {
+    pub nodes: f64,
+    /// With the threads that spin.
+    pub clients: f64,
+    /// By the host of this virtual machine.
+    pub stolen: f64,
+}
+
+#[derive(Default, Serialize)]
 pub struct BusyCluster {
     pub starved_of_cpu: String,
     pub starved_of_disk: String,
     pub elections: u32,
-    pub window: Window,
+    /// At the end.
+    pub leader: Option<String>,
+    pub parts: Vec<Window>,
     #[serde(flatten)]
     pub checks: Checks,
+}
+
+impl BusyCluster {
+    pub fn writes_per_s(&self) -> f64 {
+        let sum = |figure: fn(&Window) -> f64| self.parts.iter().map(figure).sum::<f64>();
+        sum(|part| part.writes as f64) / sum(|part| part.seconds)
+    }
+
+    /// Of all the parts.
+    pub fn worst(&self, figure: fn(&Window) -> f64) -> f64 {
+        self.parts.iter().map(figure).fold(0.0, f64::max)
+    }
+
+    pub fn failed_calls(&self) -> u64 {
+        self.parts.iter().map(|part| part.failed_calls).sum()
+    }
+}
+
+impl Elections {
+    /// The failed calls of all clusters, by kind.
+    pub fn failures(&self) -> BTreeMap<&str, u64> {
+        let mut failures = BTreeMap::new();
+        for (kind, count) in
+            self.clusters.iter().flat_map(|cluster| &cluster.parts).flat_map(|part| &part.failures)
+        {
+            *failures.entry(kind.as_str()).or_default() += count;
+        }
+        failures
+    }
+}
+
+impl Cores {
+    /// The seconds used so far, in place of cores.
+    fn used(testbeds: &[Testbed]) -> Result<Cores> {
+        Ok(Cores {
+            nodes: Usage::of_all(testbeds.iter().flat_map(|testbed| testbed.cluster.pids()))?.cpu_seconds,
+            clients: Usage::of(std::process::id())?.cpu_seconds,
+            stolen: stolen_seconds()?,
+        })
+    }
+
+    fn since(self, earlier: Cores, seconds: f64) -> Cores {
+        Cores {
+            nodes: (self.nodes - earlier.nodes) / seconds,
+            clients: (self.clients - earlier.clients) / seconds,
+            stolen: (self.stolen - earlier.stolen) / seconds,
+        }
+    }
 }
 
 fn starved_of_cpu(cluster: usize) -> usize {
@@ -74,63 +142,91 @@ pub async fn measure(args: &Args, threads: &Threads) -> Result<Elections> {
         testbeds.push(testbed);
     }
     let terms_before: Vec<_> =
-        testbeds.iter().map(|testbed| highest_term(&testbed.cluster)).collect::<Result<_>>()?;
-    let mut loads = Vec::new();
-    for testbed in &testbeds {
+        testbeds.iter().map(|testbed| Ok(leadership(&testbed.cluster)?.0)).collect::<Result<_>>()?;
+    let (mut loads, mut clusters) = (Vec::new(), Vec::new());
+    for (number, testbed) in testbeds.iter().enumerate() {
         loads.push(testbed.start_load(&testbed.cluster.all(), args.rate, threads).await);
-    }
-    starve(&testbeds, processor, args.busy_for).await?;
-
-    let terms: Vec<_> =
-        testbeds.iter().map(|testbed| highest_term(&testbed.cluster)).collect::<Result<_>>()?;
-    let windows: Vec<_> = loads.iter_mut().map(|load| load.take_window()).collect();
-    // All stop before any is read back, so that the starved nodes can catch up.
-    futures_util::future::join_all(loads.iter_mut().map(|load| load.finish_calls())).await;
-    let mut clusters = Vec::new();
-    for (number, (load, window)) in loads.into_iter().zip(windows).enumerate() {
-        let testbed = &mut testbeds[number];
-        let checks = testbed.check(load).await;
         clusters.push(BusyCluster {
             starved_of_cpu: testbed.cluster[starved_of_cpu(number)].name.clone(),
             starved_of_disk: testbed.cluster[starved_of_disk(number)].name.clone(),
-            elections: terms[number] - terms_before[number],
-            window,
-            checks: testbed.cluster.keep_on_error(checks)?,
+            ..BusyCluster::default()
         });
     }
+
+    let (began, used) = (Instant::now(), Cores::used(&testbeds)?);
+    let spinners = spin_on(processor, SHARERS.saturating_sub(testbeds.len()).max(1));
+    while began.elapsed() < args.busy_for {
+        starve_disks(&testbeds, args.busy_for / PARTS).await?;
+        end_part(&mut loads, &mut clusters, began);
+    }
+    let cores = Cores::used(&testbeds)?.since(used, began.elapsed().as_secs_f64());
+    for ((testbed, cluster), before) in testbeds.iter().zip(&mut clusters).zip(terms_before) {
+        let (term, leader) = leadership(&testbed.cluster)?;
+        (cluster.elections, cluster.leader) = (term - before, leader);
+    }
+    drop(spinners);
+    steer_disks(&testbeds, Faults::default())?;
+    let elections: Vec<_> = clusters.iter().map(|cluster| cluster.elections).collect();
+    eprintln!("elections: {elections:?}. Reading all keys back");
+
+    // All stop before any is read back, so that the starved nodes can catch up.
+    futures_util::future::join_all(loads.iter_mut().map(|load| load.finish_calls())).await;
+    let checks = testbeds.iter().zip(loads).map(|(testbed, load)| testbed.check(load));
+    let checks = futures_util::future::join_all(checks).await;
+    for ((testbed, cluster), checks) in testbeds.iter_mut().zip(&mut clusters).zip(checks) {
+        cluster.checks = testbed.cluster.keep_on_error(checks)?;
+    }
     let allowed = args.busy_for.div_duration_f64(PERIOD).ceil() as u32;
-    Ok(Elections { seconds: args.busy_for.as_secs(), allowed, clusters })
+    Ok(Elections { seconds: args.busy_for.as_secs(), allowed, clusters, cores })
 }
 
-async fn starve(testbeds: &[Testbed], processor: usize, length: Duration) -> Result<()> {
-    let steer = |faults: Faults| {
-        let mut disks =
-            testbeds.iter().enumerate().map(|(number, testbed)| &testbed.cluster[starved_of_disk(number)]);
-        disks.try_for_each(|node| node.steer(faults))
-    };
-    // The thread ends when this is dropped.
+/// Takes each cluster's figures since the last part, and prints them.
+fn end_part(loads: &mut [Load], clusters: &mut [BusyCluster], began: Instant) {
+    let mut line = format!("{:4} s, writes/s (longest gap, ms):", began.elapsed().as_secs());
+    for (load, cluster) in loads.iter_mut().zip(clusters) {
+        let part = load.take_window();
+        line += &format!(" {:.0} ({:.0})", part.writes_per_s, part.longest_gap_ms);
+        cluster.parts.push(part);
+    }
+    eprintln!("{line}");
+}
+
+/// The threads end when the result is dropped.
+fn spin_on(processor: usize, threads: usize) -> Arc<()> {
     let spinning = Arc::new(());
-    let wanted = Arc::downgrade(&spinning);
-    std::thread::spawn(move || {
-        let mut only = CpuSet::new();
-        only.set(processor);
-        sched_setaffinity(None, &only).expect("this process may use that processor");
-        while wanted.strong_count() > 0 {
-            std::hint::spin_loop();
-        }
-    });
-    let (began, slow) = (Instant::now(), Faults { latency: DISK_LATENCY, ..Faults::default() });
-    while began.elapsed() < length {
-        steer(slow)?;
+    for _ in 0..threads {
+        let wanted = Arc::downgrade(&spinning);
+        std::thread::spawn(move || {
+            let mut only = CpuSet::new();
+            only.set(processor);
+            sched_setaffinity(None, &only).expect("this process may use that processor");
+            while wanted.strong_count() > 0 {
+                std::hint::spin_loop();
+            }
+        });
+    }
+    spinning
+}
+
+/// Whole cycles, for about `length`. The disks are left slow.
+async fn starve_disks(testbeds: &[Testbed], length: Duration) -> Result<()> {
+    let slow = Faults { latency: DISK_LATENCY, ..Faults::default() };
+    for _ in 0..length.div_duration_f64(STALL_CYCLE.0 + STALL_CYCLE.1).ceil() as u32 {
+        steer_disks(testbeds, slow)?;
         sleep(STALL_CYCLE.0).await;
-        steer(Faults { stalled: true, ..slow })?;
+        steer_disks(testbeds, Faults { stalled: true, ..slow })?;
         sleep(STALL_CYCLE.1).await;
     }
-    steer(Faults::default())
+    steer_disks(testbeds, slow)
 }
 
-/// A starved node may not answer in time.
-fn highest_term(cluster: &Cluster) -> Result<u32> {
-    let terms = cluster.all().into_iter().filter_map(|node| Some(cluster[node].status().ok()?.term));
-    terms.max().context("no node answers")
+fn steer_disks(testbeds: &[Testbed], faults: Faults) -> Result<()> {
+    let mut clusters = testbeds.iter().map(|testbed| &testbed.cluster).enumerate();
+    clusters.try_for_each(|(number, cluster)| cluster[starved_of_disk(number)].steer(faults))
+}
+
+/// The highest term, and its leader. A starved node may not answer in time.
+fn leadership(cluster: &Cluster) -> Result<(u32, Option<String>)> {
+    let statuses = cluster.all().into_iter().filter_map(|node| cluster[node].status().ok());
+    statuses.map(|status| (status.term, status.leader)).max().context("no node answers")
 }

@@ -1,6 +1,6 @@
 //! The runs of each case, beside what is required of it. A case is judged by its worst run.
 
-use super::elections::{BusyCluster, Elections};
+use super::elections::{BusyCluster, Cores, Elections};
 use super::scenario::{Case, Figure, Goal, Run};
 use crate::Findings;
 use crate::load::Checks;
@@ -123,25 +123,33 @@ impl fmt::Display for Figure {
 
 impl fmt::Display for Elections {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let row = |BusyCluster { starved_of_cpu, starved_of_disk, elections, window, .. }: &BusyCluster| {
+        let row = |cluster: &BusyCluster| {
             [
-                starved_of_cpu.clone(),
-                starved_of_disk.clone(),
-                rounded(window.writes_per_s).to_string(),
-                rounded(window.longest_gap_ms).to_string(),
-                window.failed_calls.to_string(),
-                elections.to_string(),
-                verdict(*elections <= self.allowed),
+                cluster.starved_of_cpu.clone(),
+                cluster.starved_of_disk.clone(),
+                cluster.leader.clone().unwrap_or_default(),
+                rounded(cluster.writes_per_s()).to_string(),
+                rounded(cluster.worst(|part| part.p50_ms)).to_string(),
+                rounded(cluster.worst(|part| part.longest_gap_ms)).to_string(),
+                cluster.failed_calls().to_string(),
+                cluster.elections.to_string(),
+                verdict(cluster.elections <= self.allowed),
             ]
         };
-        let columns =
-            ["short of CPU", "short of disk", "writes/s", "longest gap, ms", "failed calls", "elections", ""];
+        let columns = ["CPU", "disk", "leader", "writes/s", "p50, ms", "gap, ms", "failed", "elections", ""];
         writeln!(
             f,
-            "A busy machine for {} s. Each cluster begins with n1 as its leader. Elections allowed: {}.",
+            "A busy machine for {} s: who is short of what, who leads at the end (n1 at first), the worst median and \
+             the longest gap. Elections allowed: {}.",
             self.seconds, self.allowed
         )?;
-        f.write_str(&table(columns, self.clusters.iter().map(row)))
+        writeln!(f, "{}", table(columns, self.clusters.iter().map(row)))?;
+        self.failures().iter().try_for_each(|(kind, count)| writeln!(f, "{count} failed: {kind:.60}"))?;
+        let Cores { nodes, clients, stolen } = self.cores;
+        write!(
+            f,
+            "Cores used: {nodes:.1} by nodes, {clients:.1} by clients, {stolen:.1} by the machine's host."
+        )
     }
 }
 
