@@ -83,6 +83,13 @@ pub enum Event {
     Campaigns(Term),
     /// The leader has been silent for longer than it said that it would be (R14).
     Suspects(Member),
+    /// This leader has been slow for long, and is transferring its leadership (R14).
+    MakesWay {
+        /// A follower that is far quicker.
+        to: Member,
+        /// How long this node usually keeps a message waiting.
+        delay: std::time::Duration,
+    },
     /// This node has given its vote.
     Voted {
         /// In this term.

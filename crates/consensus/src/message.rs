@@ -47,8 +47,9 @@ pub enum Request {
     Append(Box<Append>),
     /// From the leader to a member that is not a voter, or whose directory is not on record.
     Learn(Box<Learn>),
-    /// The leader is transferring its leadership, and asks this node to campaign at once.
-    TimeoutNow { trio: Option<Members> },
+    /// The leader is transferring its leadership, and asks this node to campaign at once. `is_slow` if that is
+    /// because it finds itself slow (R14).
+    TimeoutNow { trio: Option<Members>, is_slow: bool },
     /// R5: what do you hold, and what may you have promised? `loss` is the sender's verdict so far, so that serving
     /// nodes can report it too.
     Survey { recovery: RecoveryId, loss: Option<Loss> },
@@ -174,6 +175,8 @@ pub struct Ack {
     /// The follower's newest aged checkpoint.
     pub checkpoint: EntryId,
     pub fitness: Fitness,
+    /// How long the follower has lately kept messages waiting, at worst (R14).
+    pub usual_delay: Duration,
 }
 
 /// How good a leader a node would make. Higher is better.

@@ -4,6 +4,7 @@
 //! permits would add to the load, and a needless permit can make a recovery wait for all five. A node that is prompt has
 //! no such doubt, and gives up on a slow peer at the usual time.
 
+use super::usual_delay::UsualDelay;
 use crate::{Config, Time};
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ pub struct LocalLag {
     wake_at: Option<Time>,
     /// The most that a peer is allowed.
     limit: Duration,
+    pub usual: UsualDelay,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +49,7 @@ impl LocalLag {
     }
 
     pub fn note(&mut self, delay: Duration, now: Time, config: &Config) {
+        self.usual.note(delay, now, config);
         let period = config.election_timeout * MEMORY;
         if self.periods[1].forgotten_at <= now + period {
             self.periods = [self.periods[1], Period { forgotten_at: now + period * 2, ..Period::default() }];

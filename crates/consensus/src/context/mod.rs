@@ -10,6 +10,7 @@ mod lag;
 mod outbox;
 mod peers;
 mod schedule;
+mod usual_delay;
 
 pub(crate) use lag::LocalLag;
 
@@ -45,6 +46,8 @@ pub(crate) struct Context {
     /// The configuration that the operator was last told of.
     reported: Arc<Configuration>,
     pub lag: LocalLag,
+    /// Until then it does not give up a leadership for being slow (R14).
+    pub keeps_leading_until: Time,
     /// What the node around consensus says of itself. `serving` is filled in when it is sent.
     pub fitness: Fitness,
 }
@@ -64,6 +67,7 @@ impl Context {
             nonces,
             peers,
             lag,
+            keeps_leading_until: Time::ZERO,
             fitness,
             book,
             ageing,

@@ -9,6 +9,10 @@ use crate::raft::{self, Role};
 use crate::{EntryId, Event, LeaderId, Link, Member, Members, Message, Term, Time};
 use std::time::Duration;
 
+/// R14: for how long the successor of a slow leader does not make way in its turn. If it is slow too, the cause is
+/// probably the work of leading, which would follow the leadership from node to node.
+const SUCCESSOR_STAYS: Time = Time::from_secs(30 * 60);
+
 impl Consensus {
     /// News of the connection to `peer`. Only speed depends on it.
     pub fn handle_link(&mut self, now: Time, peer: Member, link: Link) {
@@ -88,11 +92,14 @@ impl Consensus {
             Request::Vote(request) => {
                 Some(self.health.role_mut()?.on_vote_request(from, term, request, follower, cx))
             }
-            Request::TimeoutNow { trio } => {
+            Request::TimeoutNow { trio, is_slow } => {
                 if term == cx.term()
                     && cx.is_voter()
                     && follower.leader().is_some_and(|(leader, _)| leader == from)
                 {
+                    if is_slow {
+                        cx.keeps_leading_until = cx.now + SUCCESSOR_STAYS;
+                    }
                     self.health.role_mut()?.begin_election(trio, follower, cx);
                 }
                 None

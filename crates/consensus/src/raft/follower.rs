@@ -204,6 +204,7 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
         further: Some(cx.log.end()).filter(|&end| end != upto),
         checkpoint: cx.log.aged_checkpoint(),
         fitness: cx.fitness.serving(cx.log.is_whole()),
+        usual_delay: cx.lag.usual.at_worst(),
     }))))
 }
 

@@ -25,8 +25,8 @@ const PERIOD: Duration = Duration::from_secs(30 * 60);
 const DISK_LATENCY: Duration = Duration::from_millis(20);
 /// A slow disk works for the first of these times, and hangs for the second.
 const STALL_CYCLE: (Duration, Duration) = (Duration::from_millis(4700), Duration::from_millis(300));
-/// How many starved nodes and spinning threads share the one processor, if there are too few clusters to make more.
-const SHARERS: usize = 10;
+/// With fewer clusters than this, two more threads spin for each that is missing, as a starved node has two busy ones.
+const FULL_MACHINE: usize = 9;
 /// A run is measured in about this many parts, and each is printed as it ends.
 const PARTS: u32 = 15;
 /// A tenth of the usual state and of the usual log, so that 45 nodes fit on a test machine's disk.
@@ -154,7 +154,7 @@ pub async fn measure(args: &Args, threads: &Threads) -> Result<Elections> {
     }
 
     let (began, used) = (Instant::now(), Cores::used(&testbeds)?);
-    let spinners = spin_on(processor, SHARERS.saturating_sub(testbeds.len()).max(1));
+    let spinners = spin_on(processor, 1 + 2 * FULL_MACHINE.saturating_sub(testbeds.len()));
     while began.elapsed() < args.busy_for {
         starve_disks(&testbeds, args.busy_for / PARTS).await?;
         end_part(&mut loads, &mut clusters, began);

@@ -66,6 +66,14 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         Event::PeersChanged => return None,
         Event::Configured(configuration) => (Info, describe(roster, &configuration)),
         Event::Suspects(leader) => (Info, format!("suspects that {} has failed", roster.name(leader))),
+        Event::MakesWay { to, delay } => (
+            Warning,
+            format!(
+                "makes way for {}: this node is short of CPU or its disk is slow, and messages wait {} ms for it",
+                roster.name(to),
+                delay.as_millis()
+            ),
+        ),
         Event::Away(member) => (
             Warning,
             format!("records that {} is away, and no longer counts together with it", roster.name(member)),

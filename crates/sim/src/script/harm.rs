@@ -59,6 +59,10 @@ impl Story {
             "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
+            "slow-disk" => {
+                let latency = args.time("by")?.ok_or("by how much?")?;
+                world.steer(member, |faults| Faults { latency, ..faults })
+            }
             "read-only" => {
                 world.steer(member, |faults| Faults { write_errors: 1.0, sync_errors: 1.0, ..faults })
             }

@@ -1,22 +1,24 @@
-//! Leading: proposing, heartbeats, and transferring the leadership.
+//! Leading: proposing, and heartbeats.
 //!
 //! `replication` gets the log to each follower, and `quorums` works out what their acknowledgements add up to.
-//! `attendance` decides whom to count on, and `membership` changes the configuration.
+//! `attendance` decides whom to count on, `membership` changes the configuration, and `transfer` passes the leadership on.
 
 mod attendance;
 mod membership;
 mod progress;
 mod quorums;
 mod replication;
+mod transfer;
 
 use crate::context::Context;
-use crate::message::{Ack, AppendPayload, Attendance, Fitness, History};
+use crate::message::{Ack, AppendPayload, Attendance, History};
 use crate::{
     Batch, Configuration, EntryId, Event, Index, Introduction, LeaderId, Member, Members, PerMember, Time,
 };
 use progress::Progress;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use transfer::Transfer;
 
 /// How much may be uncommitted, in I/O units.
 const BACKLOG_UNITS: u64 = 8;
@@ -65,12 +67,6 @@ pub struct Leader {
     lessons: VecDeque<History>,
     lesson: Option<History>,
     taught_at: Time,
-}
-
-#[derive(Clone, Copy)]
-struct Transfer {
-    to: Member,
-    until: Time,
 }
 
 /// Raft's check of the quorum has failed. This leader's heartbeats would keep the followers that still hear it from
@@ -179,16 +175,6 @@ impl Leader {
         cx.fellow_voters().iter().for_each(|peer| self.replicate(peer, cx));
     }
 
-    /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign once it has them all.
-    pub fn transfer_to(&mut self, to: Option<Member>, cx: &Context) {
-        let Some(to) = to.or_else(|| self.fittest(cx)).filter(|&to| cx.fellow_voters().contains(to)) else {
-            return;
-        };
-        self.transfer = Some(Transfer { to, until: cx.now + cx.config.election_timeout });
-        self.stays_until = cx.now + cx.config.election_timeout * 5;
-        self.followers[to].set_due();
-    }
-
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), MajorityLost> {
         if self.heartbeat_at <= cx.now {
             self.heartbeat(cx)?;
@@ -247,7 +233,7 @@ impl Leader {
         self.shunned = self.find_shunned(cx);
         self.plan_members(cx);
         self.teach(cx);
-        self.transfer_to_fitter(cx);
+        self.transfer_if_unfit(cx);
 
         // A follower hears from a busy leader at least twice in the time after which it would suspect it.
         self.is_idle = self.busy_until <= now && self.has_nothing_to_do(cx);
@@ -259,15 +245,6 @@ impl Leader {
             fellows.filter(|peer| self.is_idle || self.followers[peer].sent_at() + interval / 2 <= now),
         );
         Ok(())
-    }
-
-    /// A leader whose state is not loaded, or whose disk is full, serves clients worse than a follower could.
-    fn transfer_to_fitter(&mut self, cx: &Context) {
-        let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.serving(true) };
-        let fitter = self.fittest(cx).filter(|&peer| self.followers[peer].fitness() > own);
-        if fitter.is_some() && self.stays_until <= cx.now {
-            self.transfer_to(fitter, cx);
-        }
     }
 
     /// Everyone is there and has everything, so a heartbeat's only job is to keep them from campaigning. Most of an idle
@@ -286,14 +263,5 @@ impl Leader {
         let is_alive =
             |peer| !cx.peers.is_disconnected(peer) && self.followers[peer].was_heard_within(patience, cx.now);
         cx.fellow_voters().filter(is_alive)
-    }
-
-    fn fittest(&self, cx: &Context) -> Option<Member> {
-        let ready = self.alive(cx).filter(|peer| {
-            let follower = &self.followers[peer];
-            follower.fitness().serving && follower.lags_less_than(cx.config.election_timeout / 2, cx.now)
-        });
-        let is_in_trio = |peer: Member| self.attendance.trio.is_none_or(|trio| trio.contains(peer));
-        ready.iter().max_by_key(|&peer| (self.followers[peer].fitness(), is_in_trio(peer)))
     }
 }

@@ -50,8 +50,8 @@ impl Leader {
         }
         self.count_acks(cx);
         self.replicate(from, cx);
-        if ack.upto == end && self.transfer.is_some_and(|transfer| transfer.to == from) {
-            cx.request(from, Request::TimeoutNow { trio: self.attendance.trio });
+        if ack.upto == end {
+            self.complete_transfer(from, cx);
         }
     }
 

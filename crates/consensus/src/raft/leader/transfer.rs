@@ -1,0 +1,81 @@
+//! Transferring the leadership: on request, or because a follower would serve clients better.
+
+use super::Leader;
+use crate::context::Context;
+use crate::message::{Fitness, Request};
+use crate::{Event, Member, Time};
+
+/// R14: a slow leader makes way only for a follower that is this many times quicker. On a machine that is overloaded as a
+/// whole, the followers are slow too.
+const QUICKER: u32 = 8;
+
+#[derive(Clone, Copy)]
+pub(super) struct Transfer {
+    to: Member,
+    pub until: Time,
+    /// Its reason is that this leader is slow.
+    is_slow: bool,
+}
+
+impl Leader {
+    /// Stops taking entries, and asks `to`, or else the fittest follower, to campaign once it has them all.
+    pub fn transfer_to(&mut self, to: Option<Member>, cx: &Context) {
+        if let Some(to) = to.or_else(|| self.fittest(cx)).filter(|&to| cx.fellow_voters().contains(to)) {
+            self.begin_transfer(to, false, cx);
+        }
+    }
+
+    /// `peer` has every entry.
+    pub(super) fn complete_transfer(&self, peer: Member, cx: &mut Context) {
+        if let Some(Transfer { is_slow, .. }) = self.transfer.filter(|transfer| transfer.to == peer) {
+            cx.request(peer, Request::TimeoutNow { trio: self.attendance.trio, is_slow });
+        }
+    }
+
+    /// A leader whose state is not loaded, whose disk is full, or which is slow, serves clients worse than a follower could.
+    pub(super) fn transfer_if_unfit(&mut self, cx: &mut Context) {
+        if cx.now < self.stays_until {
+            return;
+        }
+        let own = Fitness { loaded: cx.now < self.loaded_until, ..cx.fitness.serving(true) };
+        if let Some(to) = self.fittest(cx).filter(|&peer| self.followers[peer].fitness() > own) {
+            self.begin_transfer(to, false, cx);
+        } else if let Some(to) = self.much_quicker(own, cx) {
+            cx.out.tell(Event::MakesWay { to, delay: cx.lag.usual.at_best() });
+            self.begin_transfer(to, true, cx);
+        }
+    }
+
+    fn begin_transfer(&mut self, to: Member, is_slow: bool, cx: &Context) {
+        self.transfer = Some(Transfer { to, until: cx.now + cx.config.election_timeout, is_slow });
+        self.stays_until = cx.now + cx.config.election_timeout * 5;
+        self.followers[to].set_due();
+    }
+
+    pub(super) fn fittest(&self, cx: &Context) -> Option<Member> {
+        let ready = self.alive(cx).filter(|peer| {
+            let follower = &self.followers[peer];
+            follower.fitness().serving && follower.lags_less_than(cx.config.election_timeout / 2, cx.now)
+        });
+        ready.iter().max_by_key(|&peer| (self.followers[peer].fitness(), self.is_in_trio(peer)))
+    }
+
+    /// R14: if this node has been slow for long, the quickest follower that would do far better.
+    fn much_quicker(&self, own: Fitness, cx: &Context) -> Option<Member> {
+        let delay = cx.lag.usual.at_best();
+        if delay < cx.config.heartbeat_interval / 4 || cx.now < cx.keeps_leading_until {
+            return None;
+        }
+        // A slow leader is slow to learn how far its followers are, so they need only keep up by its own measure.
+        let ready = self.alive(cx).filter(|peer| self.counts(peer, cx) && self.is_in_trio(peer));
+        let acks = ready.iter().filter_map(|peer| Some((peer, self.followers[peer].ack()?)));
+        acks.filter(|(_, ack)| ack.fitness >= own && ack.usual_delay <= delay / QUICKER)
+            .min_by_key(|(_, ack)| ack.usual_delay)
+            .map(|(peer, _)| peer)
+    }
+
+    /// True of all if there is none.
+    fn is_in_trio(&self, peer: Member) -> bool {
+        self.attendance.trio.is_none_or(|trio| trio.contains(peer))
+    }
+}
