@@ -145,6 +145,11 @@ impl fmt::Display for Elections {
         )?;
         writeln!(f, "{}", table(columns, self.clusters.iter().map(row)))?;
         self.failures().iter().try_for_each(|(kind, count)| writeln!(f, "{count} failed: {kind:.60}"))?;
+        for (number, cluster) in
+            self.clusters.iter().enumerate().filter(|(_, cluster)| !cluster.checks.held())
+        {
+            writeln!(f, "Cluster {}: {}", number + 1, cluster.checks)?;
+        }
         let Cores { nodes, clients, stolen } = self.cores;
         write!(
             f,

@@ -93,7 +93,10 @@ impl Stream {
         while let Some((place, response)) = stream.next().await? {
             let mut watchers = self.watchers.lock();
             let watcher = watchers.get_mut(place).ok_or(Failure::Garbled)?;
-            watcher.cancelled |= response.canceled;
+            if response.canceled && !std::mem::replace(&mut watcher.cancelled, true) {
+                let (position, kept_from) = (watcher.checker.position(), response.compact_revision);
+                eprintln!("a watcher was cancelled at revision {position}: history is kept from {kept_from}");
+            }
             watcher.check(&response.events, keys);
             for kv in response.events.iter().flat_map(|event| &event.kv) {
                 self.client.tally.lock().events.record(keys.age(&kv.value));

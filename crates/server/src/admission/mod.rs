@@ -7,12 +7,14 @@
 //! - `connections` shares each of those allowances between sources.
 //! - `pools` does the same for the memory that requests and answers take.
 //! - `time_slicer` does the same for the node's thread.
+//! - `node_room` limits what one source has inside the node, to what the cluster can answer in time.
 //! - `refusals` tells the operator who was turned away, and why.
 //!
 //! docs/operating/threat-model.md lists the limits, and journal/fair-shares.md the alternatives.
 
 mod connections;
 mod files;
+mod node_room;
 mod pools;
 mod refusals;
 mod source;
@@ -20,6 +22,7 @@ mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
 pub(crate) use files::ConnectionLimits;
+pub(crate) use node_room::Admitted;
 #[cfg(test)]
 pub(crate) use pools::two_sources;
 pub(crate) use pools::{Account, Claim, HASHING_THREADS, Pools, Resource};

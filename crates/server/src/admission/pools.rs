@@ -7,6 +7,7 @@
 //! A dozen of them would still leave nothing. So **a source may always have a quarter of an equal share**, even of a
 //! pool that is full. With `n` sources, that overdraws it by at most a quarter of ln `n`.
 
+use super::node_room::{Admitted, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
 use caulk_node::OverloadCause;
@@ -15,14 +16,8 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, Semaphore};
 
-/// How much one source may have inside the node at once, and the least that a request counts for.
-///
-/// The node cannot tell sources apart, and refuses everybody once it holds 64 MiB or 32,768 requests. A leader holds
-/// those of all five members, so a source that floods them all must stay under a fifth of both on each.
-const IN_NODE_BYTES: usize = 12 << 20;
-const LEAST_REQUEST_BYTES: usize = 2 << 10;
 /// How many passwords a node hashes at a time. One source may have as many at the front of that queue.
 pub(crate) const HASHING_THREADS: usize = 2;
 
@@ -96,7 +91,7 @@ pub(crate) struct Account {
     pools: Arc<Pools>,
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
-    in_node: Arc<Semaphore>,
+    in_node: Arc<NodeRoom>,
     /// Its passwords queue for these first, so that sources take turns at the threads that hash them.
     pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
@@ -124,7 +119,7 @@ impl Pools {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released) = Default::default();
-            let (in_node, slicer) = (Arc::new(Semaphore::new(IN_NODE_BYTES)), self.slicers.for_new_source());
+            let (in_node, slicer) = (NodeRoom::new(), self.slicers.for_new_source());
             let (pools, hashing_turns) = (self.clone(), Semaphore::new(HASHING_THREADS));
             let account = Arc::new(Account { source, pools, held, released, in_node, hashing_turns, slicer });
             accounts.insert(source, Arc::downgrade(&account));
@@ -188,19 +183,13 @@ impl Account {
     }
 
     /// Waits until the source's earlier requests leave room in the node for one of this size. So a flood queues here,
-    /// and not in front of other sources' requests. `None` if that takes longer than `timeout`.
-    pub async fn enter_node(&self, bytes: usize, timeout: Duration) -> Option<OwnedSemaphorePermit> {
-        let cost = bytes.clamp(LEAST_REQUEST_BYTES, IN_NODE_BYTES) as u32;
-        if let Ok(permit) = self.in_node.clone().try_acquire_many_owned(cost) {
-            return Some(permit);
-        }
-        // Boxed, so that the future of an ordinary call stays small.
-        let waited =
-            Box::pin(tokio::time::timeout(timeout, self.in_node.clone().acquire_many_owned(cost))).await;
-        if waited.is_err() {
+    /// and not in front of other sources' requests. `None` if there is no room in time.
+    pub async fn enter_node(&self, bytes: usize, timeout: Duration) -> Option<Admitted> {
+        let place = self.in_node.enter(bytes, timeout).await;
+        if place.is_none() {
             self.pools.refusals.shed(OverloadCause::Requests, Some(self.source));
         }
-        waited.ok()?.ok()
+        place
     }
 }
 

@@ -17,7 +17,7 @@ pub use client::Client;
 pub use reader::STREAM_WINDOW_BYTES;
 
 use super::services::{Answer, Backend, errors};
-use crate::admission::{Claim, Resource};
+use crate::admission::{Admitted, Claim, Resource};
 use crate::tls::Tls;
 use bytes::Bytes;
 use call::{Messages, StreamFn, UnaryFn};
@@ -32,7 +32,6 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
-use tokio::sync::OwnedSemaphorePermit;
 use tonic::Code;
 
 /// etcd's rule for streams that require a leader.
@@ -237,7 +236,7 @@ async fn next_with_room(
 ///
 /// A client cannot withdraw a request from the node. If cancelling gave the room back, a client that cancels each call
 /// at once could fill the node. So a call that is dropped runs to its end in a task of its own.
-struct InNode(Option<(BoxFuture<'static, Answer<Bytes>>, OwnedSemaphorePermit)>);
+struct InNode(Option<(BoxFuture<'static, Answer<Bytes>>, Admitted)>);
 
 impl InNode {
     async fn answer(mut self) -> Answer<Bytes> {

@@ -1,0 +1,162 @@
+//! How much one source may have inside the node at once. That shrinks while its requests take too long.
+//!
+//! A fixed amount is many seconds of work for a cluster that is short of CPU. Each request then waits in line for longer
+//! than its timeout, and is executed after its client has given up. The cluster commits all the time, and acknowledges
+//! nothing. So the room of a request that ended late is withheld, until the line is short enough, and what does not fit is
+//! refused before it has cost the leader anything.
+
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The whole room, and the least that a request counts for.
+///
+/// The node cannot tell sources apart, and refuses everybody once it holds 64 MiB or 32,768 requests. A leader holds
+/// those of all five members, so a source that floods them all must stay under a fifth of both on each.
+const ROOM_BYTES: usize = 12 << 20;
+const LEAST_REQUEST_BYTES: usize = 2 << 10;
+/// This much is never withheld.
+const LEAST_ROOM_BYTES: usize = 256 * LEAST_REQUEST_BYTES;
+
+pub(super) struct NodeRoom {
+    free: Arc<Semaphore>,
+    withheld: Mutex<Withheld>,
+}
+
+struct Withheld {
+    bytes: usize,
+    /// None is given back before this.
+    until: Instant,
+}
+
+/// The room of one request, from when it enters the node until it has been answered.
+pub(crate) struct Admitted {
+    room: Arc<NodeRoom>,
+    permit: OwnedSemaphorePermit,
+    entered: Instant,
+    timeout: Duration,
+}
+
+impl NodeRoom {
+    pub fn new() -> Arc<NodeRoom> {
+        let withheld = Mutex::new(Withheld { bytes: 0, until: Instant::now() });
+        Arc::new(NodeRoom { free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
+    }
+
+    /// Waits for room for a request of this size, whose `timeout` it is. `None` if there is none in time.
+    pub async fn enter(self: &Arc<Self>, bytes: usize, timeout: Duration) -> Option<Admitted> {
+        let withheld = self.withheld.lock().bytes;
+        let cost = bytes.clamp(LEAST_REQUEST_BYTES, ROOM_BYTES - withheld) as u32;
+        let permit = match self.free.clone().try_acquire_many_owned(cost) {
+            Ok(permit) => permit,
+            Err(_) => {
+                // Under overload, a long wait would only move the line from inside the node to here.
+                let patience = if withheld > 0 { timeout / 8 } else { timeout };
+                // Boxed, so that the future of an ordinary call stays small.
+                let waiting =
+                    Box::pin(tokio::time::timeout(patience, self.free.clone().acquire_many_owned(cost)));
+                waiting.await.ok()?.ok()?
+            }
+        };
+        Some(Admitted { room: self.clone(), permit, entered: Instant::now(), timeout })
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.leave(Instant::now());
+    }
+}
+
+impl Admitted {
+    /// A request is late after two thirds of its timeout, which is longer than a change of leader takes. One that took under
+    /// a quarter gives back as much room as it had, so the room doubles with each round of prompt answers.
+    fn leave(&mut self, now: Instant) {
+        let cost = self.permit.num_permits();
+        let mut permit = self.permit.split(cost).expect("it is the whole");
+        let (took, mut withheld) = (now - self.entered, self.room.withheld.lock());
+        if took > self.timeout * 2 / 3 {
+            let bytes = cost.min(ROOM_BYTES - LEAST_ROOM_BYTES - withheld.bytes);
+            permit.split(bytes).expect("it is at most the whole").forget();
+            *withheld = Withheld { bytes: withheld.bytes + bytes, until: now + self.timeout / 4 };
+        } else if withheld.bytes > 0 && withheld.until <= now && took < self.timeout / 4 {
+            let bytes = cost.min(withheld.bytes);
+            withheld.bytes -= bytes;
+            self.room.free.add_permits(bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+    use std::collections::VecDeque;
+
+    const TIMEOUT: Duration = Duration::from_secs(7);
+
+    /// It executes requests in order, also those whose clients have been told of a timeout. Its clock is the test's.
+    struct Cluster {
+        room: Arc<NodeRoom>,
+        now: Instant,
+        line: VecDeque<Option<Admitted>>,
+    }
+
+    impl Cluster {
+        fn new() -> Cluster {
+            Cluster { room: NodeRoom::new(), now: Instant::now() + TIMEOUT, line: VecDeque::new() }
+        }
+
+        fn enter(&self, bytes: usize) -> Option<Admitted> {
+            let mut admitted = self.room.enter(bytes, TIMEOUT).now_or_never()??;
+            admitted.entered = self.now;
+            Some(admitted)
+        }
+
+        /// Is offered 1,500 requests a second, and executes `rate`. Returns how many it answered in time, and refused.
+        fn run(&mut self, rate: usize, seconds: u32) -> (usize, usize) {
+            let (mut answered, mut refused) = (0, 0);
+            for _ in 0..seconds * 10 {
+                let admitted: Vec<_> = (0..150).filter_map(|_| self.enter(1)).collect();
+                refused += 150 - admitted.len();
+                self.line.extend(admitted.into_iter().map(Some));
+                self.now += Duration::from_millis(100);
+                let now = self.now;
+                let timed_out =
+                    self.line.iter_mut().filter_map(|it| it.take_if(|it| it.entered + TIMEOUT <= now));
+                timed_out.for_each(|mut request| request.leave(now));
+                for mut request in self.line.drain(..self.line.len().min(rate / 10)).flatten() {
+                    request.leave(now);
+                    answered += 1;
+                }
+            }
+            (answered, refused)
+        }
+    }
+
+    #[tokio::test]
+    async fn an_overloaded_cluster_answers_all_that_it_executes_and_the_room_returns_afterwards() {
+        let mut cluster = Cluster::new();
+        cluster.run(400, 30);
+        assert_eq!(cluster.run(400, 60).0, 400 * 60);
+        cluster.run(10_000, 10);
+        assert_eq!(cluster.room.free.available_permits(), ROOM_BYTES);
+    }
+
+    #[tokio::test]
+    async fn four_seconds_without_a_leader_cost_no_room() {
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.run(0, 4), (0, 0));
+        cluster.run(100_000, 1);
+        assert!(cluster.room.withheld.lock().until < cluster.now - TIMEOUT, "no request counted as late");
+    }
+
+    #[tokio::test]
+    async fn the_least_room_takes_a_request_of_any_size() {
+        let cluster = Cluster::new();
+        cluster.enter(usize::MAX).unwrap().leave(cluster.now + TIMEOUT);
+        assert_eq!(cluster.room.free.available_permits(), LEAST_ROOM_BYTES);
+        assert!(cluster.enter(usize::MAX).is_some());
+    }
+}
