@@ -34,7 +34,8 @@ struct Withheld {
 pub(crate) struct Admitted {
     room: Arc<NodeRoom>,
     permit: OwnedSemaphorePermit,
-    entered: Instant,
+    /// Before it waited for its room, for its client has waited since then.
+    arrived: Instant,
     timeout: Duration,
 }
 
@@ -46,7 +47,7 @@ impl NodeRoom {
 
     /// Waits for room for a request of this size, whose `timeout` it is. `None` if there is none in time.
     pub async fn enter(self: &Arc<Self>, bytes: usize, timeout: Duration) -> Option<Admitted> {
-        let withheld = self.withheld.lock().bytes;
+        let (arrived, withheld) = (Instant::now(), self.withheld.lock().bytes);
         let cost = bytes.clamp(LEAST_REQUEST_BYTES, ROOM_BYTES - withheld) as u32;
         let permit = match self.free.clone().try_acquire_many_owned(cost) {
             Ok(permit) => permit,
@@ -59,7 +60,7 @@ impl NodeRoom {
                 waiting.await.ok()?.ok()?
             }
         };
-        Some(Admitted { room: self.clone(), permit, entered: Instant::now(), timeout })
+        Some(Admitted { room: self.clone(), permit, arrived, timeout })
     }
 }
 
@@ -75,7 +76,7 @@ impl Admitted {
     fn leave(&mut self, now: Instant) {
         let cost = self.permit.num_permits();
         let mut permit = self.permit.split(cost).expect("it is the whole");
-        let (took, mut withheld) = (now - self.entered, self.room.withheld.lock());
+        let (took, mut withheld) = (now - self.arrived, self.room.withheld.lock());
         if took > self.timeout * 2 / 3 {
             let bytes = cost.min(ROOM_BYTES - LEAST_ROOM_BYTES - withheld.bytes);
             permit.split(bytes).expect("it is at most the whole").forget();
@@ -110,7 +111,7 @@ mod tests {
 
         fn enter(&self, bytes: usize) -> Option<Admitted> {
             let mut admitted = self.room.enter(bytes, TIMEOUT).now_or_never()??;
-            admitted.entered = self.now;
+            admitted.arrived = self.now;
             Some(admitted)
         }
 
@@ -124,7 +125,7 @@ mod tests {
                 self.now += Duration::from_millis(100);
                 let now = self.now;
                 let timed_out =
-                    self.line.iter_mut().filter_map(|it| it.take_if(|it| it.entered + TIMEOUT <= now));
+                    self.line.iter_mut().filter_map(|it| it.take_if(|it| it.arrived + TIMEOUT <= now));
                 timed_out.for_each(|mut request| request.leave(now));
                 for mut request in self.line.drain(..self.line.len().min(rate / 10)).flatten() {
                     request.leave(now);
@@ -150,6 +151,17 @@ mod tests {
         assert_eq!(cluster.run(0, 4), (0, 0));
         cluster.run(100_000, 1);
         assert!(cluster.room.withheld.lock().until < cluster.now - TIMEOUT, "no request counted as late");
+    }
+
+    #[tokio::test]
+    async fn the_wait_for_room_counts_towards_being_late() {
+        let room = NodeRoom::new();
+        let first = room.enter(usize::MAX, TIMEOUT).await;
+        let mut second = std::pin::pin!(room.enter(1, TIMEOUT));
+        assert!((&mut second).now_or_never().is_none());
+        let freed_at = Instant::now();
+        drop(first);
+        assert!(second.await.unwrap().arrived <= freed_at);
     }
 
     #[tokio::test]
