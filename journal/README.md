@@ -22,6 +22,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Settling elections that need every vote](split-votes.md)
 - [A slow node gives its peers more time](overload.md)
 - [Suspecting a silent leader early](quick-suspicion.md)
+- [A leader that is too slow to serve](starved-nodes.md)
 - [Racks, and members that were already down](racks.md)
 - [Permits and away records, on metadata that has four copies](records-in-several-copies.md)
 - [The consensus core, in parts that own their state](core-in-parts.md)

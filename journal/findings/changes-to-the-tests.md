@@ -168,4 +168,14 @@ are in [the glossary](../../docs/internals/glossary.md).
 |---|---|---|
 | Every failure that clients were told of in the history that was given up is forgotten, and not only the store's own errors. Entries that both histories share were judged before, and nothing changes if `caulk recover` keeps every commit | A write was in a deposed leader's branch. It was sent again, found no leader, and failed. Every disk that knew of the later leader was then lost, and `recover` kept that branch (harsh seed 330115004, just before 084d474). Any error can follow such a second sending. There is no script | Not yet checked |
 
+## In the busy machine
+
+Its limit, its checks, its load and its faults with nine clusters are as they were.
+
+| The change | Why | Verdict |
+|---|---|---|
+| It is measured in about 15 parts, each of whole cycles of the disks' stalls, and prints each. A length that does not divide is rounded up | It printed nothing for ten minutes | Not yet checked |
+| The final terms are read before the starving ends, and not just after. All clusters are read back at once, and not in turn | So the count is of the starved time. The checks took minutes | Not yet checked |
+| With fewer than nine clusters, two more threads spin for each that is missing | One node beside one thread was hardly starved | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).
