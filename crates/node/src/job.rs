@@ -45,8 +45,8 @@ pub trait Pace {
     /// few are read meanwhile.
     fn read_ahead(
         &mut self,
-        reads: &mut (dyn Iterator<Item = Read> + Send),
-        apply: &mut dyn FnMut(Read) -> bool,
+        reads: &mut dyn Iterator<Item = Read>,
+        apply: &mut (dyn FnMut(Read) -> bool + Send),
     ) {
         for read in reads {
             self.spend(read.bytes);
@@ -65,10 +65,10 @@ pub struct Read {
 }
 
 /// [`Pace::read_ahead`] for reads of one type, each with its size. It stops at the first error.
-pub(crate) fn read_ahead<T: Any + Send, E>(
+pub(crate) fn read_ahead<T: Any + Send, E: Send>(
     pace: &mut dyn Pace,
-    reads: impl Iterator<Item = (T, u64)> + Send,
-    mut apply: impl FnMut(T) -> Result<(), E>,
+    reads: impl Iterator<Item = (T, u64)>,
+    mut apply: impl FnMut(T) -> Result<(), E> + Send,
 ) -> Result<(), E> {
     let mut result = Ok(());
     pace.read_ahead(&mut reads.map(|(found, bytes)| Read { bytes, found: Box::new(found) }), &mut |read| {

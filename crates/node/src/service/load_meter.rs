@@ -56,12 +56,9 @@ impl Pace for Counted<'_> {
 
     fn read_ahead(
         &mut self,
-        reads: &mut (dyn Iterator<Item = Read> + Send),
-        apply: &mut dyn FnMut(Read) -> bool,
+        reads: &mut dyn Iterator<Item = Read>,
+        apply: &mut (dyn FnMut(Read) -> bool + Send),
     ) {
-        self.0.read_ahead(reads, &mut |read| {
-            self.1.fetch_add(read.bytes, Relaxed);
-            apply(read)
-        });
+        self.0.read_ahead(&mut reads.inspect(|read| _ = self.1.fetch_add(read.bytes, Relaxed)), apply);
     }
 }

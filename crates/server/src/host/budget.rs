@@ -208,15 +208,15 @@ impl Pace for Claim<'_> {
 
     fn read_ahead(
         &mut self,
-        reads: &mut (dyn Iterator<Item = Read> + Send),
-        apply: &mut dyn FnMut(Read) -> bool,
+        reads: &mut dyn Iterator<Item = Read>,
+        apply: &mut (dyn FnMut(Read) -> bool + Send),
     ) {
         let (sender, receiver) = mpsc::sync_channel(READS_AHEAD);
         std::thread::scope(|scope| {
-            scope.spawn(move || {
-                reads.inspect(|read| self.spend(read.bytes)).try_for_each(|read| sender.send(read))
-            });
-            receiver.into_iter().all(apply);
+            // The new thread is the one that applies, because the allocator lets others reuse a thread's memory once
+            // it has ended. Each thread of the pool would otherwise keep room for a state of its own.
+            scope.spawn(move || receiver.into_iter().all(apply));
+            _ = reads.inspect(|read| self.spend(read.bytes)).try_for_each(move |read| sender.send(read));
         });
     }
 }
