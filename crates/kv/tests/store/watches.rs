@@ -239,6 +239,31 @@ fn a_crowd_of_watchers_is_served_in_turns() {
 }
 
 #[test]
+fn in_the_background_one_read_of_the_log_serves_watchers_that_a_pass_would_leave_behind() {
+    let mut cluster = Cluster::new();
+    (0..1000).for_each(|key| _ = cluster.op(put(&format!("k{key}"), "")));
+    cluster.recent.shrink_to(0);
+    let (changes, next) = (cluster.changes_from(Revision(2)), Revision(1002));
+    let must_read_again = |in_background| {
+        let mut watchers = Watchers::new(4 << 20);
+        watchers.advance(&cluster.follower, &cluster.recent);
+        let watch = Watch { keys: keys("k", "l"), start: Revision(2), ..Watch::default() };
+        (0..100).for_each(|stream| watchers.handle_request(stream, WatchRequest::Create(watch.clone())));
+        watchers.advance(&cluster.follower, &cluster.recent);
+        let catch_up = watchers.start_catch_up().unwrap();
+        assert_eq!(catch_up.looks(&changes, usize::MAX), 100 * 1000);
+        let deliver = |watchers: &mut Watchers| watchers.finish_catch_up(catch_up, changes.iter(), next);
+        if in_background {
+            watchers.in_background(deliver)
+        } else {
+            deliver(&mut watchers)
+        }
+        watchers.has_more_to_do()
+    };
+    assert_eq!([false, true].map(must_read_again), [true, false]);
+}
+
+#[test]
 fn a_large_revision_is_given_whole_to_a_few_watchers_at_a_time_and_filters_do_not_stop_them() {
     let passes = |no_deletes| {
         let mut cluster = Cluster::new();

@@ -26,23 +26,33 @@ const DELETED_KEYS: u32 = 1_000_000;
 /// A pause may come just after the last answer, when memory is freed.
 const AFTERMATH: Duration = Duration::from_millis(500);
 
-pub async fn expiry(bench: &mut Bench) -> Result<Duration> {
-    let (prefix, began) = (&Prefix::empty("leased", LEASES, 400), Instant::now());
+/// The first `watched_nodes` each have a watcher of all the keys.
+pub async fn expiry(bench: &mut Bench, keys_per_lease: u32, watched_nodes: usize) -> Result<Duration> {
+    let (prefix, began) = (&Prefix::empty("leased", LEASES * keys_per_lease, 400), Instant::now());
     let grant = LeaseGrantRequest { id: 0, ttl: LEASE_TTL.as_secs() as i64 };
     let leases = try_join_all((0..LEASES as usize).map(|at| bench.node(at).call(&grant))).await?;
-    let node = bench.node(0);
-    let puts = prefix
-        .all()
-        .zip(leases)
-        .map(async |(number, lease)| node.call(&PutRequest { lease: lease.id, ..prefix.put(number) }).await);
-    let filled = try_join_all(puts).await?.iter().map(|put| revision_of(&put.header)).max().unwrap_or(0);
-    let mut stream = WatchStream::open(node, vec![prefix.watch(prefix.all(), filled + 1)]).await?;
+    let (node, mut filled) = (bench.node(0), 0);
+    for first in prefix.all().step_by(LEASES as usize) {
+        let puts = (first..).zip(&leases).map(async |(number, lease)| {
+            node.call(&PutRequest { lease: lease.id, ..prefix.put(number) }).await
+        });
+        filled = try_join_all(puts).await?.iter().map(|put| revision_of(&put.header)).fold(filled, i64::max);
+    }
+    let watch = async |node| WatchStream::open(node, vec![prefix.watch(prefix.all(), filled + 1)]).await;
+    let streams = try_join_all(bench.nodes.iter().take(watched_nodes).map(watch)).await?;
     bench.begin().await;
 
+    let took =
+        try_join_all(streams.into_iter().map(|stream| see_expire(stream, prefix, began + LEASE_TTL))).await?;
+    expect_empty(bench, prefix).await.map(|()| took.into_iter().max().unwrap_or_default())
+}
+
+/// Returns the time from the first deletion to the last.
+async fn see_expire(mut stream: WatchStream, prefix: &Prefix, earliest: Instant) -> Result<Duration> {
     let (mut gone, mut first_at) = (BTreeSet::new(), None);
-    while gone.len() < LEASES as usize {
+    while gone.len() < prefix.all().len() {
         for event in next_events(&mut stream).await?.1 {
-            ensure!(*first_at.get_or_insert_with(Instant::now) >= began + LEASE_TTL, "a lease expired early");
+            ensure!(*first_at.get_or_insert_with(Instant::now) >= earliest, "a lease expired early");
             let number = prefix.number_of(&event.kv.as_ref().context("an event has no key")?.key)?;
             ensure!(
                 event.r#type() == EventType::Delete && gone.insert(number),
@@ -50,8 +60,7 @@ pub async fn expiry(bench: &mut Bench) -> Result<Duration> {
             );
         }
     }
-    let took = first_at.map(|at| at.elapsed()).unwrap_or_default();
-    expect_empty(bench, prefix).await.map(|()| took)
+    Ok(first_at.map(|at| at.elapsed()).unwrap_or_default())
 }
 
 pub async fn mixed(bench: &mut Bench) -> Result<Duration> {

@@ -56,6 +56,8 @@ enum Scenario {
     OldRead,
     /// 1,800 leases with a key each expire together. Times from the first deletion to the last
     Expiry,
+    /// The same with ten keys on each lease, and a watcher on every node
+    LargeExpiry,
     /// Lists of 20,000 keys, their deletion, and 1,000 watchers that replay their history, all at once
     Mixed,
     /// A million keys are deleted at once, and a watcher on each node is told of them all
@@ -172,7 +174,8 @@ impl Scenario {
             Scenario::Lists => reads::lists(bench, None).await,
             Scenario::ChangingLists => reads::lists(bench, Some(Duration::from_millis(10))).await,
             Scenario::OldRead => reads::old_read(bench).await,
-            Scenario::Expiry => changes::expiry(bench).await,
+            Scenario::Expiry => changes::expiry(bench, 1, 1).await,
+            Scenario::LargeExpiry => changes::expiry(bench, 10, usize::MAX).await,
             Scenario::Mixed => changes::mixed(bench).await,
             Scenario::WatchedDeletion => changes::watched_deletion(bench).await,
         }
