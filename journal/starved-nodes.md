@@ -57,6 +57,11 @@ The bold options: [R14](../docs/internals/protocol-members.md#a-slow-leader-make
 clusters, the leader short of CPU and the one with a slow disk each made way once, about 4 s after the load began. No gap was
 longer than 230 ms.
 
+The shrinking room is shown mainly by its test, a model of the line: offered 1,500 requests a second and executing 400, it
+answers all 400 in time, and without the rule none. On real processes we starved the successor, which must stay. It took 2,565
+writes a second, with a worst median of 4.9 s and gaps of up to 1.2 s. We have no such run without the rule, because each time
+the successor was suspected and replaced.
+
 ## What remains
 
 - **A starved follower still fails its own clients.** Their requests seem to wait in its sockets, where it cannot refuse them.
@@ -65,3 +70,6 @@ longer than 230 ms.
   95 s in one run. In that run another cluster used three terms. A false suspicion cost two, the slow disk won, and it later
   made way.
 - The room is each source's, and never under 256 requests. Many sources together can still build a line that is too long.
+- After 7 s without a commit the room shrinks too, so a busy client is then told "too many requests" in place of a timeout.
+- We never saw a wrong answer or a lost write, and did not find why the first ten-minute run exited with 1. Two causes are likely:
+  a cluster with two elections, or a watcher on a starved node that fell behind the 200 MB of log that is kept, which is a minute's worth.
