@@ -22,7 +22,7 @@ impl World {
         self.audit()
     }
 
-    /// Each node dies between its next write and the sync. Half of the time, the leader lasts until the others are dead.
+    /// Each node dies between its next write to the log and the sync. Half of the time, the leader lasts until the others are dead.
     fn cut_power_within_a_batch(&mut self) -> Check {
         note!(self, Story, "== blackout");
         self.tally.add("blackouts", 1);
@@ -30,7 +30,13 @@ impl World {
         let kill = Kill::PowerLoss { forget: Duration::ZERO, remains: Remains::Prefix };
         let last = self.leader().filter(|_| self.rng.bool());
         let first = last.map_or(everyone, |leader| everyone.without(leader));
-        first.iter().for_each(|member| self.light_fuse(member, 1, kill));
+        for member in first.iter() {
+            self[member].host.state().dies_after_log_write = true;
+            self[member].pending_kill = Some(kill);
+        }
+        let recycling = everyone.filter(|member| self.oracle.ends_in_recycled_segment(member));
+        self.tally.add("blackouts with a majority in recycled segments", (recycling.len() >= 3).into());
+        self.probe(everyone);
         self.burn_fuses(first)?;
         last.map_or(Ok(()), |leader| self.kill(leader, kill))
     }

@@ -59,6 +59,7 @@ impl World {
     pub fn put_out_fuse(&mut self, member: NodeId) -> Option<Kill> {
         self[member].host.state().fuse = None;
         self[member].host.state().trap = false;
+        self[member].host.state().dies_after_log_write = false;
         self[member].pending_kill.take()
     }
 

@@ -47,6 +47,8 @@ pub struct HostState {
     pub bytes_undone: Option<usize>,
     /// Lights the fuse at a write to a block that was just read: a repair that shares it with other entries.
     pub trap: bool,
+    /// The fuse is lit by the next write to a segment, and strikes before that is synced.
+    pub dies_after_log_write: bool,
     last_read: Option<(u64, u64)>,
     pub blown: bool,
     /// There are two machines that the disk can be plugged into, and each has its own memory.
@@ -94,6 +96,7 @@ impl Host {
             blocks_landed: None,
             bytes_undone: None,
             trap: false,
+            dies_after_log_write: false,
             last_read: None,
             blown: false,
             memos: [None, None],
@@ -206,6 +209,9 @@ impl HostState {
                 if self.trap
                     && self.last_read.is_some_and(|block| overlaps(block, inode, offset..offset + bytes)) =>
             {
+                self.fuse = Some(0)
+            }
+            Call::Write { inode, .. } if self.dies_after_log_write && is_named(disk, inode, "log-") => {
                 self.fuse = Some(0)
             }
             _ => {}

@@ -48,7 +48,8 @@ impl Climate {
         match self {
             Climate::Usual => &[3, 10, 30, 60, 100],
             Climate::Harsh => &[2, 3, 5, 10, 20],
-            Climate::Rack | Climate::Blackout => &[1, 3, 6, 12],
+            Climate::Rack => &[1, 3, 6, 12],
+            Climate::Blackout => &[12],
         }
     }
 }
@@ -106,6 +107,10 @@ pub struct Load {
 impl Setup {
     pub fn draw(climate: Climate, rng: &mut Rng) -> Setup {
         let mut config = draw_config(climate, rng);
+        if climate == Climate::Blackout {
+            // So that segments are soon recycled.
+            (config.segment_bytes, config.retain_bytes, config.replay_bytes) = (4 << 10, 4 << 10, 0);
+        }
         let racks = draw_racks(climate, rng);
         if !racks.is_empty() {
             // While only one rack answers, a write takes a whole fsync window.
