@@ -17,7 +17,6 @@ use std::time::Duration;
 impl World {
     /// The power can also fail on a machine whose node is already down.
     pub fn kill(&mut self, member: NodeId, kill: Kill) -> Check {
-        let has_sent_early = self[member].process.as_ref().is_some_and(|process| process.has_sent_early);
         let was_running = self.end_process(member);
         match kill {
             Kill::Crash if was_running => {
@@ -27,7 +26,6 @@ impl World {
             Kill::Crash => {}
             Kill::PowerLoss { forget, remains } => {
                 self.tally.add("power losses", 1);
-                self.tally.add("power losses between a leader's send and its sync", has_sent_early.into());
                 self.oracle.handle_memo_lost(member);
                 if forget.is_zero() && remains == Remains::Garbled {
                     self.oracle.note_what_is_synced(member);

@@ -19,8 +19,6 @@ pub struct Process {
     /// It is waiting for its disk until then.
     pub busy_until: Duration,
     pub busy_steps: u32,
-    /// It leads, and has sent a batch that it has yet to sync.
-    pub has_sent_early: bool,
 }
 
 pub enum Input {

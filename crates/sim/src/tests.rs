@@ -43,7 +43,6 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "old programs that refused",
         "older copies put back",
         "power losses in a recycled segment that tore a write",
-        "power losses between a leader's send and its sync",
         "power losses that tore a write",
         "power losses that undid a sync",
         "rack outages just after the rack had run alone",

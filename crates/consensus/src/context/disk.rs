@@ -1,5 +1,5 @@
 //! The steps that change what is on disk, and Raft's one rule about them: no message leaves before the writes that came
-//! before it are synced. A leader's appends are the one exception.
+//! before it are synced.
 //!
 //! The metadata and the memo say whether the node is proven, so each step that may write them takes the node's
 //! `evidence`, which is `None` if it is.
@@ -188,12 +188,6 @@ impl Context {
 
     pub fn poll_message(&mut self) -> Option<(Member, Message)> {
         if self.has_writes() { None } else { self.out.pop_message() }
-    }
-
-    /// An append promises nothing, since a leader counts its own copy only once that is synced. So it may overtake the
-    /// leader's write of its entries, though not a change of the hard state.
-    pub fn poll_early_append(&mut self) -> Option<(Member, Message)> {
-        if self.hard.is_unsaved() { None } else { self.out.pop_early_append() }
     }
 
     /// Tasks are held like messages, so that one never reads what is not yet written.

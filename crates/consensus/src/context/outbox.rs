@@ -1,6 +1,5 @@
 //! The queues of all that leaves consensus: writes, messages, tasks and events.
 
-use crate::message::{Body, Request};
 use crate::{Event, Member, Message, Task, Write};
 use std::collections::VecDeque;
 
@@ -85,18 +84,6 @@ impl Outbox {
 
     pub(super) fn pop_message(&mut self) -> Option<(Member, Message)> {
         self.messages.pop_front()
-    }
-
-    /// The oldest append, if all that waits to be written is entries and the memo that names them.
-    pub(super) fn pop_early_append(&mut self) -> Option<(Member, Message)> {
-        let only_entries = self.writes.iter().all(|write| matches!(write, Write::Put(_)));
-        if !only_entries || self.metadata_is_stale || self.is_unsynced {
-            return None;
-        }
-        let is_append = |(_, message): &(Member, Message)| {
-            matches!(message.body, Body::Request { request: Request::Append(_), .. })
-        };
-        self.messages.remove(self.messages.iter().position(is_append)?)
     }
 
     pub(super) fn pop_task(&mut self) -> Option<Task> {

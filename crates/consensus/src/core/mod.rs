@@ -102,11 +102,6 @@ impl Consensus {
         self.cx.poll_message()
     }
 
-    /// An append that may leave before the leader has written its entries, so that all the disks work at once.
-    pub fn poll_early_append(&mut self) -> Option<(Member, Message)> {
-        self.cx.poll_early_append()
-    }
-
     /// The next piece of slow work.
     pub fn poll_task(&mut self) -> Option<Task> {
         self.cx.poll_task()

@@ -128,16 +128,10 @@ impl Replica {
         Some(open.storage.draft(end, leader_id, open.consensus.configuration().clone()))
     }
 
-    /// Takes the draft just made, and sends it. The next `step` (due at once) syncs it. Returns `None`, with
+    /// Takes the draft just made. The next `step` (due at once) syncs and sends it. Returns `None`, with
     /// nothing written, if the disk has no room for it.
     pub fn propose(&mut self, draft: Draft) -> Option<Batch> {
-        self.with_open(|open, context| {
-            let batch = open.propose(context, draft)?;
-            while let Some((to, append)) = open.consensus.poll_early_append() {
-                context.send(to, Packet::Consensus(Box::new(append)));
-            }
-            Ok(batch)
-        })?
+        self.with_open(|open, context| open.propose(context, draft))?
     }
 
     /// How long a sync takes just now.

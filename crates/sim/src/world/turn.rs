@@ -71,7 +71,6 @@ impl World {
             due: busy_until,
             busy_until,
             busy_steps: 0,
-            has_sent_early: false,
         });
         self.hint_links(member, Link::Up);
         Ok(())
@@ -152,9 +151,6 @@ impl World {
         let (process, host) = (site.process.as_mut().expect("it survived"), site.host.state());
         process.busy_until = host.time + STEP_TIME;
         process.due = host.when(process.due);
-        process.has_sent_early = process.status.role == Role::Leader
-            && process.node.has_writes()
-            && outputs.iter().any(|output| matches!(output, Output::Send { .. }));
         process.busy_steps = if process.due <= process.busy_until { process.busy_steps + 1 } else { 0 };
         require!(process.busy_steps < MAX_BUSY_STEPS, "{member:?} spins: {}", standing(&process.status));
         (observed.time, observed.synced, observed.sync_failed) =
