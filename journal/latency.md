@@ -44,8 +44,8 @@ The p99 on 32 cores is mostly their host's noise. Overlapping lost on 8 cores to
 more and smaller batches keep each thread from its sockets for longer, and meet at the disk. All this is on loopback:
 across a network overlapping wins, and [there it is used](batching.md#across-a-network).
 
-Sending a batch before the leader's own sync would take about 0.3 ms from each turn. It was not built, because [three
-torn copies of an entry that no node has whole would be reported as a loss](torn-or-corrupt.md#decision).
+Sending a batch before the leader's own sync would take about 0.3 ms from each turn. We built it and took it back, because
+[three torn copies of an entry that no node has whole are reported as a loss](sending-before-the-sync.md).
 
 ## What failed
 

@@ -53,6 +53,21 @@ A second reader then found five more faults. Each has a test in `crates/storage/
   start empties. The directory is now synced first.
 - **A write that both begins and ends inside a block** could still cover its only old header.
 
+## Refusals
+
+Does recycling make a cluster refuse more often when nothing is lost? Not that we can count. These are the simulator's
+reports of loss, on the same seeds, after the five faults above were mended. A count of 250 varies by about 16 by chance.
+
+| | The fill alone | Recycling | Power losses in a recycled segment (that tore a write) |
+|---|---|---|---|
+| 72,000 power cuts of all five within a batch, on honest disks | 0 | 0 | 117,000 (49,600) |
+| Rack climate, 120,000 crashes: with nothing lost | 255 | 247 | 25,300 (5,800) |
+| The same: for a real loss | 126 | 119 | |
+| Usual climate, 400,000 crashes: with nothing lost | 831 | 790 | 43,700 (7,000) |
+| The same: for a real loss | 693 | 709 | |
+
+That rests on the leader syncing a batch before it sends it. [Without that](sending-before-the-sync.md), the first row has 7.
+
 ## What it costs in proof
 
 - A word of fill has 64 bits, and a header's checksum 32. A client cannot compute one, but can fill a value with guesses. The

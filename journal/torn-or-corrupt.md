@@ -48,3 +48,4 @@ The fill, because only with it is "unfinished" a proof. It doubles the log's byt
 One rule of the protocol follows: a leader syncs an entry before it sends it. Sending first would save one sync of
 latency. But three followers whose tears left garbage and no fill would then each seem to have acknowledged an entry of
 which nobody has a copy, and that is reported as a loss. With the leader's copy safe, it cannot happen.
+[We later built that and counted](sending-before-the-sync.md).
