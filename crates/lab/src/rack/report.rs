@@ -74,6 +74,38 @@ impl fmt::Display for Bystander {
     }
 }
 
+/// The first writes of some of the clusters that recovered, or should have.
+#[derive(Debug, PartialEq, Serialize)]
+struct FirstWrites {
+    /// Each cluster counts once for each outage.
+    recoveries: usize,
+    median_s: f64,
+    slowest_s: f64,
+}
+
+impl FirstWrites {
+    fn of<'a>(plan: &Plan, verdicts: impl IntoIterator<Item = &'a Verdict>) -> FirstWrites {
+        let times = times(plan, verdicts, |verdict| verdict.first_write_s);
+        let median_s = slowest(&times[..times.len().div_ceil(2)]);
+        FirstWrites { recoveries: times.len(), median_s, slowest_s: slowest(&times) }
+    }
+
+    /// Of the clusters that had all five members before the outage, and of the others. Their limits differ, because
+    /// with a member down the three that are left may have to wait for permits.
+    fn by_members(plan: &Plan, verdicts: &[Verdict]) -> [FirstWrites; 2] {
+        let had_all_five = |verdict: &Verdict| plan.already_down(verdict.cluster).is_empty();
+        [true, false]
+            .map(|whole| FirstWrites::of(plan, verdicts.iter().filter(|one| had_all_five(one) == whole)))
+    }
+}
+
+impl fmt::Display for FirstWrites {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let FirstWrites { recoveries, median_s, slowest_s } = self;
+        write!(f, "median {median_s} s, slowest {slowest_s} s, in {recoveries} recoveries")
+    }
+}
+
 /// A cluster that should have reached a milestone and did not counts with the whole time that it was watched.
 #[derive(Serialize)]
 pub struct Report {
@@ -84,6 +116,8 @@ pub struct Report {
     members_already_down: usize,
     slowest_first_write_s: f64,
     median_first_write_s: f64,
+    first_write_with_all_five: FirstWrites,
+    first_write_with_members_down: FirstWrites,
     slowest_full_rate_s: f64,
     /// In the last outage: the others are not watched for so long.
     slowest_whole_s: f64,
@@ -133,10 +167,11 @@ impl Report {
         verdicts.sort_by(|a, b| gravity(b).total_cmp(&gravity(a)));
 
         let count = |outcome| verdicts.iter().filter(|verdict| verdict.outcome == outcome).count();
-        let [first_write, full_rate, _] = MILESTONES.map(|(_, time)| times(&plan, &verdicts, time));
+        let first_write = FirstWrites::of(&plan, &verdicts);
+        let [with_all_five, with_members_down] = FirstWrites::by_members(&plan, &verdicts);
+        let full_rate = times(&plan, &verdicts, |verdict| verdict.full_rate_s);
         let last: Vec<_> = verdicts.iter().filter(|verdict| plan.is_last(verdict.outage)).cloned().collect();
         let whole = times(&plan, &last, |verdict| verdict.whole_s);
-        let slowest = |times: &[f64]| rounded(times.last().copied().unwrap_or(0.0));
         let missed = |verdicts: &[Verdict], time: Time| {
             verdicts.iter().filter(|one| one.outcome == Outcome::Recovered && time(one).is_none()).count()
         };
@@ -154,8 +189,10 @@ impl Report {
             seed: plan.seed,
             labels: !plan.no_labels,
             members_already_down: plan.all_clusters().map(|cluster| plan.already_down(cluster).len()).sum(),
-            slowest_first_write_s: slowest(&first_write),
-            median_first_write_s: slowest(&first_write[..first_write.len().div_ceil(2)]),
+            slowest_first_write_s: first_write.slowest_s,
+            median_first_write_s: first_write.median_s,
+            first_write_with_all_five: with_all_five,
+            first_write_with_members_down: with_members_down,
             slowest_full_rate_s: slowest(&full_rate),
             slowest_whole_s: slowest(&whole),
             never_at_full_rate: missed(&verdicts, |verdict| verdict.full_rate_s),
@@ -265,13 +302,19 @@ impl Report {
                 self.slowest_first_write_s,
                 unless(*needless_refusals)
             ),
+        ];
+        if self.members_already_down > 0 {
+            lines.push(format!("  with all five members beforehand: {}", self.first_write_with_all_five));
+            lines.push(format!("  with members down already: {}", self.first_write_with_members_down));
+        }
+        lines.extend([
             format!("full rate: slowest {} s{}", self.slowest_full_rate_s, unless(self.never_at_full_rate)),
             format!("verified and repaired: slowest {} s{}", self.slowest_whole_s, unless(self.never_whole)),
             format!(
                 "{correct_refusals} correct refusals, {needless_refusals} needless, {violations} violations"
             ),
             self.checks.to_string(),
-        ];
+        ]);
         lines.extend(self.bystander.as_ref().map(Bystander::to_string));
         lines.extend(self.problems.iter().cloned());
         lines
@@ -302,12 +345,17 @@ fn all_checks(outages: &[Outage]) -> Checks {
 }
 
 /// Sorted, for the clusters that recovered or should have.
-fn times(plan: &Plan, verdicts: &[Verdict], time: Time) -> Vec<f64> {
-    let due =
-        verdicts.iter().filter(|one| matches!(one.outcome, Outcome::Recovered | Outcome::NeedlessRefusal));
+fn times<'a>(plan: &Plan, verdicts: impl IntoIterator<Item = &'a Verdict>, time: Time) -> Vec<f64> {
+    let due = verdicts
+        .into_iter()
+        .filter(|one| matches!(one.outcome, Outcome::Recovered | Outcome::NeedlessRefusal));
     let mut times: Vec<_> = due.map(|verdict| time(verdict).unwrap_or(plan.patience.as_secs_f64())).collect();
     times.sort_by(f64::total_cmp);
     times
+}
+
+fn slowest(sorted: &[f64]) -> f64 {
+    rounded(sorted.last().copied().unwrap_or(0.0))
 }
 
 /// How many of `times` have passed, against time.
@@ -370,5 +418,39 @@ mod tests {
             Bystander { usual_p99_ms: 10.0, meanwhile, limit: 2 }.was_spared()
         };
         assert_eq!([spared(20.0, 0), spared(20.1, 0), spared(10.0, 1)], [true, false, false]);
+    }
+
+    #[test]
+    fn clusters_that_had_a_member_down_are_reported_apart() {
+        #[derive(clap::Parser)]
+        struct Flags {
+            #[command(flatten)]
+            plan: Plan,
+        }
+        let Flags { plan } = clap::Parser::parse_from(["drill", "--clusters=40", "--already-down=10"]);
+        let (short, whole): (Vec<_>, Vec<_>) =
+            plan.all_clusters().partition(|&cluster| !plan.already_down(cluster).is_empty());
+        let verdict = |cluster, outcome, first_write_s| Verdict {
+            outage: 0,
+            cluster,
+            rate: 10,
+            outcome,
+            possible_at: 5.0,
+            first_write_s,
+            full_rate_s: None,
+            whole_s: None,
+            bytes_read: 0,
+            bytes_fetched: 0,
+            story: Vec::new(),
+        };
+        let verdicts = [
+            verdict(whole[0], Outcome::Recovered, Some(1.0)),
+            verdict(whole[1], Outcome::Recovered, Some(0.5)),
+            verdict(whole[2], Outcome::CorrectRefusal, None),
+            verdict(short[0], Outcome::Recovered, Some(3.0)),
+            verdict(short[1], Outcome::NeedlessRefusal, None),
+        ];
+        let of_two = |median_s, slowest_s| FirstWrites { recoveries: 2, median_s, slowest_s };
+        assert_eq!(FirstWrites::by_members(&plan, &verdicts), [of_two(0.5, 1.0), of_two(3.0, 300.0)]);
     }
 }
