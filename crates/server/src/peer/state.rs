@@ -98,6 +98,8 @@ pub(super) struct Outbound {
     queued: Notify,
     /// The process at the other end, while there is a connection.
     pub process: Cell<Option<u64>>,
+    /// The peer's process that last called this node.
+    caller: Cell<Option<u64>>,
     /// Ends a pause, or an attempt to connect that may have gone into a partition.
     pub hurry: Notify,
     pub hang_up: Notify,
@@ -121,7 +123,14 @@ impl Outbound {
     }
 
     /// A machine that lost power closed nothing. A call from a new process there is the first sign that it did.
+    ///
+    /// What still waits was meant for the old process. It can be megabytes of entries that the new one must refuse, and
+    /// the answer to its survey would wait behind them.
     pub fn heard_from(&self, process: u64) {
+        let has_restarted = self.caller.replace(Some(process)).is_some_and(|old| old != process);
+        if has_restarted && self.process.get() != Some(process) {
+            self.queue.take();
+        }
         match self.process.get() {
             None => self.hurry.notify_one(),
             Some(known) if known != process => self.redial(),
