@@ -44,6 +44,12 @@ impl Node {
         self.service.handle_request(id, credential, request, &mut self.replica);
     }
 
+    /// The client has stopped waiting for this request. If it is waiting for a leader, or later has to, it is refused.
+    /// Otherwise it goes on. Either way it still gets its one reply.
+    pub fn handle_abandoned(&mut self, id: RequestId) {
+        self.service.handle_abandoned(id);
+    }
+
     /// A stream begins with its first request.
     pub fn handle_watch(&mut self, stream: StreamId, request: WatchRequest) {
         self.service.handle_watch(stream, request, &mut self.replica);

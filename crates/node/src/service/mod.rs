@@ -126,6 +126,10 @@ impl Service {
         handlers.calls.admit(Caller::Client(id), credential, request.into(), &mut cx);
     }
 
+    pub fn handle_abandoned(&mut self, id: RequestId) {
+        self.calls.handle_abandoned(id);
+    }
+
     pub fn handle_watch(&mut self, stream: StreamId, request: WatchRequest, replica: &mut Replica) {
         let (handlers, mut cx) = self.enter(replica);
         handlers.watches.handle_request(stream, request, &mut cx);

@@ -3,6 +3,7 @@
 use super::*;
 use crate::Handle;
 use crate::admission::Resource;
+use crate::handle::Input;
 use crate::proto::etcdserverpb as pb;
 use bytes::Bytes;
 use http::{Method, Request};
@@ -196,4 +197,16 @@ async fn a_loss_raises_an_alarm_that_cannot_be_disarmed_and_mere_damage_raises_n
     assert_eq!(alarm(lost.clone(), "{}").await["alarms"][0]["alarm"], "CORRUPT");
     let disarm = r#"{"action": "DEACTIVATE", "alarm": "CORRUPT"}"#;
     assert_eq!(alarm(lost, disarm).await["code"], Code::FailedPrecondition as i32);
+}
+
+#[tokio::test]
+async fn the_node_is_told_when_a_client_stops_waiting() {
+    let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+    let service = Service::alone(handle.clone(), Settings::default());
+    let call = refusal(&service, grpc("KV/Put", put(1)));
+    tokio::time::timeout(Duration::from_millis(10), call).await.unwrap_err();
+    tokio::task::yield_now().await;
+    let mut inputs = Vec::new();
+    handle.0.inbox.collect(&mut inputs);
+    assert!(matches!(&inputs[..], [Input::Request(asked, ..), Input::Abandoned(gone)] if asked == gone));
 }

@@ -14,11 +14,13 @@ use crate::settings::Roster;
 use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
 use caulk_node::{
     Done, Error, Founding, FoundingError, Headline, Introduction, Member, MemberStatus, Overload,
-    OverloadCause, RecoverError, RecoverReply, RecoverStep, Reply, Request, State, Status, StreamId,
+    OverloadCause, RecoverError, RecoverReply, RecoverStep, Reply, Request, RequestId, State, Status,
+    StreamId,
 };
 use mailbox::Mailbox;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -40,6 +42,16 @@ const STATUS_PATIENCE: Duration = Duration::from_millis(50);
 /// Less than this of a stream's window is given back without waking the node.
 const QUIET_WEIGHT: u64 = 32 << 10;
 
+tokio::task_local! {
+    /// Set within [`abandoned`].
+    static IS_ABANDONED: ();
+}
+
+/// Runs the rest of a call whose client has gone. The node is told so, for each request that the call waits for.
+pub(crate) async fn abandoned<T>(call: impl Future<Output = T>) -> T {
+    IS_ABANDONED.scope((), call).await
+}
+
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
 
@@ -55,6 +67,7 @@ pub(crate) struct Shared {
     me: Member,
     room: Arc<Semaphore>,
     watch_room: Arc<Semaphore>,
+    requests: AtomicU64,
     streams: AtomicU64,
 }
 
@@ -114,7 +127,8 @@ pub(crate) type Watcher = mpsc::UnboundedSender<(Result<WatchResponse, Error>, u
 
 /// For the node's thread.
 pub(crate) enum Input {
-    Request(Credential, Request, ReplySender, OwnedSemaphorePermit),
+    Request(RequestId, Credential, Request, ReplySender, OwnedSemaphorePermit),
+    Abandoned(RequestId),
     WatchOpened(StreamId, Watcher),
     Watch(StreamId, WatchRequest, OwnedSemaphorePermit),
     WatchSent(StreamId, u64),
@@ -168,11 +182,12 @@ impl Handle {
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),
+            requests: AtomicU64::new(1),
             streams: AtomicU64::new(1),
         }))
     }
 
-    /// Dropping the future does not withdraw the request.
+    /// Dropping the future does not withdraw the request. Finishing it within [`abandoned`] may.
     pub async fn request(&self, credential: Credential, request: Request) -> Result<Reply, Error> {
         if self.is_stuck() {
             return Err(Error::NoLeader);
@@ -184,8 +199,15 @@ impl Handle {
         };
         let permit =
             self.0.room.clone().try_acquire_owned().map_err(|_| Error::Overloaded).inspect_err(shed)?;
-        let (reply_to, answer) = oneshot::channel();
-        self.0.inbox.post(Input::Request(credential, request, reply_to, permit));
+        let id = RequestId(self.0.requests.fetch_add(1, Relaxed));
+        let ((reply_to, mut answer), mut news) = (oneshot::channel(), Some(Input::Abandoned(id)));
+        self.0.inbox.post(Input::Request(id, credential, request, reply_to, permit));
+        let answer = poll_fn(|context| {
+            if let Some(news) = news.take_if(|_| IS_ABANDONED.try_get().is_ok()) {
+                self.0.inbox.post_quietly(news);
+            }
+            Pin::new(&mut answer).poll(context)
+        });
         answer.await.unwrap_or(Err(Error::TimedOut)).inspect_err(shed)
     }
 

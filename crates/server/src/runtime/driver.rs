@@ -60,7 +60,6 @@ impl NodeThread {
             handle,
             reply_senders: HashMap::new(),
             watchers: HashMap::new(),
-            requests: 0,
             advice: None,
             status_due: Instant::now(),
             refusal: None,
@@ -91,7 +90,6 @@ struct Driver {
     handle: Handle,
     reply_senders: HashMap<RequestId, ReplySender>,
     watchers: HashMap<StreamId, Watcher>,
-    requests: u64,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
     /// When the status is next published, even if nobody has asked for it.
@@ -160,11 +158,11 @@ impl Driver {
 
     fn take_in(&mut self, input: Input) {
         match input {
-            Input::Request(credential, request, reply_to, _permit) => {
-                self.requests += 1;
-                self.reply_senders.insert(RequestId(self.requests), reply_to);
-                self.node.handle_request(RequestId(self.requests), credential, request);
+            Input::Request(id, credential, request, reply_to, _permit) => {
+                self.reply_senders.insert(id, reply_to);
+                self.node.handle_request(id, credential, request);
             }
+            Input::Abandoned(id) => self.node.handle_abandoned(id),
             Input::WatchOpened(stream, watcher) => drop(self.watchers.insert(stream, watcher)),
             Input::Watch(stream, request, _permit) if self.watchers.contains_key(&stream) => {
                 self.node.handle_watch(stream, request)

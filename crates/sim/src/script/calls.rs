@@ -40,7 +40,7 @@ impl Story {
     }
 
     /// With `together`, no put waits for the one before, so that they share a batch. With `unawaited`, each has its
-    /// own, and nobody waits for the answer.
+    /// own, and nobody waits for the answer. With `abandoned` too, the node is soon told so.
     pub fn put(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (mut output, mut sent) = (String::new(), Vec::new());
         let filler = if args.has("zeros") { "\0" } else { "." };
@@ -53,6 +53,9 @@ impl Story {
             let id = self.send(member, linearizable(Op::Put(put)));
             if args.has("unawaited") {
                 self.world.run_for(millis(100))?;
+                if args.has("abandoned") {
+                    self.world.submit(member, Input::Abandoned(id));
+                }
                 continue;
             } else if !args.has("together") {
                 self.await_answer(member, id)?;

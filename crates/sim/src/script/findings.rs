@@ -75,6 +75,17 @@ impl Story {
         Ok(format!("{} is on {holders:?}", args.get("at").unwrap_or_default()))
     }
 
+    /// The keys whose last put has been in some node's log, committed or not.
+    pub fn written(&self) -> String {
+        let written = self.values.iter().filter(|(_, value)| self.world.oracle.find(value).is_some());
+        format!("written: {}", Vec::from_iter(written.map(|(key, _)| key.as_str())).join(" "))
+    }
+
+    /// The nodes that have read from their disks for a peer since they started.
+    pub fn sources(&self) -> String {
+        format!("sources: {:?}", self.world.those(|status| status.counters.bytes_served > 0))
+    }
+
     /// Whose state follows the log, and who waits for a job. Nodes go by their roles, since chance picks the leader.
     pub fn loaded(&self) -> String {
         let world = &self.world;

@@ -64,6 +64,8 @@ impl Story {
             "may-restore" => {
                 return Ok(format!("{:?} may be restored", nodes.filter(|node| world.may_restore(node))));
             }
+            "written" => return Ok(self.written()),
+            "sources" => return Ok(self.sources()),
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),

@@ -23,7 +23,7 @@ use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Revision};
 use effort::Effort;
 use in_doubt::Searches;
 use reads::Reads;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The most requests that wait on one node, and their size; also the most that wait for a leader's batches.
@@ -43,6 +43,8 @@ pub(super) struct Calls {
     bytes: usize,
     /// Calls to be routed at the next step.
     fresh: Vec<u64>,
+    /// Requests whose clients have gone since the last sweep. There are no more of them than there were calls.
+    abandoned: BTreeSet<RequestId>,
     reads: Reads,
     searches: Searches,
     /// The leader as last seen, and since when.
@@ -92,6 +94,9 @@ struct Call {
     denied_when_stale: bool,
     /// It is a change of members that this attempt, or an earlier one, may have begun.
     may_have_begun: bool,
+    /// Its client has gone, so it is not sent to a leader, or not again. After an outage, thousands of such writes would
+    /// otherwise be executed ahead of those that somebody still waits for.
+    is_abandoned: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -199,11 +204,18 @@ impl Calls {
             too_large: false,
             denied_when_stale: false,
             may_have_begun: matches!(caller, Caller::Peer(id) if id.attempt > 1),
+            is_abandoned: false,
         };
         self.numbered += 1;
         self.bytes += bytes;
         self.calls.insert(self.numbered, call);
         self.fresh.push(self.numbered);
+    }
+
+    pub fn handle_abandoned(&mut self, id: RequestId) {
+        if !self.calls.is_empty() {
+            self.abandoned.insert(id);
+        }
     }
 
     pub fn handle_heard(&mut self, peer: Member) {
@@ -295,6 +307,7 @@ impl Calls {
         }
         if self.notice_applied_leader(cx) || cx.now >= self.sweep_at {
             self.sweep_at = cx.now + cx.config.heartbeat_interval / 2;
+            self.mark_abandoned();
             for number in self.calls.keys().copied().collect::<Vec<_>>() {
                 self.sweep(number, cx);
             }
@@ -307,6 +320,13 @@ impl Calls {
             }
         }
         self.request_read_index(cx);
+    }
+
+    fn mark_abandoned(&mut self) {
+        let abandoned = std::mem::take(&mut self.abandoned);
+        for call in self.calls.values_mut() {
+            call.is_abandoned |= matches!(call.caller, Caller::Client(id) if abandoned.contains(&id));
+        }
     }
 
     /// Deals with the passing of time, and with changes of leader.
@@ -360,6 +380,7 @@ impl Calls {
             return self.finish(number, Err(Error::Lost), cx);
         }
         match (call.caller, &*call.request) {
+            _ if call.is_abandoned => self.finish(number, Err(Error::TimedOut), cx),
             (Caller::Peer(id), _) if !leading || call.is_write() => {
                 self.remove(number);
                 cx.forwarder.respond(id, ForwardResponse::NotExecuted);

@@ -234,8 +234,9 @@ async fn next_with_room(
 
 /// A call with the room that it takes in the node.
 ///
-/// A client cannot withdraw a request from the node. If cancelling gave the room back, a client that cancels each call
-/// at once could fill the node. So a call that is dropped runs to its end in a task of its own.
+/// The node may already have sent a request to its leader, and then cannot drop it. If cancelling gave the room back,
+/// a client that cancels each call at once could fill the node. So a call that is dropped runs to its end in a task of
+/// its own.
 struct InNode(Option<(BoxFuture<'static, Answer<Bytes>>, Admitted)>);
 
 impl InNode {
@@ -249,7 +250,7 @@ impl InNode {
 impl Drop for InNode {
     fn drop(&mut self) {
         if let Some((call, room)) = self.0.take() {
-            tokio::spawn(async move { drop((call.await, room)) });
+            tokio::spawn(async move { drop((crate::handle::abandoned(call).await, room)) });
         }
     }
 }
