@@ -55,6 +55,8 @@ pub enum Decision {
 pub struct Target {
     pub chain: Chain,
     pub grounds: Grounds,
+    /// The members whose answers gave it, this node among them.
+    pub answered: Members,
     pub highest_term: Term,
     pub trim: EntryId,
     /// What each member knew to be committed.
@@ -249,6 +251,18 @@ impl Recovery {
         let commits = answers.values().flatten().map(|answer| answer.commit).collect();
         let in_force = configurations.at_end_of(&chain).filter(|_| grounds == Grounds::Everyone);
         let exposed_trio = in_force.and_then(|logged| survey::exposed_trio(&logged.configuration, &answers));
-        Target { chain, grounds, highest_term, trim, commits, checkpoint, configurations, exposed_trio }
+        let answered =
+            answers.iter().filter(|(_, answer)| answer.is_some()).map(|(member, _)| member).collect();
+        Target {
+            chain,
+            grounds,
+            answered,
+            highest_term,
+            trim,
+            commits,
+            checkpoint,
+            configurations,
+            exposed_trio,
+        }
     }
 }

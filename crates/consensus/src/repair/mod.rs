@@ -23,6 +23,8 @@ pub struct Repair {
     fetcher: Fetcher,
     /// Checkpoints, or the empty state, that no peer could complete or link to the trim point.
     hopeless: Vec<EntryId>,
+    /// The peers that were serving when this node took its target.
+    witnesses: Members,
     /// When something last arrived, or repair began.
     progress_at: Time,
     /// There was damage at the last look.
@@ -51,6 +53,7 @@ impl Repair {
         Repair {
             fetcher,
             hopeless: Vec::new(),
+            witnesses: Members::default(),
             progress_at: now,
             is_active: false,
             wants_rebuild: false,
@@ -64,8 +67,14 @@ impl Repair {
         self.progress_at = now;
     }
 
+    /// A survey has found these peers serving.
+    pub fn note_witnesses(&mut self, witnesses: Members) {
+        self.witnesses = witnesses;
+    }
+
     /// There is nothing left to fetch.
     pub fn rest(&mut self) {
+        self.witnesses = Members::default();
         self.fetcher.rest();
     }
 
@@ -128,8 +137,8 @@ impl Repair {
             let willing = self.fetcher.willing(sources, &request);
             let likely = willing.filter(|peer| awake.contains(peer));
             let is_last_resort = likely.is_empty() && !self.fetcher.is_asked_for(peers, &request);
-            let idle =
-                if is_last_resort { willing } else { likely }.filter(|peer| !self.fetcher.is_busy(peer));
+            let candidates = if is_last_resort { willing } else { self.best_of(likely, leader) };
+            let idle = candidates.filter(|peer| !self.fetcher.is_busy(peer));
             if let Some(peer) = idle.iter().max_by_key(|&peer| (cx.heard_lately(peer), leader != Some(peer)))
             {
                 cx.out.start(Task::Allowance { peer, bytes: plan::size_of(&request, &cx.config) });
@@ -140,6 +149,13 @@ impl Repair {
             }
         }
         outcome
+    }
+
+    /// While there is no leader, a request waits for a witness, unless they have all refused it. The other peers are
+    /// probably recovering from the same outage. Then they lack the same newest entries, and need their disks themselves.
+    fn best_of(&self, sources: Members, leader: Option<Member>) -> Members {
+        let witnesses = sources.filter(|peer| self.witnesses.contains(peer));
+        if leader.is_some() || witnesses.is_empty() { sources } else { witnesses }
     }
 
     /// The machine's budget allows the request that is reserved for `peer`.

@@ -153,7 +153,15 @@ impl Leader {
     pub fn may_propose(&self, cx: &Context) -> bool {
         let backlog = cx.log.end().end - cx.log.commit().end;
         // A commit index that is merely not yet known must not keep the opening entry out.
-        self.transfer.is_none() && (!self.has_opened(cx) || backlog < BACKLOG_UNITS * cx.config.io_unit_bytes)
+        self.transfer.is_none() && (!self.has_opened(cx) || backlog < self.backlog_limit(cx))
+    }
+
+    /// While a majority is stalled nothing can commit, and a longer log gains nothing. If those nodes have lost power, it
+    /// does harm: each must fetch all of it before it may vote again (R5), and every write in it stays in doubt until then.
+    fn backlog_limit(&self, cx: &Context) -> u64 {
+        let prompt = cx.fellow_voters().filter(|peer| !self.followers[peer].is_stalled());
+        let can_commit = prompt.len() + 1 >= cx.voters().majority();
+        if can_commit { BACKLOG_UNITS * cx.config.io_unit_bytes } else { cx.config.io_unit_bytes / 2 }
     }
 
     pub fn propose(&mut self, batch: Batch, cx: &mut Context) {
