@@ -67,6 +67,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Sharing a machine's disk without a daemon](machine-budget.md)
 - [A rack outage on a disk that is short of bytes](recovery-short-of-bytes.md)
 - [A rack outage on a disk that is short of syncs](recovery-short-of-syncs.md)
+- [Where the time goes before the first write after a rack outage](first-write-after-an-outage.md)
 - [Load the leader's state first](loading-the-leader-first.md)
 - [Sparing a healthy neighbour during a recovery](the-neighbour.md)
 - [Timers, the allocator and peer links](threads-and-links.md)

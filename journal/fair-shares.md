@@ -48,7 +48,8 @@ after the handshake, and the handshake is what is attacked. That leaves the addr
 - **384 MiB for unread answers.** Twelve addresses took a node up by 575 MB. It is 256 MiB.
 - **Counting only what we had read.** HTTP/2 buffers a window for each stream whose call is not reading: `full-windows`.
   Streams are now read ahead, and charged.
-- **Giving a request's room back when it is cancelled.** The node still holds the request, so a cancelled call now runs on.
+- **Giving a request's room back when it is cancelled.** The node still holds the request, so a cancelled call now runs on,
+  [unless it is waiting for a leader](first-write-after-an-outage.md).
   This one was found by reading, and has no row.
 
 ## Decision

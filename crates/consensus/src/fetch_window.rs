@@ -2,7 +2,8 @@
 //!
 //! A peer is sent one read at a time. So where jobs are slow to start, or the round trip is long, one unit for each can
 //! be less than the clients write meanwhile, and the transfer would never end. A transfer that takes few steps a second
-//! therefore doubles its window. One that is quick keeps it small, which costs the source less.
+//! therefore doubles its window. One that is quick keeps it small, which costs the source less. A recovery
+//! (R5) begins with the widest.
 
 use crate::Time;
 use std::time::Duration;

@@ -287,26 +287,30 @@ impl Consensus {
         }
         if self.adopt(target.chain, target.trim, &target.configurations) {
             target.commits.into_iter().for_each(|commit| self.cx.learn_commit(commit));
-            if let Grounds::Witnesses(witnesses) = target.grounds {
-                self.repair.note_witnesses(witnesses);
+            let witnesses = if let Grounds::Witnesses(witnesses) = target.grounds {
+                witnesses
+            } else {
+                Members::default()
+            };
+            if !witnesses.is_empty() && self.leader().is_none() {
                 self.foresee_trio(if witnesses.len() > 1 { witnesses } else { target.answered });
             }
             if let Some(at) = target.checkpoint.filter(|_| self.repair.lacks_a_base(&self.cx.log)) {
                 self.repair.list_checkpoint(at, &mut self.cx);
             }
-            self.repair.restart(self.cx.now);
+            self.repair.on_target(witnesses, self.cx.now);
             self.advance_repair();
             self.advance_recovery();
         }
     }
 
-    /// If there is no leader, this node and two `peers` may be all there is: two witnesses, or a lone witness and one more
+    /// There is no leader, so this node and two `peers` may be all there is: two witnesses, or a lone witness and one more
     /// node that is recovering. A permit promises nothing until it is used, and ages by being on disk, so it can do that
     /// during the repair. A trio inside one rack waits (R13).
     fn foresee_trio(&mut self, peers: Members) {
         let voters = self.cx.voters();
         let trio = peers.filter(|peer| voters.all().contains(peer)).with(self.cx.config.me);
-        if voters.has_trios() && trio.len() == 3 && !voters.share_a_rack(trio) && self.leader().is_none() {
+        if voters.has_trios() && trio.len() == 3 && !voters.share_a_rack(trio) {
             self.cx.aged_permit(Some(trio));
             trio.without(self.cx.config.me).iter().for_each(|peer| self.cx.note(peer, Note::Trio(trio)));
         }

@@ -53,6 +53,10 @@ impl Fetcher {
         self.window.count_step(now, self.patience * 2);
     }
 
+    pub fn widen(&mut self) {
+        self.window = FetchWindow::WIDEST;
+    }
+
     /// Trimming is gaining on this repair, so it takes the widest window at once.
     pub fn hurry(&mut self) {
         (self.window, self.is_hurried) = (FetchWindow::WIDEST, true);

@@ -67,9 +67,12 @@ impl Repair {
         self.progress_at = now;
     }
 
-    /// A survey has found these peers serving.
-    pub fn note_witnesses(&mut self, witnesses: Members) {
+    /// A survey has given a target, from these `witnesses` if any. Each fetch costs a round trip and three syncs, and an
+    /// election may be waiting for the last of them, so there is no time to start with small ones.
+    pub fn on_target(&mut self, witnesses: Members, now: Time) {
+        self.restart(now);
         self.witnesses = witnesses;
+        self.fetcher.widen();
     }
 
     /// There is nothing left to fetch.

@@ -1,0 +1,1 @@
+# Where the time goes before the first write after a rack outage
