@@ -178,4 +178,10 @@ Its limit, its checks, its load and its faults with nine clusters are as they we
 | The final terms are read before the starving ends, and not just after. All clusters are read back at once, and not in turn | So the count is of the starved time. The checks took minutes | Not yet checked |
 | With fewer than nine clusters, two more threads spin for each that is missing | One node beside one thread was hardly starved | Not yet checked |
 
+## When recoveries began to fetch more at a time
+
+| The change | Why | Verdict |
+|---|---|---|
+| The script `a_refill_leaves_fill_in_its_gaps` has an I/O unit of 1 KiB, in place of 4 KiB. Its expected output is unchanged | The refill now ended before the power loss that must interrupt it. The script still fails if a refill's new segments get no fill | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

@@ -25,6 +25,7 @@ pub enum Input {
     Message(Packet),
     Link(Member, Link),
     Request(RequestId, Request),
+    #[cfg(test)]
     Abandoned(RequestId),
     Watch(StreamId, WatchRequest),
     WatchSent(StreamId, u64),
@@ -71,6 +72,7 @@ impl Process {
                 }
                 Input::Link(peer, link) => node.handle_link(peer, link),
                 Input::Request(id, request) => node.handle_request(id, Default::default(), request),
+                #[cfg(test)]
                 Input::Abandoned(id) => node.handle_abandoned(id),
                 Input::Watch(stream, request) => node.handle_watch(stream, request),
                 Input::WatchSent(stream, weight) => node.handle_watch_sent(stream, weight),

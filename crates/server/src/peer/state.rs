@@ -144,3 +144,14 @@ impl Outbound {
         }
     }
 }
+
+#[test]
+fn what_waited_for_one_process_is_not_sent_to_the_next() {
+    let lane = Outbound::default();
+    let waiting_after_a_call_from = |process| {
+        lane.push(bytes::Bytes::from("append").into());
+        lane.heard_from(process);
+        lane.queue.borrow().len()
+    };
+    assert_eq!([1, 1, 2, 2].map(waiting_after_a_call_from), [1, 2, 0, 1]);
+}
