@@ -68,6 +68,25 @@ the last, and is already near its limit:
 | A checkpoint every second unit, four runs | 357,000 to 406,000 | 1.32 to 1.68 | 191 to 210 MB |
 | and the scrubber waits for the state, three runs | 358,000 to 383,000 | 1.07 to 1.57 | 177 to 181 MB |
 
+Replay has since become quicker, and [a checkpoint comes with every third unit](replaying-at-a-start.md).
+
+### Values of 64 kB
+
+With 2,000 keys of 64 kB we once measured 14.9 bytes for a byte, where the baseline had 10.4. **That was no regression.** Those runs took
+12 s and wrote 154 MB, so one checkpoint of the 128 MB state adds 4.2, if it happens to fall in the run. One run each, before any trim:
+
+| | 12 s | 90 s |
+|---|---|---|
+| The baseline, c72f318 | 10.3 | 14.4 |
+| A checkpoint every second unit | not run | 14.6 |
+| Every fifth | 10.8 | 13.3 |
+
+By computation, the payload is 5.0, padding 0.2, and [copies of replaced values](history.md) 0.55, since one write in nine replaces a value
+that is older than pointers reach. The fill is as much again, 5.7. Checkpoints were 2.9, and are now 1.2 over a long run.
+
+**The target of 12 is missed.** [Recycling](recycling-segments.md) spares only a sixteenth of this fill. Pointers that reached back four units
+would save about 0.9, but history would then cover three quarters of the log, where we promise seven eighths.
+
 ## What failed
 
 - **We guessed that replay was short of CPU.** The trace showed the disk full of the five scrubbers' first pass, and

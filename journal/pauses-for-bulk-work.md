@@ -41,19 +41,39 @@ The longest gap in writes, in ms, in three turns with 0785927 on a machine with 
 | Later, at a load of 50 to 70: 1,800 leases expire | 19; 12; 15 | 17; 9; 16 |
 | The same: lists, deletions and 1,000 watchers | 60; 80; 47 | 30; 24; 40 |
 
+Three things were then left, and each had a cause of its own.
+
+- **1,000 watchers took 4 to 5 s to replay, against 1 s at 0785927.** A pass over the watchers has a budget, and one that it leaves behind
+  reads the log again. The job that reads now also counts the work of delivering. If that is much, a job delivers, with 32 times the budget.
+- **Two seconds after a watched deletion of a million keys, each node's thread stalled for 90 to 140 ms.** A profile showed the kernel unmapping
+  pages: mimalloc gives free memory back every four seconds, on whichever thread next allocates. A thread of our own now does that, and a
+  profile of another such deletion found it only there.
+- **The deletion of a million keys was an entry of 27 MB,** which took about 110 ms to store. A deleted key now leaves out what it shares with the one before,
+  and the entry has 10 MB. The end of a lease also no longer takes each key off the lease first.
+
+Three more turns, at a load of 130 to 250. At that load the gaps are mostly the machine's:
+
+| | 0785927 | Now |
+|---|---|---|
+| The load alone, longest gap in ms | 42; 50; 23 | 34; 25; 20 |
+| 1,800 leases expire | 20; 26; 15 | 33; 30; 19 |
+| The same with ten keys each, watched on every node | 33; 45; 28 | 23; 148; 28 |
+| Lists, deletions and 1,000 watchers | 96; 128; 69 | 96; 48; 77 |
+| The same runs' slowest round, s | 2.3; 2.4; 1.6 | 3.5; 2.8; 2.3 |
+
+Four single runs of the last scenario, without 0785927 beside them and at a load of 80 to 100, had gaps of 48, 12, 108 and 41 ms, and rounds of
+1.5, 0.8, 2.1 and 1.7 s. We traced every step in the last three. In the gap of 12 ms the leader executed the deletion, and the members synced it. The
+longer gaps were syncs of up to 140 ms, or threads that waited for a processor.
+
 ## What failed
 
-- **Only the mixed scenario's gap is halved, and only in the median** of three turns. The steps that apply a deletion are gone, but single
-  stretches of 8 to 13 ms remain. Expiry cannot be told from the load alone in either build, so we did not reproduce its 40 ms, and changed
+- **We have not shown that either gap is halved.** That needs a quiet machine.
+- **Expiry cannot be told from the load alone in either build,** even with 18,000 watched keys. So we did not reproduce its 40 ms, and changed
   nothing for it.
-- **After the watched deletion, each node's thread is still busy once for 90 to 140 ms,** some two seconds later, when the events have been
-  made. That is too near to 150. It strikes inside a step on some nodes and between steps on others, so we suspect the allocator, taking back
-  memory that other threads have freed. We have not confirmed that.
-- **The 1,000 watchers take longer to replay than at 0785927:** 4.6 to 5.1 s for the slowest round against 1.0 to 1.3 s, and up to 16 s on the busier machine. One run
-  just before this change took 5.4 s. The likely cause is the budget of a pass over the watchers: one that it leaves behind reads the
-  log again. A job could afford a larger budget, which we have not tried.
+- **Executing the deletion of a million keys still takes about 200 ms,** much of it in page faults. Not keeping the old versions for an undo made no
+  difference that we could measure, and was dropped. To do better, the entry would have to name the range and not each key.
 
 ## Decision
 
-Watchers are lent to a job for more than 8,192 changes at once, and an entry of more than 2,048 changes is applied by one. Writes still wait
-while the leader executes a huge deletion and the members store it.
+Watchers are lent to a job when more than 8,192 changes or comparisons are due at once, and an entry of more than 2,048 changes is applied by one.
+Free memory goes back to the kernel on a thread of its own. Writes still wait while the leader executes a huge deletion and the members store it.

@@ -50,8 +50,8 @@ can go without a write for over a minute.
 ## Cold starts
 
 At fb6c77e, on another machine, all five nodes started cold and answered a read in 0.70 to 0.81 s with 2 GB of log, and
-in 12.7 s with the large state. At 241efba they took twice as long. That was not traced. In between, a start's reads
-began to wait their turn in the machine's budget, and a long replay began to wait for a checkpoint.
+in 12.7 s with the large state. At 241efba they took twice as long. With the usual state
+[that was the machine, and not the code](../replaying-at-a-start.md#how-we-knew).
 
 ## Beside etcd
 
