@@ -68,7 +68,7 @@ the last, and is already near its limit:
 | A checkpoint every second unit, four runs | 357,000 to 406,000 | 1.32 to 1.68 | 191 to 210 MB |
 | and the scrubber waits for the state, three runs | 358,000 to 383,000 | 1.07 to 1.57 | 177 to 181 MB |
 
-Replay has since become quicker, and [a checkpoint comes with every third unit](replaying-at-a-start.md).
+Replay has since become quicker, but [not enough for every third unit](replaying-at-a-start.md).
 
 ### Values of 64 kB
 

@@ -1,4 +1,4 @@
-# A quicker replay, and fewer checkpoints
+# A quicker replay, and how often to write a checkpoint
 
 ## Problem
 
@@ -24,7 +24,7 @@ A trace showed what a start does spend. The election ends after 0.2 s. Then each
 
 ## Options
 
-The longest replay that the new rule allows is about 620,000 entries. Four turns on those files, at a load of about 160, most of it at low
+We replayed 620,000 entries, which is three trim units. Four turns on those files, at a load of about 160, most of it at low
 priority:
 
 | | Until a linearizable read, s | Peak memory of the largest node, MB |
@@ -35,16 +35,12 @@ priority:
 
 The last two differ only in which thread allocates. The allocator keeps memory for each thread that lives, and jobs take turns on a pool.
 
-How often to write a checkpoint of the usual state. The figures are computed from the above:
-
-| Every | Disk bytes for a byte of payload | The longest start |
-|---|---|---|
-| Second trim unit, as before | 1.4 | 0.8 s, which meets the aim |
-| **Third** | 0.9 | 1.15 s |
-| Fourth | 0.7 | 1.5 s, which is too near the limit |
-
 ## What failed
 
+- **A checkpoint of the usual state with every third trim unit,** in place of every second, would save about 0.45 disk bytes for a byte. On
+  the strength of the table we built that (bb61b1b). But `caulk-lab full-log`, with a whole log of 2 GB and the same 620,000 entries to replay,
+  then took 2.43 and 2.33 s, and 7.18 s before the last row's change. The machine's load was 90 to 130, and we did not find out why that is
+  so much slower than the table. A start that is not safely within its limit is too high a price, so we went back.
 - **A thread for each read gained nothing.** The kernel often ran the new thread only once its parent had finished applying. One thread
   for the whole job, with a short queue, does overlap.
 - **Decoding on the reading thread** was no quicker, and took 145 MB in place of 90.
@@ -54,10 +50,8 @@ How often to write a checkpoint of the usual state. The figures are computed fro
 ## Decision
 
 A state that nobody has seen yet is replayed in place, while another thread reads ahead. A checkpoint that would add more than an eighth to
-the log is put off until the replay would take as long as reading 600 MB, where a change counts for 512 bytes. That is every third unit for
-the usual state, and every fifth for values of 64 kB.
-
-The price is that the longest start misses the aim of 1 s, and that a follower which restarts has half as much again to replay.
+the log is put off until the replay would take as long as reading 600 MB, where a change counts for 1 kB. That is every second unit for
+the usual state, as before, and every fifth for values of 64 kB.
 
 Separately, a chunk of a checkpoint is now at most 192 KiB, unless it holds one larger value. It could be 256 KiB and a record, and a
 flipped bit, which costs one chunk, may cost only 256 kB.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 const REACH: usize = 2;
 
 /// Applying a change takes about as long as reading this much.
-const REPLAY_BYTES_PER_CHANGE: u64 = 512;
+const REPLAY_BYTES_PER_CHANGE: u64 = 1024;
 
 /// A stretch of the log that is trimmed as a whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn a_checkpoint_waits_until_it_is_cheap_or_the_replay_is_long() {
         assert_eq!(units_between_checkpoints(10_000_000, 550), 1);
-        assert_eq!(units_between_checkpoints(48_000_000, 550), 3);
+        assert_eq!(units_between_checkpoints(48_000_000, 550), 2);
         assert_eq!(units_between_checkpoints(48_000_000, 120), 2);
         assert_eq!(units_between_checkpoints(128_000_000, 64_000), 5);
         assert_eq!(units_between_checkpoints(2_000_000_000, 2000), 16);

@@ -12,8 +12,8 @@ const SPARE_SEGMENT_BYTES: u64 = 64 << 20;
 const UNTRIMMED_SHARE: f64 = 0.25;
 /// With less, a log would be little more than its spare segments.
 const LEAST_LOG_BYTES: u64 = 32 << 20;
-/// The usual state gets a checkpoint about this many times in the length of the usual log.
-const CHECKPOINTS_PER_LOG: u64 = 5;
+/// The usual state gets a checkpoint this many times in the length of the usual log.
+const CHECKPOINTS_PER_LOG: u64 = 8;
 
 /// What a scenario asks of a cluster before it starts.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -42,8 +42,8 @@ pub struct Args {
     /// Of each scenario on each system
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
-    /// How long each run is measured. At the usual rate, caulk writes a checkpoint every 81 s
-    #[arg(long, default_value_t = 82, value_parser = clap::value_parser!(u64).range(1..))]
+    /// How long each run is measured. At the usual rate, caulk writes a checkpoint every 54 s
+    #[arg(long, default_value_t = 55, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     /// Writes a second. The heavier mixes take a fixed share of it
     #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u32).range(1..))]
