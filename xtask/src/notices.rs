@@ -55,7 +55,7 @@ fn licence_texts(folder: &Path) -> Result<Vec<String>> {
         let name = entry.file_name().to_string_lossy().to_uppercase();
         if entry.file_type()?.is_dir() {
             texts.extend(licence_texts(&entry.path())?);
-        } else if ["LICENSE", "LICENCE", "COPYING", "NOTICE"].iter().any(|start| name.starts_with(start)) {
+        } else if ["LICENSE", "LICENCE", "COPYING", "NOTICE"].iter().any(|word| name.contains(word)) {
             texts.push(String::from_utf8_lossy(&fs::read(entry.path())?).trim().into());
         }
     }
