@@ -31,7 +31,7 @@ use super::host::{Activity, Host};
 use super::outcome::{Check, Excuse, Stop, Tally, require};
 use super::setup::Setup;
 use crate::nodes::{NodeId, NodeSet, PerNode};
-use caulk_consensus::{Configuration, EntryId, Index, LeaderId, Term, TermIndex};
+use caulk_consensus::{Configuration, EntryId, Index, LeaderId, Offset, Term, TermIndex};
 use caulk_node::{ClusterId, Damage, Loss, LossCause, Role, State, Status};
 use caulk_storage::Content;
 use checks::check_standing;
@@ -182,6 +182,13 @@ impl Oracle {
 
     pub fn holders_of_newest_commit(&self) -> NodeSet {
         self.ledger.get(self.ledger.top()).map_or(self.setup.everyone(), |entry| self.copies(entry))
+    }
+
+    /// Whether `member`'s disk has an intact entry of this leadership that ends beyond `at`.
+    pub fn holds_after(&self, member: NodeId, leader_id: LeaderId, at: Offset) -> bool {
+        let mut later =
+            self.ledger.ending_in(at..Offset::MAX).filter(|entry| entry.id.leader_id == leader_id);
+        later.any(|entry| self.copies(entry).contains(member))
     }
 
     /// The members that need no recovery, though they may be down.

@@ -9,7 +9,7 @@ use crate::outcome::{Check, require};
 use crate::setup::{NEW_PROGRAM, NEXT, OLD_PROGRAM};
 use crate::trace::note;
 use caulk_consensus::{LeaderId, Offset, Versions};
-use caulk_node::{Role, State};
+use caulk_node::Role;
 use caulk_storage::Unsupported;
 use std::collections::BTreeMap;
 
@@ -21,6 +21,8 @@ pub struct Upgrade {
     pub is_asked: bool,
     /// For each leadership that has been at the next version: its entries after this offset may use the new formats.
     newer_after: BTreeMap<LeaderId, Offset>,
+    /// Some node has started with such entries in a directory that had lost its marker.
+    is_forgotten: bool,
 }
 
 impl World {
@@ -54,25 +56,36 @@ impl World {
         Ok(())
     }
 
-    /// After each step: no node takes an entry of the next version from its leader before it is at that version itself.
-    pub fn check_version(&mut self, member: NodeId, seen: &Observation) -> Check {
+    /// Before a start. A disk that drops syncs can forget its marker and keep later entries. Its node may then pass those
+    /// on in messages that are stamped with the old version, which R15 allows for.
+    pub(super) fn look_for_unmarked_entries(&mut self, member: NodeId) {
+        let mut is_marked = false;
+        self[member].host.disk.visit(|name, _, _| is_marked |= name == "version-2");
+        self.upgrade.is_forgotten |= !is_marked && self.holds_newer_entry(member);
+    }
+
+    /// After each step: the version rises only if that was asked for, and the old program stores nothing newer.
+    pub(super) fn check_version(&mut self, member: NodeId, seen: &Observation) -> Check {
         let status = self.status(member).expect("it has just taken a step");
-        let (is_at_next, is_of_this_term) =
-            (status.cluster_version == Some(NEXT), seen.end.leader_id.term.0 == status.term);
-        let has_appended = [&seen.before, status].iter().all(|status| status.state == State::Serving)
-            && status.last_index > seen.before.last_index;
-        let leads = status.role == Role::Leader;
+        let is_at_next = status.cluster_version == Some(NEXT);
         require!(!is_at_next || self.upgrade.is_asked, "{member:?} is at version {NEXT}, unasked");
-        if is_at_next && leads && is_of_this_term {
+        // With its disk open, it has found that the directory is not at the next version.
+        let is_old = status.supported_versions == OLD_PROGRAM && seen.before.directory.is_some();
+        require!(
+            !is_old || self.upgrade.is_forgotten || !self.holds_newer_entry(member),
+            "{member:?} has the old program, and has stored an entry of version {NEXT}"
+        );
+        if is_at_next && status.role == Role::Leader && seen.end.leader_id.term.0 == status.term {
             self.tally.add("upgrades finalized", self.upgrade.newer_after.is_empty().into());
             self.upgrade.newer_after.entry(seen.end.leader_id).or_insert(seen.end.end);
         }
-        let is_newer = self.upgrade.newer_after.get(&seen.end.leader_id).is_some_and(|&at| seen.end.end > at);
-        require!(
-            is_at_next || !(has_appended && is_of_this_term && is_newer),
-            "{member:?} has taken {:?}, which is of version {NEXT}, and is not at that version",
-            seen.end
-        );
         Ok(())
+    }
+
+    fn holds_newer_entry(&self, member: NodeId) -> bool {
+        self.upgrade
+            .newer_after
+            .iter()
+            .any(|(&leader_id, &at)| self.oracle.holds_after(member, leader_id, at))
     }
 }
