@@ -26,8 +26,13 @@ impl World {
             self.upgrade_those_running()?;
             self.run_for(self.patience() / 2)?;
         }
-        if let Some(member) = self.rng.one_of(self.serving()) {
-            self.finalize(member);
+        let Some(member) = self.rng.one_of(self.serving()) else { return Ok(()) };
+        self.finalize(member);
+        // One has just said that it supports the version, and never hears of it. It may return with the old program.
+        let laggard = self.rng.one_of(self.running().without(member));
+        if let Some(laggard) = laggard.filter(|_| self.rng.percent(50)) {
+            self.network.isolate(NodeSet::default().with(laggard), self.setup.everyone());
+            self.kill(laggard, Kill::Crash)?;
         }
         Ok(())
     }
