@@ -37,6 +37,9 @@ None of these was measured. They differ in what they make safe.
   refused.
 - **Samples cannot pin a format that has no tags.** Over a hundred types go through postcard, and a variant that is inserted
   in any of them renumbers the rest. So a test also reads their definitions from the source. It fails for a mere rename too.
+- **The simulator at first missed the planted bug `stamp-is-ignored`.** It looked at a node's version after each step, but the
+  append that brings a newer entry also brings the commit. And chance hardly ever left a member unmarked. It now reads the
+  old program's disk, and cuts one member off as the administrator finalizes. Seed 9 then caught the bug.
 - **Building the second program with less optimisation** took 3.5 minutes of processor time instead of 4.6, on a busy
   machine. That was not worth a third way to build.
 
