@@ -198,6 +198,12 @@ impl Writer {
         self.write(span.start, &vec![0; (span.end - span.start) as usize], Content::Blank)
     }
 
+    /// Writes what a read shows in place of `span`, which is past the end of its file.
+    pub fn restore_missing(&mut self, span: Range<Offset>) -> Result<(), Failure> {
+        self.flush()?;
+        self.write(span.start, &vec![UNREADABLE; (span.end - span.start) as usize], Content::Blank)
+    }
+
     /// Creates the segments for the log to grow to `end`, and for the fill after it, which will prove where it ends.
     pub fn make_room(&mut self, end: Offset) -> Result<(), Failure> {
         self.provide(self.end..end.max(self.end) + HEADER_BYTES as u64)

@@ -244,9 +244,27 @@ impl Storage {
         self.log.found_written_to(scan.written_to);
         let mut unlisted = scan.unlisted.iter().chain(scan.unchained.ranges());
         unlisted.try_for_each(|range| self.log.distrust(range.span()))?;
+        self.restore_cut_entries(&scan, files)?;
         self.restore_padding(&scan.findings)?;
         self.log.sync()?;
         Ok(scan)
+    }
+
+    /// What is cut off a file reads as `UNREADABLE`, so an entry that happens to end in that byte is still intact. But a
+    /// write further on would turn its end into zeros, so that is written back now.
+    fn restore_cut_entries(&mut self, scan: &Scan, files: &[(String, u64)]) -> Result<(), Failure> {
+        // A second look has extended the files already.
+        if self.settings.effort == Effort::SecondLook {
+            return Ok(());
+        }
+        for missing in scan::short_parts(&self.log.segments, files) {
+            let is_padding = scan.findings.bad_padding.iter().any(|bad| bad.padding.contains(&missing.start));
+            let cut = scan.holdings.ranges().iter().find(|range| range.span().contains(&missing.start));
+            if let Some(range) = cut.filter(|_| !is_padding) {
+                self.log.restore_missing(missing.start..missing.end.min(range.last.end))?;
+            }
+        }
+        Ok(())
     }
 
     /// Truncates segments that are too long. A second look also extends those that are too short, now that their

@@ -39,6 +39,22 @@ fn a_repair_fills_the_hole_and_empties_the_journal() {
 }
 
 #[test]
+fn an_entry_that_is_intact_though_its_last_byte_is_cut_off_stays_intact() {
+    let mut node = Node::new();
+    let mut draft = node.storage.draft(EntryId::GENESIS, LEADER, configuration().into());
+    draft.push(&[crate::segments::UNREADABLE; 64]);
+    draft.push(b"the next entry");
+    let cut = each(&node.put(draft.finish()))[1];
+    node.save();
+    let name = node.segment(cut.last.end);
+    node.disk.change(&name, |file| file.truncate(cut.last.end as usize - 1));
+    assert!(reopen(&node.disk).found.holdings.ranges()[0].contains(cut.last));
+    // As a write further on does.
+    node.disk.change(&name, |file| file.resize(file.len() + 2 * BLOCK as usize, 0));
+    assert!(reopen(&node.disk).found.holdings.ranges()[0].contains(cut.last));
+}
+
+#[test]
 fn a_torn_repair_harms_no_neighbour() {
     tear_everywhere(holed);
 }
