@@ -38,7 +38,7 @@ pub struct HostState {
     pub stuck_file: Option<String>,
     /// The next read of just this block fails, and so does each longer one that covers it until then.
     pub flaky_block: Option<(u64, u64)>,
-    /// The next opening of each of these files fails.
+    /// The next opening of each of these files fails, and one more for each time that it is repeated.
     pub flaky_files: Vec<String>,
     pub fuse: Option<u32>,
     /// How many blocks land of a write that the fuse cuts short, unless chance decides.
@@ -199,8 +199,9 @@ impl HostState {
             return Fate::Botched(0);
         }
         if let Call::Open(name) = call
-            && self.flaky_files.extract_if(.., |flaky| flaky == name).count() > 0
+            && let Some(place) = self.flaky_files.iter().position(|flaky| flaky == name)
         {
+            self.flaky_files.remove(place);
             return Fate::Refused(io::ErrorKind::Other);
         }
         match call {

@@ -4,6 +4,7 @@
 //! can be replaced by any peer's, and one checkpoint can be assembled from several damaged copies. Chunks are
 //! numbered from 1, and the manifest counts as chunk 0.
 
+use crate::disk::open_with_retry;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
@@ -125,7 +126,7 @@ impl Checkpoints {
         spend: &mut dyn FnMut(u64),
     ) -> (ChunkSet, Option<u32>) {
         let manifest = if first == 0 { self.read_manifest_of(at) } else { self.manifest(at) };
-        let (Some(manifest), Ok(file)) = (manifest, self.disk.open(&name(at))) else {
+        let (Some(manifest), Ok(file)) = (manifest, open_with_retry(&*self.disk, &name(at))) else {
             return (ChunkSet::all(), None);
         };
         let (mut bad, mut read, mut number) = (ChunkSet::default(), 0, first.max(1));
@@ -158,7 +159,7 @@ impl Checkpoints {
     /// These chunks in turn, each verified. In place of a bad one is its number.
     pub fn read(&self, at: EntryId, numbers: Range<u32>) -> impl Iterator<Item = Result<Bytes, u32>> + use<> {
         let this = self.clone();
-        let opened = self.manifest(at).zip(self.disk.open(&name(at)).ok());
+        let opened = self.manifest(at).zip(open_with_retry(&*self.disk, &name(at)).ok());
         let count =
             opened.as_ref().map_or(numbers.start.saturating_add(1), |(m, _)| m.chunks.len() as u32 + 1);
         let (end, mut ahead) = (numbers.end.min(count), VecDeque::new());
@@ -277,7 +278,7 @@ impl Checkpoints {
     }
 
     fn read_manifest(&self, name: &str, length: u64) -> Option<Manifest> {
-        let (file, block) = (self.disk.open(name).ok()?, self.disk.block_bytes());
+        let (file, block) = (open_with_retry(&*self.disk, name).ok()?, self.disk.block_bytes());
         let pointer_at = length.checked_sub(block).filter(|at| at % block == 0)?;
         let pointer = envelope::read_exactly(&*file, pointer_at, block)?;
         let start: u64 = envelope::open(Purpose::Manifest(self.cluster), &pointer)?;

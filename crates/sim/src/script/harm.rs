@@ -74,8 +74,10 @@ impl Story {
                 host.state().flaky_block = Some((inode, spot.offset / BLOCK_BYTES * BLOCK_BYTES));
             }
             "opens-fail-once" => {
-                let files = world[member].host.disk.list()?;
-                world[member].host.state().flaky_files = files.into_iter().map(|(name, _)| name).collect();
+                let files = world[member].host.disk.list()?.into_iter().map(|(name, _)| name);
+                let again =
+                    files.clone().filter(|name| args.get("twice").is_some_and(|it| name.starts_with(it)));
+                world[member].host.state().flaky_files = files.chain(again).collect();
             }
             "readable" => world[member].host.state().unreadable.clear(),
             "unwrite" => {
