@@ -188,8 +188,14 @@ impl Recovery {
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
         match survey::decide(&cx.config, known, &survey.answers) {
             Verdict::NotAdmitted => {
+                // If no leader comes, the voters may be waiting for this node to say for sure what it holds.
+                let manifests = survey::manifests_to_fetch(cx.config.me, &survey.answers);
                 self.withdraw_report();
-                Decision::Wait
+                match self.since + cx.patience() <= cx.now {
+                    false => Decision::Wait,
+                    true if may_look_again => Decision::LookAgain,
+                    true => Decision::FetchManifests(manifests),
+                }
             }
             Verdict::Target { chain, grounds } => {
                 Decision::Take(Box::new(self.end_survey(chain, grounds, cx.now)))
