@@ -103,6 +103,7 @@ impl World {
         self.end_all_faults()?;
         for _ in 0..MAX_TRIES {
             let settled = self.await_no_change()?;
+            self.release(self.setup.everyone(), 100);
             let learners: Members = settled.learners();
             learners.iter().take(1).for_each(|learner| self.ask_any_voter(Change::Remove(learner)));
             // By then no disk can forget it, and no request for another change is still on its way.

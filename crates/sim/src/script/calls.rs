@@ -85,7 +85,7 @@ impl Story {
         Ok(self.world.run_for(millis(100))?)
     }
 
-    /// `add`, `promote` or `remove` a node. With `unawaited`, the story goes on while the change is under way.
+    /// `add`, `promote` or `remove` a node, `through` the leader or another. With `unawaited`, the story goes on while the change is under way.
     pub fn change(&mut self, args: &Args) -> Result {
         let (world, name) = (&mut self.world, args.0.name.as_str());
         let node = args.node(world.setup.everyone())?;
@@ -94,7 +94,8 @@ impl Story {
             "promote" => Change::Promote(world.member(node)),
             _ => Change::Remove(world.member(node)),
         };
-        let id = world.ask_for(change, world.leader().ok_or("no leader")?);
+        let through = args.nodes_in("through", world.setup.everyone()).and_then(|nodes| nodes.iter().next());
+        let id = world.ask_for(change, through.or(world.leader()).ok_or("no leader")?);
         if args.has("unawaited") {
             return Ok(String::new());
         }
