@@ -184,4 +184,14 @@ Its limit, its checks, its load and its faults with nine clusters are as they we
 |---|---|---|
 | The script `a_refill_leaves_fill_in_its_gaps` has an I/O unit of 1 KiB, in place of 4 KiB. Its expected output is unchanged | The refill now ended before the power loss that must interrupt it. The script still fails if a refill's new segments get no fill | Not yet checked |
 
+## In the simulator, after [raising the odds](simulating-members.md#raising-the-odds)
+
+Seeds with fixed members are judged as before.
+
+| The change | Why | Verdict |
+|---|---|---|
+| A report of loss is judged by each set of voters that may be in force, and passes if it fits the reason of any. No reason has changed | The oracle chose one set's reason before it looked at the report. One set had an outranked majority, and the report was of the other's directories. There is no script | Not yet checked |
+| After a wipe, an uncommitted trim may count if an entry below it is gone from the voters, and not only if it is gone from every machine | The only copy was on a node that is no voter, for whom nobody waits (`members/a_trim_counts_though_a_learner_has_a_copy`). A checkpoint must still stand for the entry | Not yet checked |
+| The messages that the network has held back are delivered before the members count as settled, and again afterwards as before | One of them may be a request for a change, which its leader rightly carries out | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

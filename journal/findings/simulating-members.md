@@ -20,6 +20,22 @@ with the timeouts, checkpoints and forced recovery that the model leaves out, an
 | `caulk recover` took an earlier directory's word for what its member had acknowledged, and so gave up commits with no warning (harsh seed 84012110 at 643cc39) | `forced_recovery/recover_warns_of_what_replaced_directories_held` |
 | A trio inside one rack waited its 10 s again after a split vote | None. Harsh seed 52001076 at 07efc19 |
 
+## Raising the odds
+
+Most of those bugs needed few voters, several changes and much damage. So at 01b1590 we raised those odds by hand: mostly one or
+three founders, three to eight changes in every seed, and wipes in all. That failed in 7 of about 55,000 seeds, where harsh seeds
+with changes had failed in 1 of 16,000 or fewer. Those seeds replay only with the same edit. Two were gaps in the oracle
+([changes-to-the-tests.md](changes-to-the-tests.md)), of which one was met twice. The others are below, with two that plain harsh
+seeds found.
+
+| Bug | Test |
+|---|---|
+| A learner had the last copy of a chunk, but not the manifest. It fetched manifests only when it saw a loss, so the voter surveyed and stalled for ever (2 seeds) | `members/a_learner_fetches_a_manifest_for_the_voters` |
+| The voters waited for a wiped one to search its disk before they reported a loss. It heard from a removed member that had the entry, saw no loss, and never searched | `members/a_wiped_voter_searches_its_disk_for_the_others` |
+| One failed opening made a checkpoint count as damaged, and the node deleted it | `regressions/a_checkpoint_is_opened_twice_before_it_counts_as_gone` |
+| A forwarded request to remove a member arrived 17 s late, under a later leadership, and was carried out (harsh seed 411003670). Like a write, it is now for one leadership only | `members/a_late_request_for_a_change_is_dropped` |
+| Nothing to do with members: a truncation took just the last byte of an entry, which happened to be the byte that stands for missing ones. The entry verified. A repair further on then extended the file with zeros, and spoiled it (harsh seed 193007900) | Storage's `an_entry_that_is_intact_though_its_last_byte_is_cut_off_stays_intact` |
+
 ## Three false alarms
 
 The first long run, at 07efc19, failed in eleven seeds in which caulk was right and the oracle was not.

@@ -274,12 +274,14 @@ impl World {
         }
         let (reports, nodes) = (self.reports_refusal(), self.describe(group));
         let loss = self.reported_loss(group);
+        if reports {
+            let verdict = self.oracle.judge_refusal(loss, &nodes);
+            return Err(verdict.unwrap_or_else(|| self.oracle.deny_loss(loss, &nodes)));
+        }
         match self.oracle.why_refuse() {
-            Some(reason) if reports => Err(self.oracle.judge_refusal(reason, loss, &nodes)),
             Some(reason) => {
                 Err(Stop::Violation(format!("no loss is reported, though due ({reason}): {nodes}")))
             }
-            None if reports => Err(self.oracle.deny_loss(loss, &nodes)),
             None => Err(Stop::NeedlessRefusal(format!(
                 "no write, or some node did not {goal}, in {RESUME_WITHIN:?}: {nodes}"
             ))),
@@ -289,7 +291,7 @@ impl World {
     /// Reads that failed for a while may have widened it. It has the usual time to be put right.
     fn is_report_too_wide(&self, group: NodeSet) -> bool {
         let loss = self.reported_loss(group);
-        let verdict = self.oracle.why_refuse().map(|reason| self.oracle.judge_refusal(reason, loss, ""));
+        let verdict = self.oracle.judge_refusal(loss, "");
         self.oracle.has_misread() && matches!(verdict, Some(Stop::NeedlessRefusal(_)))
     }
 

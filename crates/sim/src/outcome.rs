@@ -107,6 +107,11 @@ impl Stop {
         if lost_a_write { Stop::Violation(format!("one rack's outage cost a commit ({self})")) } else { self }
     }
 
+    /// Orders the reasons for a refusal: a real loss, then an excuse, then one that fails the seed.
+    pub fn weakness(&self) -> (bool, bool) {
+        (self.is_failure(), matches!(self, Stop::Excused(_)))
+    }
+
     pub fn is_failure(&self) -> bool {
         matches!(self, Stop::Violation(_) | Stop::NeedlessRefusal(_))
     }

@@ -310,9 +310,12 @@ impl Oracle {
 
     /// Why the cluster may refuse even with every member there. `None` if it must recover.
     pub fn why_refuse(&self) -> Option<Stop> {
-        let reasons =
-            self.possible_voter_sets().into_iter().filter_map(|voters| self.why_refuse_among(voters));
-        reasons.min_by_key(|reason| (reason.is_failure(), matches!(reason, Stop::Excused(_))))
+        self.reasons_to_refuse().min_by_key(Stop::weakness)
+    }
+
+    /// At most one for each set of voters that may be in force.
+    pub(super) fn reasons_to_refuse(&self) -> impl Iterator<Item = Stop> {
+        self.possible_voter_sets().into_iter().filter_map(|voters| self.why_refuse_among(voters))
     }
 
     fn why_refuse_among(&self, voters: NodeSet) -> Option<Stop> {

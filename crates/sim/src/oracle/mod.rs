@@ -410,10 +410,14 @@ impl Oracle {
     fn may_take_for_committed(&self, trim: EntryId) -> bool {
         let owed = self.ledger.committed_after(self.ledger.trim.index).iter();
         let mut below = owed.take_while(|entry| entry.id.index <= trim.index);
+        let is_gone = |entry: &Written| {
+            let copies = self.copies(entry);
+            self.possible_voter_sets().iter().any(|&voters| voters.except(copies) == voters)
+        };
         trim.index <= self.trim_without_metadata.index
             || trim.index <= self.ledger.written_trim.index
                 && self.nodes.0.iter().any(|known| known.lost_metadata)
-                && below.any(|entry| self.copies(entry).is_empty())
+                && below.any(|entry| is_gone(entry))
     }
 
     /// A node reports this loss, and by the oracle there is none.
@@ -429,8 +433,13 @@ impl Oracle {
         ))
     }
 
+    /// The verdict on a lasting report, by the reason that fits it best. `None` if there is no reason to refuse.
+    pub fn judge_refusal(&self, loss: Option<&Loss>, context: &str) -> Option<Stop> {
+        self.reasons_to_refuse().map(|reason| self.judge_by(reason, loss, context)).min_by_key(Stop::weakness)
+    }
+
     /// An excuse is for what may lie past the newest commit. It does not cover a report that names a committed entry.
-    pub fn judge_refusal(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
+    fn judge_by(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
         // Two excuses are for a report of two histories, and for no other.
         let has_two = loss.is_some_and(|loss| loss.cause == LossCause::TwoHistories);
         match reason {
@@ -463,7 +472,7 @@ impl Oracle {
             reason != Stop::Excused(Excuse::MajorityOutranked) || loss.cause == LossCause::TwoHistories
         };
         let is_founded = self.has_misread()
-            || self.why_refuse().is_some_and(fits)
+            || self.reasons_to_refuse().any(fits)
             || self.is_lost_to_some_voters(member, Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }
