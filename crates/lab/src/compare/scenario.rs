@@ -11,7 +11,7 @@ use crate::grpc::Endpoint;
 use crate::load::{self, Checks, Keys, Load, Mix, Pace, Plan, State, Threads};
 use crate::usage::{ThreadTimes, Usage, stolen_seconds};
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -154,10 +154,8 @@ impl Scenario {
         args: &Args,
         threads: &Threads,
     ) -> Result<Run> {
-        let mut subjects = Vec::new();
-        for (number, cluster) in (0..).zip(&machine.clusters) {
-            subjects.push(self.prepare(cluster, number, machine.layout, system, args).await?);
-        }
+        let prepare = |(number, cluster)| self.prepare(cluster, number, machine.layout, system, args);
+        let subjects = try_join_all((0..).zip(&machine.clusters).map(prepare)).await?;
         let plan = Plan { workload: self.mix().workload(), ..Plan::new(self.pace(args)) };
         let mut loads = Vec::new();
         for Subject { called, keys, .. } in &subjects {
