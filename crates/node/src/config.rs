@@ -97,7 +97,7 @@ impl Config {
             election_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(7),
             batch_interval: Duration::from_millis(1),
-            background_batch_commands: 256,
+            background_batch_commands: 128,
             segment_bytes: 16 << 20,
             retain_bytes: 2_000_000_000,
             replay_bytes: 600_000_000,

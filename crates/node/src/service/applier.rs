@@ -15,7 +15,7 @@
 //! checkpoint points came faster than it writes checkpoints, it would never catch up. A leader skips the
 //! checkpoint, since the whole cluster would wait for it.
 //!
-//! No write waits to be applied, since its reply comes from the leader's speculative store. So applying a few
+//! No write waits to be applied, since its reply comes from the leader's speculative store. So applying
 //! entries can be deferred for a few steps, until the node would otherwise be waiting for its peers.
 
 use super::Finished;
@@ -46,7 +46,8 @@ const IO_UNITS_PER_LEADERLESS_JOB: u64 = 2;
 const IO_UNITS_OF_RECENT_CHANGES: u64 = 8;
 /// Enough for a leader to answer one batch and send the next.
 const MAX_STEPS_DEFERRED: u32 = 3;
-const MAX_BYTES_DEFERRED: u64 = 64 << 10;
+/// Enough for the batches of a saturated leader, and half of what the log keeps in memory.
+const IO_UNITS_DEFERRED: u64 = 2;
 
 pub(super) struct Applier {
     state: Option<State>,
@@ -153,10 +154,10 @@ impl Applier {
     }
 
     /// Returns true if `step` may be skipped this time. Another step is then due at once.
-    pub fn defer(&mut self, replica: &Replica) -> bool {
+    pub fn defer(&mut self, config: &Config, replica: &Replica) -> bool {
         let behind = self.state.as_ref().map_or(0, |state| replica.commit().end.saturating_sub(state.at.end));
         let can_wait = self.loaded
-            && (1..MAX_BYTES_DEFERRED).contains(&behind)
+            && (1..IO_UNITS_DEFERRED * config.io_unit_bytes).contains(&behind)
             && self.steps_deferred < MAX_STEPS_DEFERRED;
         if can_wait {
             (self.wake, self.steps_deferred) = (Time::ZERO, self.steps_deferred + 1);

@@ -180,7 +180,7 @@ impl Service {
 
     pub fn step(&mut self, replica: &mut Replica) {
         self.follow_era(replica);
-        if !(self.has_urgent_work(replica) && self.applier.defer(replica)) {
+        if !(self.has_urgent_work(replica) && self.applier.defer(&self.config, replica)) {
             self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
         }
         self.lend_watchers_if_busy(replica);
