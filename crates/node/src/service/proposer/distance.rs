@@ -39,10 +39,11 @@ impl FollowerDistance {
         self.timed.get_or_insert((last, now));
     }
 
-    /// `sync` is how long the leader's own syncs take just now.
-    pub fn committed(&mut self, now: Time, commit: Index, sync: Duration) {
-        let Some((_, proposed_at)) = self.timed.take_if(|(last, _)| *last <= commit) else { return };
-        self.quickest_commit = self.quickest_commit.min(now.saturating_sub(proposed_at));
+    /// `sync` is how long the leader's own syncs take just now. If the batch that was being timed is now committed, this
+    /// returns how long that took.
+    pub fn committed(&mut self, now: Time, commit: Index, sync: Duration) -> Option<Duration> {
+        let took = now.saturating_sub(self.timed.take_if(|(last, _)| *last <= commit)?.1);
+        self.quickest_commit = self.quickest_commit.min(took);
         self.quickest_sync = self.quickest_sync.min(sync);
         self.commits += 1;
         if self.commits == COMMITS {
@@ -52,6 +53,7 @@ impl FollowerDistance {
                 ..FollowerDistance::new(self.interval)
             };
         }
+        Some(took)
     }
 }
 

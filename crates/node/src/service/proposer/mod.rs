@@ -188,7 +188,10 @@ impl Proposer {
         // Replies leave only when the step ends, so a small batch waits for the next step. It takes in more
         // that way, too.
         let gives_way = self.release(cx) && self.queue.log_bytes() < SMALL_BYTES;
-        self.distance.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time());
+        if let Some(took) = self.distance.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time())
+        {
+            self.timer.committed(cx.now, took);
+        }
         self.follow_state(cx);
         if cx.now >= self.queue.retry_at {
             self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
@@ -287,7 +290,7 @@ impl Proposer {
             cx.replica.era().is_news_to(speculative) || builder::trim_point(speculative, cx).is_some();
         let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
         let under_way = self.proposed > cx.replica.commit().index;
-        wanted.max(if under_way {
+        wanted.max(self.timer.gap_ends(self.queue.log_bytes())).max(if under_way {
             self.timer.due_behind_another(self.queue.log_bytes(), self.distance.is_far())
         } else {
             self.timer.due()
