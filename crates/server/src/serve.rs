@@ -8,7 +8,7 @@ use crate::api;
 use crate::api::listener::{Listener, Routes};
 use crate::handle::{Handle, Input};
 use crate::host::process::{self, StopSignals};
-use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, RunDir};
+use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, RunDir};
 use crate::net::Port;
 use crate::peer::Handshaker;
 use crate::runtime::driver::NodeThread;
@@ -79,12 +79,21 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     let settings = api_settings(&args, client_tls.iter().chain(&peer_tls).cloned().collect());
     let handshaker =
         Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
-    let node_thread =
-        NodeThread { config, machine, budget, handshaker, ports, limits, handle: handle.clone() };
+    let naps = Arc::new(Naps::new()?);
+    let node_thread = NodeThread {
+        config,
+        machine,
+        budget,
+        handshaker,
+        ports,
+        limits,
+        handle: handle.clone(),
+        naps: naps.clone(),
+    };
 
     let listener = Arc::new(Listener::new(&args, settings, limits, client_tls, handle));
     let ports_and_routes = [(client_ports, Routes::Everything), (monitoring_ports, Routes::Monitoring)];
-    let runtime = Arc::new(runtime(args.tuning.client_threads.into())?);
+    let runtime = Arc::new(runtime(args.tuning.client_threads.into(), naps)?);
     for (ports, routes) in ports_and_routes {
         ports.into_iter().for_each(|port| drop(runtime.spawn(listener.clone().listen(port, routes))));
     }
@@ -170,15 +179,16 @@ fn check_schemes(args: &ServeArgs, roster: &Roster, client_tls: bool, peer_tls: 
     Ok(())
 }
 
-fn runtime(threads: usize) -> std::io::Result<Runtime> {
+fn runtime(threads: usize, naps: Arc<Naps>) -> std::io::Result<Runtime> {
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     // A few more than the jobs need: for looking up names, encoding large answers, and sending much to a peer.
     builder.worker_threads(threads).max_blocking_threads(Jobs::MAX_THREADS + 32).thread_name("job");
-    builder.event_interval(TASKS_PER_POLL).enable_all().build()
+    builder.event_interval(TASKS_PER_POLL).on_thread_park(move || naps.take()).enable_all().build()
 }
 
 fn run(node_thread: NodeThread, listener: Arc<Listener>, runtime: &Arc<Runtime>) -> Result<()> {
-    let (handle, standby) = (node_thread.handle.clone(), Arc::new(StandbyThread::new()));
+    let (handle, standby) =
+        (node_thread.handle.clone(), Arc::new(StandbyThread::new(node_thread.naps.clone())));
     let signals = runtime.block_on(async { StopSignals::catch() })?;
     runtime.spawn(handle.clone().deliver());
     runtime.spawn(handle.clone().log_stalls());

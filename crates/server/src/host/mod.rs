@@ -4,6 +4,7 @@
 mod budget;
 mod jobs;
 mod metered;
+mod nap;
 mod private_dir;
 pub mod process;
 mod run_dir;
@@ -13,5 +14,6 @@ mod time;
 pub(crate) use budget::Budget;
 pub(crate) use jobs::Jobs;
 pub(crate) use metered::MeteredDisk;
+pub(crate) use nap::{NapLength, Naps};
 pub(crate) use run_dir::RunDir;
 pub(crate) use time::{Monotonic, Timer};

@@ -3,6 +3,7 @@
 use caulk_node::{Clock, Time};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 use tokio::net::unix::pipe::Receiver;
 
@@ -20,6 +21,12 @@ pub(crate) struct Timer {
     /// Not a pipe, but this is how tokio watches a descriptor without `unsafe`.
     timer: Receiver,
     armed: Option<Time>,
+}
+
+impl AsFd for Timer {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.timer.as_fd()
+    }
 }
 
 impl Timer {

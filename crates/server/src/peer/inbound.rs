@@ -55,6 +55,7 @@ async fn serve(
     members: &Arc<Allowance>,
 ) -> io::Result<()> {
     net::tune(&stream, TIMEOUT)?;
+    links.naps.end_at(&stream)?;
     let handshake = links.handshaker.answer(stream, from, |name, address| links.admit(name, address));
     let Some(answered) = as_stranger.until_evicted(net::within(TIMEOUT, handshake)).await else {
         return Ok(());

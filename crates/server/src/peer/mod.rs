@@ -21,6 +21,7 @@ pub(crate) use handshake::Handshaker;
 use crate::admission::ConnectionLimits;
 use crate::handle::Handle;
 use crate::handle::mailbox::Mailbox;
+use crate::host::Naps;
 use crate::net::Port;
 use crate::settings::Url;
 use bytes::Bytes;
@@ -50,6 +51,7 @@ pub(crate) struct Links {
     pub events: Mailbox<Event>,
     handshaker: Handshaker,
     handle: Handle,
+    naps: Arc<Naps>,
     peers: RefCell<BTreeMap<Member, Rc<Peer>>>,
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
@@ -57,9 +59,14 @@ pub(crate) struct Links {
 
 impl Links {
     /// Spawns tasks on the current thread. There are no peers until [`Links::set_peers`].
-    pub fn start(handshaker: Handshaker, ports: Vec<Port>, limits: ConnectionLimits) -> Rc<Links> {
+    pub fn start(
+        handshaker: Handshaker,
+        ports: Vec<Port>,
+        limits: ConnectionLimits,
+        naps: Arc<Naps>,
+    ) -> Rc<Links> {
         let (handle, (events, peers, configuration)) = (handshaker.handle.clone(), Default::default());
-        let links = Rc::new(Links { events, handshaker, handle, peers, configuration });
+        let links = Rc::new(Links { events, handshaker, handle, naps, peers, configuration });
         inbound::listen(&links, ports, limits);
         spawn_local(founding::found_if_blank(links.clone()));
         links

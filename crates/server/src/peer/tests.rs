@@ -44,8 +44,14 @@ impl Network {
         let runtime = Builder::new_current_thread().enable_all().build_local(Default::default()).unwrap();
         let handshaker = Handshaker::new(roster.clone(), Handle::new(&roster), None, Vec::new());
         let limits = ConnectionLimits::within(1024, 1).unwrap();
-        let links =
-            runtime.block_on(async { Links::start(handshaker, vec![self.0[member].share()], limits) });
+        let links = runtime.block_on(async {
+            Links::start(
+                handshaker,
+                vec![self.0[member].share()],
+                limits,
+                crate::host::Naps::new().unwrap().into(),
+            )
+        });
         let process = Process { runtime, links, events: VecDeque::new() };
         process.set_peers(
             roster.members.iter().map(|(_, url)| url.clone()).filter(|url| *url != roster.address),

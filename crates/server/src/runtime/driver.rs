@@ -5,18 +5,19 @@
 
 use crate::admission::ConnectionLimits;
 use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
-use crate::host::{Budget, Jobs, Monotonic, Timer};
+use crate::host::{Budget, Jobs, Monotonic, NapLength, Naps, Timer};
 use crate::net::Port;
 use crate::peer::{Event, Handshaker, Links};
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
-use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId};
+use caulk_node::{Clock, Config, Level, Machine, Node, Output, Request, RequestId, StreamId, Time};
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -41,22 +42,27 @@ pub(crate) struct NodeThread {
     pub ports: Vec<Port>,
     pub limits: ConnectionLimits,
     pub handle: Handle,
+    pub naps: Arc<Naps>,
 }
 
 impl NodeThread {
     /// Opens the node and drives it on the calling thread, until it is told to stop, or the cluster is too new for it.
     pub fn run(self, runtime: &Runtime, standby: &StandbyThread) -> Result<()> {
-        let NodeThread { config, machine, budget, handshaker, ports, limits, handle } = self;
+        let NodeThread { config, machine, budget, handshaker, ports, limits, handle, naps } = self;
         handle.metrics().disk_wait.watch_this_thread();
         let node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
         // These stay on this thread, whichever drives the runtime.
         let mut link_tasks = LocalSet::new();
         let _context = (runtime.enter(), link_tasks.enter());
+        let timer = Timer::new()?;
+        naps.end_at(&timer)?;
         let mut driver = Driver {
             node,
-            links: Links::start(handshaker, ports, limits),
+            links: Links::start(handshaker, ports, limits, naps.clone()),
             jobs: Jobs::new(budget),
-            timer: Timer::new()?,
+            timer,
+            naps,
+            nap_length: NapLength::new(),
             handle,
             reply_senders: HashMap::new(),
             watchers: HashMap::new(),
@@ -87,8 +93,11 @@ struct Driver {
     links: Rc<Links>,
     jobs: Jobs,
     timer: Timer,
+    naps: Arc<Naps>,
+    nap_length: NapLength,
     handle: Handle,
-    reply_senders: HashMap<RequestId, ReplySender>,
+    /// A write's is with the time of its arrival.
+    reply_senders: HashMap<RequestId, (ReplySender, Option<Time>)>,
     watchers: HashMap<StreamId, Watcher>,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
@@ -117,11 +126,12 @@ impl Driver {
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
             }
         }
+        let arrived = Monotonic.now();
         for input in inputs.drain(..) {
             if matches!(input, Input::Stop) {
                 return ControlFlow::Break(());
             }
-            self.take_in(input);
+            self.take_in(input, arrived);
         }
         self.inputs = inputs;
         // Jobs are started before the step, so that a large batch is built on another thread while this one syncs.
@@ -156,10 +166,12 @@ impl Driver {
         self.status_due = Instant::now() + STATUS_EVERY;
     }
 
-    fn take_in(&mut self, input: Input) {
+    fn take_in(&mut self, input: Input, now: Time) {
         match input {
             Input::Request(id, credential, request, reply_to, _permit) => {
-                self.reply_senders.insert(id, reply_to);
+                self.nap_length.note_request(now);
+                let is_write = matches!(&request, Request::Kv { command, .. } if !command.is_read());
+                self.reply_senders.insert(id, (reply_to, is_write.then_some(now)));
                 self.node.handle_request(id, credential, request);
             }
             Input::Abandoned(id) => self.node.handle_abandoned(id),
@@ -188,9 +200,9 @@ impl Driver {
 
     /// Returns whether there was any output.
     fn carry_out_all(&mut self) -> bool {
-        let mut any = false;
+        let (mut any, now) = (false, Monotonic.now());
         while let Some(output) = self.node.poll_output() {
-            let delivery = self.carry_out(output);
+            let delivery = self.carry_out(output, now);
             self.deliveries.extend(delivery);
             any = true;
         }
@@ -198,13 +210,14 @@ impl Driver {
     }
 
     /// Returns what is for a client.
-    fn carry_out(&mut self, output: Output) -> Option<Delivery> {
+    fn carry_out(&mut self, output: Output, now: Time) -> Option<Delivery> {
         match output {
             Output::Reply { id, result } => {
-                return Some(Delivery::Reply(
-                    self.reply_senders.remove(&id).expect("one reply for each request"),
-                    result,
-                ));
+                let (reply_to, arrived) = self.reply_senders.remove(&id).expect("one reply for each request");
+                if let Some(arrived) = arrived.filter(|_| result.is_ok()) {
+                    self.nap_length.note_write(arrived, now);
+                }
+                return Some(Delivery::Reply(reply_to, result));
             }
             Output::Watch { stream, response, weight } => {
                 return Some(Delivery::Watch(self.watchers.get(&stream)?.clone(), Ok(response), weight));
@@ -216,8 +229,11 @@ impl Driver {
             Output::PeersChanged => self.links.set_peers(&self.node.peers()),
             Output::Exit(refusal) => self.refusal = Some(refusal),
             Output::Job(job) => {
-                let handle = self.handle.clone();
-                self.jobs.start(job, move |done| handle.0.inbox.post(Input::Done(done)));
+                let (handle, naps) = (self.handle.clone(), self.naps.clone());
+                self.jobs.start(job, move |done| {
+                    handle.0.inbox.post(Input::Done(done));
+                    naps.interrupt();
+                });
             }
             Output::Notice { level: Level::Info, text } => tracing::info!("{text}"),
             Output::Notice { level: Level::Warning, text } => tracing::warn!("{text}"),
@@ -229,7 +245,9 @@ impl Driver {
     /// Returns when there is work, but never before the links have run. They must send what this step made. And after a
     /// slow sync, the next step must see the heartbeats that arrived meanwhile, or it would suspect a healthy leader.
     async fn rest(&mut self) {
-        let deadline = self.node.deadline().min(Monotonic.now() + LONGEST_SLEEP);
+        let now = Monotonic.now();
+        let deadline = self.node.deadline().min(now + LONGEST_SLEEP);
+        self.naps.allow_until(self.nap_length.until(now));
         let mut work = pin!(async {
             tokio::select! {
                 biased;

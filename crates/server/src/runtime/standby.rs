@@ -5,7 +5,9 @@
 //! may not be enough. Any thread may drive a tokio runtime, one at a time, so in both cases the standby thread takes
 //! that over.
 
+use crate::host::Naps;
 use parking_lot::Mutex;
+use std::sync::Arc;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
@@ -24,6 +26,7 @@ const LEAST_CLIENT_SHARE: f64 = 0.2;
 pub(crate) struct StandbyThread {
     thread: Thread,
     steps: Mutex<Steps>,
+    naps: Arc<Naps>,
 }
 
 /// The time that the node's thread has spent in steps, during which it runs no client's task.
@@ -46,9 +49,9 @@ struct Sample {
 
 impl StandbyThread {
     /// The calling thread becomes the standby thread.
-    pub fn new() -> StandbyThread {
+    pub fn new(naps: Arc<Naps>) -> StandbyThread {
         let steps = Steps { since: None, total: Duration::ZERO, node_is_away: true };
-        StandbyThread { thread: std::thread::current(), steps: Mutex::new(steps) }
+        StandbyThread { thread: std::thread::current(), steps: Mutex::new(steps), naps }
     }
 
     /// For the node's thread: runs a step, which may block.
@@ -98,7 +101,9 @@ impl StandbyThread {
     fn is_needed(&self, runtime: &Runtime, sample: &mut Sample) -> bool {
         let (steps, now) = (*self.steps.lock(), Instant::now());
         if now >= sample.at + CHECK_EVERY {
-            sample.renew(now, steps.total, runtime.metrics().worker_total_busy_duration(0));
+            // The runtime counts a nap as work.
+            let serving = runtime.metrics().worker_total_busy_duration(0).saturating_sub(self.naps.total());
+            sample.renew(now, steps.total, serving);
         }
         let stuck = steps.since.is_some_and(|since| now >= since + CHECK_EVERY);
         steps.node_is_away || stuck || sample.busy
@@ -124,7 +129,7 @@ mod tests {
     #[test]
     fn tasks_run_while_a_step_hangs_and_after_the_node_has_stopped() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let standby = StandbyThread::new();
+        let standby = StandbyThread::new(Naps::new().unwrap().into());
         let (stop, stopped) = oneshot::channel();
         std::thread::scope(|scope| {
             scope.spawn(|| {
