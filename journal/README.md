@@ -102,6 +102,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Background writes must not stall the log](writing-the-log.md)
 - [Writing fewer bytes to disk](disk-bytes.md)
 - [A quicker replay, and how often to write a checkpoint](replaying-at-a-start.md)
+- [Batches and wake-ups on a crowded machine](crowded-machine.md)
 - [One thread for a node, to save CPU](cpu-per-write.md)
 - [Profile-guided optimisation](profile-guided-optimisation.md)
 - [Relieving the leader's thread at saturation](saturation.md)

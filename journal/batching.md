@@ -90,3 +90,5 @@ share one, where 26 to 69 did.
 The interval is 1 ms, where latency is least. Whoever buys disks by the byte may prefer 1.5. A small batch waits for the
 commit before it, because crowded machines are the usual case; on an empty one that costs about 0.1 ms. If the followers
 are far, it waits one interval at most, and not eight.
+
+On a crowded machine that is not enough, and [the leader also leaves gaps](crowded-machine.md).

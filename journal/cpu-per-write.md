@@ -54,6 +54,13 @@ strangers can reach. io_uring: the samples are in TCP and the scheduler, not in 
 clients only once for each batch: it adds up to a batch's time to every call, and a client that waits for each answer
 would miss every second batch.
 
+### What crept back in
+
+Users, changes of members and the bounds on clients then made a write cost 10 to 14% more than at 0785927, in two pairs.
+Half of that was in two places. The whole status was made after every step, and with its list of members had grown to 4%
+of the samples; now a step publishes a few numbers, and the status is made when it is wanted. And each step bisected all
+recent changes, to see whether watchers had bulk work: 1.2%. The rest is spread thinly over the client port.
+
 ## What failed
 
 - **One thread let costly calls starve the peers' sockets.** 200 clients that listed keys as JSON at the leader delayed

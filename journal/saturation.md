@@ -39,7 +39,7 @@ Only the second of these comes into play for small batches.
 
 | | Why |
 |---|---|
-| A batch of 256 commands or more is built by a background job (c8a2cc2) | The leader's speculative store is separate from the committed one, so the job can simply own it. The node stays deterministic: the simulator hands even batches of two to a job, and in 8,000 seeds 1,547 came back to a leader that had been deposed, was transferring leadership, or had added an entry. Those are asked again |
+| A batch of 256 commands or more (now 128) is built by a background job (c8a2cc2) | The leader's speculative store is separate from the committed one, so the job can simply own it. The node stays deterministic: the simulator hands even batches of two to a job, and in 8,000 seeds 1,547 came back to a leader that had been deposed, was transferring leadership, or had added an entry. Those are asked again |
 | A forwarded write stays encoded until it is executed (9f0c20d) | Once another thread freed its eight allocations, decoding had grown to 18% of the leader's thread |
 | A log that takes a segment in under 0.8 s prepares the next at once (7aa7020) | The background [fill](torn-or-corrupt.md) of a new segment was paced to end just as the room did, so at 50 MB/s it was often late. The leader then filled another on its own thread, and the job's was wasted |
 | Messages of 128 kB or more are encoded and sent on other threads (4b4ea9d) | No change to the wire, and TLS goes with it |
@@ -62,6 +62,27 @@ busy machine, which could not show whether throughput rose.
 
 Two more were not built. Writing the log on another thread: consensus counts on each step ending synced. One tree for
 the leader in place of two: [it saves nothing](tree.md).
+
+### Answers before applying, at saturation too
+
+Later, 1,000 clients still kept the leader's thread 75% busy, and it waited for its disk for the rest. Their batches were
+too small for a job. And [applying was put off](latency.md) only while less than 64 kB waited, which at saturation is
+never, so every answer waited for the batch before it to be applied. Variants took turns every 0.3 s within one run, on
+32 quiet cores, without link-time optimisation. Writes a second:
+
+| | 1,000 clients | 5,000 clients |
+|---|---|---|
+| Before | 69,500 | 114,200 |
+| A job builds batches of 64 commands or more | 78,700 | 115,300 |
+| Up to 2 MB may wait to be applied | 80,800 | 129,600 |
+| Both | 89,300 | |
+| Before, on another machine | 76,300 | 128,100 |
+| Both, there | 93,600 | 150,200 |
+| **Both, with a job from 128 commands** | 95,000 | |
+
+These gained 6% or less, which is the noise: at most 256, 512 or 1,024 commands in a batch, at most 256 kB applied in a
+step, putting applying off for eight steps, sending on other threads from 32 kB, and looking at the sockets after 32 tasks
+and not 256. With 5,000 clients the threads that serve them are now the limit, at 87% busy.
 
 ## What failed
 

@@ -1,0 +1,87 @@
+# Batches and wake-ups on a crowded machine
+
+## Problem
+
+Our reference machine runs 45 nodes on one disk. With nine clusters at 8,000 writes a second each, the p99 was ten times
+that of one cluster alone. Against 0785927 we wanted 0.8 of the CPU for a write and 0.75 of the p99, with no flag to tune.
+
+## How we knew
+
+`caulk-lab compare --scenarios full-machine` with 10 GB of disk, which gives logs of about 125 MB. All builds were
+without link-time or profile-guided optimisation, and each session had a fresh virtual machine of 32 cores. Those differ
+a lot, and so does one machine from minute to minute, as its host takes processors away. So the variants were switches
+that all nodes turned by the clock, every 0.3 to 0.8 s within one run of 30 to 56 s. **Only figures of one run can be
+compared.** Each variant had 4 to 6 s, so a p99 is good to about a fifth.
+
+The processors were not full: the nodes took 13 to 16 cores, and the generator 6 or 7. But each leader began a batch as
+soon as its last was committed, so the disk always had a queue. A node reads no socket while it syncs, and a write then
+waits behind a slow sync at each node that it passes.
+
+## Options
+
+### A gap between batches, and followers that hold requests back
+
+The first run. Its host took 2 cores on average.
+
+| | CPU a write, µs | p50, ms | p99, ms |
+|---|---|---|---|
+| As it was | 178 | 24.3 | 48.6 |
+| A gap of 1.5 times the usual commit, 8 ms at most | 198 | 17.3 | 38.9 |
+| Twice the usual commit | 194 | 18.8 | 43.3 |
+| A fixed 3 ms | 186 | 23.7 | 60.2 |
+| Waiting up to 30 ms for the commit before, not 8 | 178 | 24.5 | 52.5 |
+| A follower forwards at most once in 1 ms | 183 | 26.4 | 57.3 |
+| It forwards only with an acknowledgement, or on an answer | 174 | 28.0 | 97.8 |
+| Clients always on the standby thread | 225 | 27.9 | 59.1 |
+
+A gap lowered the latency, and *raised* the CPU. On an empty machine, twice the commit time also cost 0.45 ms of the p50.
+
+### A gap that follows the queueing, and naps
+
+The *queueing* in a commit is the usual commit's time, less one and a half times the quickest of the last second or two.
+It is zero on an empty machine, on a disk that is slow but has no queue, and across a long link. The leader's gap is a
+multiple of it. In a *nap*, a node ignores its clients' sockets, but wakes for its peers. A nap's length follows the
+queueing in that node's own clients' writes, measured in the same way.
+
+CPU in µs, p50 and p99 in ms. The third run had 18 threads in the generator, and the others 9.
+
+| Gap, in queueings | Nap, in queueings | A quiet host | Its host took 2 cores | Half a core |
+|---|---|---|---|---|
+| None | None | 225, 11.6, 30.5 | 181, 29.2, 104 | 206, 16.1, 45.6 |
+| 5 | None | 232, 10.2, 26.9 | | |
+| 5 | Half, 4 ms at most | 210, 9.9, 31.6 | 172, 24.2, 71 | 194, 14.0, 28.3 |
+| **10** | **One, 8 ms at most** | 182, 11.3, 33.0 | 160, 26.1, 63 | 183, 14.7, 32.1 |
+| 20 | One, 4 ms at most | | 162, 27.8, 74 | 170, 18.3, 31.7 |
+
+In the last two rows a queue of 128 kB ended the gap. We kept the usual 64 kB, since only smaller batches are timed.
+
+They cost little where the machine is not crowded. These are without and with a gap of 5 and naps of a half:
+
+| | Without | With |
+|---|---|---|
+| One cluster: p50, p99 | 2.54, 4.2 | 2.50, 4.0 (2.48, 4.8 with 10 and one) |
+| Every sync 2 ms slower: p50, p99 | 12.7, 21.9 | 13.0, 22.4 |
+| Writes a second from 16, 100 and 1,000 clients | 5,980, 21,900, 93,600 | 5,870, 21,800, 92,000 |
+
+## What failed
+
+- **We guessed that fewer batches would save CPU.** But a thread that is stuck in a sync already gathers its clients'
+  requests, and reads them in one go. Free it, and it wakes for each. Naps do on purpose what the slow disk did by accident.
+  For the same reason, [recycling segments](recycling-segments.md) unloads the disk but does not lower the CPU here.
+- **We guessed that forwarding in bunches would save a tenth.** It saved 2% at best, since the follower still wakes for
+  each request, and it made the tail longer.
+- **We doubted the standby thread,** since [one thread had had the worse p99 among 45 nodes](cpu-per-write.md). With
+  clients always on the second thread, a write cost a quarter more CPU there and a fifth more alone, and no latency fell.
+- Boxing a call's future of 3.7 kB before hyper moves it showed no gain that we could measure.
+
+## Decision
+
+A gap of ten times the queueing, 20 ms at most, and naps. Against the same build without them, that is 11 to 19% less
+CPU, with a p99 that is a third lower when the host is busy and no lower when it is quiet.
+
+**That did not reach the targets.** In the last session 0785927 took 174 µs, with a p50 of 13.9 ms and a p99 of 30.7.
+This design took 186 µs, 12.6 and 31.4, before the gain from profile-guided optimisation. The same code needs 60 µs at
+saturation, and the profile is as flat as there: a third is in the kernel, half of that in sleeping and waking, and 14%
+is copying and allocating. Our reading is that 45 processes keep emptying each other's caches.
+
+A disk with a cap on its operations should look like a crowded one to the leader, but was not measured.
