@@ -193,5 +193,6 @@ Seeds with fixed members are judged as before.
 | A report of loss is judged by each set of voters that may be in force, and passes if it fits the reason of any. No reason has changed | The oracle chose one set's reason before it looked at the report. One set had an outranked majority, and the report was of the other's directories. There is no script | Not yet checked |
 | After a wipe, an uncommitted trim may count if an entry below it is gone from the voters, and not only if it is gone from every machine | The only copy was on a node that is no voter, for whom nobody waits (`members/a_trim_counts_though_a_learner_has_a_copy`). A checkpoint must still stand for the entry | Not yet checked |
 | The messages that the network has held back are delivered before the members count as settled, and again afterwards as before | One of them may be a request for a change, which its leader rightly carries out | Not yet checked |
+| Once a copy has been put back while its member had directories unmounted, those are mounted again only where a copy could be put back | The copy and its original have one id, so each is an older copy of the other. Two seeds mounted one from before a change of voters, beside a removed member that still ran, and **forked the history**. [The limits](../../docs/operating/limits.md#what-caulk-assumes) forbid that, and the simulator already left it out for copies (`members/a_directory_with_a_twin_is_an_older_copy`) | Not yet checked |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

@@ -10,6 +10,7 @@ use super::world::World;
 use crate::disk::damage::{self, Backup, Harm};
 use crate::disk::{Medium, PowerLoss, Remains, lose_power};
 use crate::nodes::NodeId;
+use caulk_consensus::Index;
 use caulk_consensus::Link;
 use caulk_storage::Disk;
 use std::time::Duration;
@@ -126,6 +127,11 @@ impl World {
             && !self.oracle.could_fork_from_a_copy(member, self[member].backed_up_to)
     }
 
+    /// A copy may be of a directory that is on the shelf. The two then have one id, and each is an older copy of the other.
+    pub fn may_mount_earlier(&self, member: NodeId) -> bool {
+        !self[member].may_have_twins || !self.oracle.could_fork_from_a_copy(member, Index(0))
+    }
+
     pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {
         let unmounted = matches!(disk_damage, DiskDamage::Remount(_)).then(|| {
             self[member].host.disk.settle().expect("memory does not fail");
@@ -157,6 +163,8 @@ impl World {
             done.expect("the file is there");
             Cause::DiskDamage(disk_damage.clone())
         });
+        self[member].may_have_twins |=
+            applied && matches!(disk_damage, DiskDamage::OlderCopy) && !self[member].shelf.is_empty();
         if let (true, DiskDamage::Remount(place)) = (applied, &disk_damage) {
             place.iter().for_each(|&place| drop(self[member].shelf.remove(place)));
             self[member].shelf.extend(unmounted);

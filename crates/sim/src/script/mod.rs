@@ -66,6 +66,12 @@ impl Story {
             }
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),
+            "may-mount-earlier" => {
+                return Ok(format!(
+                    "{:?} may be remounted",
+                    nodes.filter(|node| world.may_mount_earlier(node))
+                ));
+            }
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),

@@ -62,6 +62,8 @@ pub struct Site {
     pub backup: Option<Backup>,
     /// The backup surely knows of the commits up to here.
     pub backed_up_to: caulk_consensus::Index,
+    /// A backup has been put back while there were directories on the shelf.
+    pub may_have_twins: bool,
     /// The directories that it has had, and that are not mounted.
     pub shelf: Vec<Image>,
     /// What happens when the host's fuse blows.
@@ -77,12 +79,13 @@ pub struct Site {
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, backed_up_to, shelf, pending_kill, held) = Default::default();
+        let (process, backup, backed_up_to, may_have_twins, shelf, pending_kill, held) = Default::default();
         Site {
             host,
             process,
             backup,
             backed_up_to,
+            may_have_twins,
             shelf,
             pending_kill,
             life: 0,
