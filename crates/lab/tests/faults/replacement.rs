@@ -70,10 +70,11 @@ fn a_member_that_was_removed_while_down_is_refused_when_it_returns_with_its_disk
     let mut story = Story::begin()?;
     let [a, b, c, d, e] = story.cast()?;
     story.crash(&[e]);
+    story.remove_member(story[e].peer_address)?;
+    let secret = story.landmark(&[a, b, c, d])?;
+    // From here on the story's nodes are numbered differently from its clients' endpoints.
     let mut removed = story.take_machine(e);
-    story.remove_member(removed.peer_address)?;
-    let secret = story.landmark(&story.all())?;
-    let [a, b, _, _] = [a, b, c, d].map(|node| node - usize::from(node > e));
+    let [a, b] = [a, b].map(|node| node - usize::from(node > e));
 
     removed.start()?;
     let knows = || removed.status().ok().filter(|status| status.removed);
