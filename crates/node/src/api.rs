@@ -154,7 +154,10 @@ pub enum Verdict {
 
 /// Why a request failed. Most texts are etcd's, and etcd's clients conclude from the text whether a write took
 /// effect: after "no leader" or "leader changed", some send it again. So a write whose outcome is unknown must get
-/// one of the two "request timed out" errors. See [`Error::may_have_taken_effect`].
+/// one of the two "request timed out" errors.
+///
+/// After any other, the request has had no effect and never will, so it is safe to send again. The one exception is
+/// harmless: a lease may have been renewed by an earlier attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
     /// The store refused the command.
@@ -201,14 +204,6 @@ pub enum Error {
         "the answer is too large to pass from the leader to this node, which cannot yet read for itself; ask another node, or ask for less"
     )]
     TooLargeToForward,
-}
-
-impl Error {
-    /// If not, the request has had no effect and never will, so it is safe to send again. The one exception is
-    /// harmless: a lease may have been renewed by an earlier attempt.
-    pub fn may_have_taken_effect(&self) -> bool {
-        matches!(self, Error::TimedOut | Error::OutcomeUnknown)
-    }
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

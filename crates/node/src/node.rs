@@ -141,11 +141,6 @@ impl Node {
         self.replica.configuration()
     }
 
-    /// Whether this node knows that `member` has been removed from the cluster.
-    pub fn was_removed(&self, member: Member) -> bool {
-        self.replica.was_removed(member)
-    }
-
     /// What a driver needs to know after each step.
     pub fn headline(&self) -> Headline {
         let (revision, auth_enabled) = (self.service.revision().0, self.service.is_auth_enabled());

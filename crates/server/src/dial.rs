@@ -103,7 +103,8 @@ impl Dialer {
     }
 
     pub async fn status(&self, url: &Url, timeout: Duration) -> Result<Status> {
-        let (code, body) = self.exchange(url, Method::GET, "/status", Bytes::new(), timeout).await?;
+        let (code, body) =
+            self.exchange(MAX_ANSWER_BYTES, url, Method::GET, "/status", Bytes::new(), timeout).await?;
         serde_json::from_slice(&body)
             .ok()
             .with_context(|| format!("not a caulk node: /status answers {code}"))
@@ -111,8 +112,9 @@ impl Dialer {
 
     /// The members whose client URL the node at `url` knows, by peer address.
     pub async fn client_urls(&self, url: &Url, timeout: Duration) -> Result<Vec<(String, Url)>> {
+        let path = "/v3/cluster/member/list";
         let (_, body) =
-            self.exchange(url, Method::POST, "/v3/cluster/member/list", "{}".into(), timeout).await?;
+            self.exchange(MAX_ANSWER_BYTES, url, Method::POST, path, "{}".into(), timeout).await?;
         let list: serde_json::Value = serde_json::from_slice(&body)?;
         let known = |member: &serde_json::Value| {
             Some((member["peerURLs"][0].as_str()?.into(), member["clientURLs"][0].as_str()?.parse().ok()?))
@@ -120,20 +122,8 @@ impl Dialer {
         Ok(list["members"].as_array().into_iter().flatten().filter_map(known).collect())
     }
 
-    /// One request with a JSON body, on a connection of its own.
+    /// One request with a JSON body, on a connection of its own. The answer may have up to `limit` bytes.
     pub(crate) async fn exchange(
-        &self,
-        url: &Url,
-        method: Method,
-        path: &str,
-        body: Bytes,
-        timeout: Duration,
-    ) -> io::Result<(StatusCode, Bytes)> {
-        self.exchange_up_to(MAX_ANSWER_BYTES, url, method, path, body, timeout).await
-    }
-
-    /// The same, for an answer of up to `limit` bytes.
-    pub(crate) async fn exchange_up_to(
         &self,
         limit: usize,
         url: &Url,

@@ -50,10 +50,6 @@ impl Replica {
         self.consensus()?.committed_configuration().cloned()
     }
 
-    pub fn was_removed(&self, member: Member) -> bool {
-        self.consensus().is_some_and(|consensus| consensus.was_removed(member))
-    }
-
     /// On the leader: begins a change of members. It may yet be given up, so watch the committed configuration.
     pub fn change_members(&mut self, change: Change) -> Result<(), ChangeError> {
         let now = self.now();

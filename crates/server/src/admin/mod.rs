@@ -86,9 +86,8 @@ async fn ask<T: DeserializeOwned>(
     request: &impl Serialize,
     timeout: Duration,
 ) -> Result<T> {
-    let answer = dialer
-        .exchange_up_to(MAX_ANSWER_BYTES, url, Method::POST, path, encode(request).into(), timeout)
-        .await;
+    let answer =
+        dialer.exchange(MAX_ANSWER_BYTES, url, Method::POST, path, encode(request).into(), timeout).await;
     let (status, body) = answer.with_context(|| format!("{url} does not answer"))?;
     let refusal = || format!("{url} refuses: {}", String::from_utf8_lossy(&body));
     ensure!(status != StatusCode::NOT_FOUND, "{url} is not the client port of a caulk node");
