@@ -33,19 +33,11 @@ const TASKS_PER_POLL: u32 = 256;
 ///
 /// It takes over the process: the logger, the signals, the umask, and what a panic does.
 pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
-    process::abort_on_panic();
-    process::return_memory_in_background().context("cannot start a thread")?;
-    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
-    crate::logging::start(&args.logging);
-    args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
-    args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
-
+    take_over_process(&args)?;
     let limits = connection_limits(&args)?;
     let (config, roster) = (args.config()?, args.roster()?);
     let auto_compaction = AutoCompaction::of(&args.storage)?;
-    let (client_tls, peer_tls) = (Tls::for_client_port(&args.security)?, Tls::for_peer_port(&args.security)?);
-    let (client_tls, peer_tls) = (client_tls.map(Arc::new), peer_tls.map(Arc::new));
-    crate::tls::warn_of_missing_suites(&args.security);
+    let [client_tls, peer_tls] = load_tls(&args)?;
     check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let data_dir = args.data_dir();
     // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
@@ -69,13 +61,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };
-    let clients = roster.client_urls.join(",");
-    tracing::info!(
-        "caulk {}: {} has its data in {}, and clients at {clients}",
-        env!("CARGO_PKG_VERSION"),
-        args.name,
-        data_dir.display()
-    );
+    log_start(&args, &roster);
     let settings = api_settings(&args, client_tls.iter().chain(&peer_tls).cloned().collect());
     let handshaker =
         Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
@@ -104,6 +90,33 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     // Dropping the runtime would wait for its jobs, and one may hang in the disk.
     std::mem::forget(runtime);
     result.with_context(|| format!("cannot run on {}", data_dir.display()))
+}
+
+fn take_over_process(args: &ServeArgs) -> Result<()> {
+    process::abort_on_panic();
+    process::return_memory_in_background().context("cannot start a thread")?;
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    crate::logging::start(&args.logging);
+    args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+    args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
+    Ok(())
+}
+
+/// For the client port, and for the peer port.
+fn load_tls(args: &ServeArgs) -> Result<[Option<Arc<Tls>>; 2]> {
+    let (client, peer) = (Tls::for_client_port(&args.security)?, Tls::for_peer_port(&args.security)?);
+    crate::tls::warn_of_missing_suites(&args.security);
+    Ok([client.map(Arc::new), peer.map(Arc::new)])
+}
+
+fn log_start(args: &ServeArgs, roster: &Roster) {
+    let clients = roster.client_urls.join(",");
+    tracing::info!(
+        "caulk {}: {} has its data in {}, and clients at {clients}",
+        env!("CARGO_PKG_VERSION"),
+        args.name,
+        args.data_dir().display()
+    );
 }
 
 /// Opens a data directory, making it if need be, and locks it against other processes.

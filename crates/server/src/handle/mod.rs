@@ -7,6 +7,9 @@
 //! publishes only a [`Headline`]. The status is renewed when somebody wants it, and now and then in case the node sticks.
 
 pub(crate) mod mailbox;
+mod watch;
+
+pub use watch::{WatchReceiver, WatchSender};
 
 use crate::admission::Refusals;
 use crate::metrics::Metrics;
@@ -24,7 +27,6 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -39,8 +41,6 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 const LONG_DISK_WAIT: Duration = Duration::from_millis(500);
 /// How long a reader of the status waits for the step that is under way, before it makes do with an older status.
 const STATUS_PATIENCE: Duration = Duration::from_millis(50);
-/// Less than this of a stream's window is given back without waking the node.
-const QUIET_WEIGHT: u64 = 32 << 10;
 
 tokio::task_local! {
     /// Set within [`abandoned`].
@@ -211,16 +211,6 @@ impl Handle {
         answer.await.unwrap_or(Err(Error::TimedOut)).inspect_err(shed)
     }
 
-    /// A stream of watches. It lasts until the receiver is dropped, or has yielded an error.
-    pub fn watch(&self) -> (WatchSender, WatchReceiver) {
-        let stream = StreamId(self.0.streams.fetch_add(1, Relaxed));
-        // The node bounds this queue: it sends no more than a window beyond what was reported as sent.
-        let (watcher, responses) = mpsc::unbounded_channel();
-        self.0.inbox.post_quietly(Input::WatchOpened(stream, watcher));
-        let receiver = WatchReceiver { handle: self.clone(), stream, responses, yielded: 0, quiet: 0 };
-        (WatchSender { handle: self.clone(), stream }, receiver)
-    }
-
     /// Answers in every state, also while the node is opening or its disk hangs.
     pub async fn status(&self) -> Status {
         let renewed = self.0.status_renewed.notified();
@@ -364,71 +354,5 @@ impl Handle {
     /// A client does better to try another node than to queue behind a long start, or a disk that hangs.
     fn is_stuck(&self) -> bool {
         self.0.published.lock().at.elapsed() > STUCK_AFTER
-    }
-}
-
-#[derive(Clone)]
-pub struct WatchSender {
-    handle: Handle,
-    stream: StreamId,
-}
-
-impl WatchSender {
-    /// Waits only while the node's inbox is full. After the stream has ended, this does nothing.
-    pub async fn send(&self, request: WatchRequest) {
-        let permit =
-            self.handle.0.watch_room.clone().acquire_owned().await.expect("the semaphore is never closed");
-        self.handle.0.inbox.post(Input::Watch(self.stream, request, permit));
-    }
-}
-
-/// A response counts as sent once the next is asked for, so a slow client slows only its own stream.
-pub struct WatchReceiver {
-    handle: Handle,
-    stream: StreamId,
-    responses: mpsc::UnboundedReceiver<(Result<WatchResponse, Error>, u64)>,
-    /// The weight of the last response, not yet reported.
-    yielded: u64,
-    /// Reported since the node was last woken for it.
-    quiet: u64,
-}
-
-impl WatchReceiver {
-    /// Safe to cancel.
-    pub async fn recv(&mut self) -> Option<Result<WatchResponse, Error>> {
-        std::future::poll_fn(|context| self.poll_recv(context)).await
-    }
-
-    pub fn poll_recv(&mut self, context: &mut Context) -> Poll<Option<Result<WatchResponse, Error>>> {
-        self.report();
-        Poll::Ready(ready!(self.responses.poll_recv(context)).map(|(response, weight)| {
-            self.yielded = weight;
-            response
-        }))
-    }
-
-    fn report(&mut self) {
-        let weight = std::mem::take(&mut self.yielded);
-        self.quiet += weight;
-        if self.quiet >= QUIET_WEIGHT {
-            self.quiet = 0;
-            self.handle.0.inbox.post(Input::WatchSent(self.stream, weight));
-        } else if weight > 0 {
-            self.handle.0.inbox.post_quietly(Input::WatchSent(self.stream, weight));
-        }
-    }
-}
-
-impl futures_core::Stream for WatchReceiver {
-    type Item = Result<WatchResponse, Error>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        self.poll_recv(context)
-    }
-}
-
-impl Drop for WatchReceiver {
-    fn drop(&mut self) {
-        self.handle.0.inbox.post(Input::WatchClosed(self.stream));
     }
 }

@@ -215,15 +215,8 @@ impl Calls {
             }
             Request::Snapshot => {
                 let chunks = Box::new(state.store.chunks(cx.config.chunk_bytes));
-                self.reply(
-                    number,
-                    Reply::Snapshot(Snapshot {
-                        version: cx.replica.version(),
-                        revision: state.store.revision(),
-                        chunks,
-                    }),
-                    cx,
-                );
+                let (version, revision) = (cx.replica.version(), state.store.revision());
+                self.reply(number, Reply::Snapshot(Snapshot { version, revision, chunks }), cx);
             }
             Request::ReadLog { from, wait, .. } if from > state.last_record.max(cx.replica.trim().index) => {
                 if wait && cx.now < call.arrived + cx.config.request_timeout / 3 {
