@@ -2,7 +2,7 @@
 rule_files: [alerts.yml]
 evaluation_interval: 10s
 tests:
-  - name: an outage that mends itself pages no one, a wait does, and a loss pages once
+  - name: an outage that repairs itself pages no one, a wait does, and a loss pages once
     interval: 10s
     input_series:
       - { series: 'caulk_takes_writes{cluster="mended", instance="n1"}', values: 1 0x12 }

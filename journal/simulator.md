@@ -36,7 +36,7 @@ episodes.
 
 **Making the test easier.**
 
-- After the faults comes a fair phase, which demands service. With io units of 1 kB, late jobs and slow links moved less
+- After the faults comes a fair phase, which demands service. With I/O units of 1 kB, late jobs and slow links moved less
   than the clients wrote, so we made them fast in that phase. That hid [an election that never ends over slow
   links](split-votes.md), which the rack drill then found, and [more](slow-transfers.md). There is now a stage for it.
   It failed 57 times in 372 before the fix, and never in the same seeds after it.

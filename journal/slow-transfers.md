@@ -3,8 +3,8 @@
 ## Problem
 
 A node that repairs or catches up must fetch faster than clients write and the log is
-[trimmed](checkpoints-and-pins.md), or it never finishes. Bulk data moves in *io units* of a fixed size, and each disk
-read is a background job. If jobs start late, one io unit for each job can be less than the clients write. caulk
+[trimmed](checkpoints-and-pins.md), or it never finishes. Bulk data moves in *I/O units* of a fixed size, and each disk
+read is a background job. If jobs start late, one I/O unit for each job can be less than the clients write. caulk
 promises service within 30 s.
 
 ## How we knew
@@ -19,9 +19,9 @@ slowest were transfers that trimming kept overtaking.
 
 ## Options
 
-**To move more for each job.** Reading ahead needs the next entry's id. Larger io units for all would cost memory and
-fairness where nothing is wrong. So only a transfer that crawls doubles its *fetch window*, up to 16 io units. The
-scrubber's first pass went from one io unit for each job to 32, and draws on [the machine's budget](machine-budget.md)
+**To move more for each job.** Reading ahead needs the next entry's id. Larger I/O units for all would cost memory and
+fairness where nothing is wrong. So only a transfer that crawls doubles its *fetch window*, up to 16 I/O units. The
+scrubber's first pass went from one I/O unit for each job to 32, and draws on [the machine's budget](machine-budget.md)
 for each.
 
 **To outrun the trimming.** To see enough cases we forced every seed into that corner: jobs up to 250 ms late, a pin of
@@ -56,6 +56,6 @@ it.
 
 ## Decision
 
-A transfer that crawls or is overtaken widens its window to at most 16 io units and 2 MB, and every change in the table
+A transfer that crawls or is overtaken widens its window to at most 16 I/O units and 2 MB, and every change in the table
 was kept. In the slowest seed that we then read, the time went on jobs that the simulator makes ten times as late. The
-slowest since are steady refills of a log that is never trimmed, in io units of 1 or 2 kB.
+slowest since are steady refills of a log that is never trimmed, in I/O units of 1 or 2 kB.

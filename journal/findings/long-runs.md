@@ -104,7 +104,7 @@ commit.
 | drops-not-remembered | 12,197 | no-pin | 2,589 |
 | serial-used-again | 736 | trim-below-unverified-checkpoint | 11,527 |
 | lost-permits-are-none | 2,531 | lease-ends-early | 1,295 |
-| no-stamps | 1,119 | count-both-machines | 3,683 |
+| no-nonces | 1,119 | count-both-machines | 3,683 |
 | one-witness | 255 | moves-only-in-appends | 5,883 |
 | three-witnesses | 71 | revision-falls-after-a-ruling | 41 |
 | permits-ignored | 719 | ruling-keeps-a-dead-branch | 119,635 |

@@ -12,7 +12,7 @@ glossary](../../docs/internals/glossary.md).
 | One start at a wrong address made a node open-ended for good; three gave `lost` on perfect disks | Likewise | That is saved only when the seat moves |
 | A checkpoint copied from a peer that is ahead would halt the cluster as diverged | Files were never taken from peers | The node recovers instead |
 | One failed read during a repair wrote garbage over the block's other entries | It looks like bit rot, and peers repair it | The block is read up to three times |
-| A boot restored a discarded entry's padding over entries that a repair had put there | It needs a crash between two io units that arrive out of order | A discarded entry with a header in its padding is not an entry |
+| A boot restored a discarded entry's padding over entries that a repair had put there | It needs a crash between two I/O units that arrive out of order | A discarded entry with a header in its padding is not an entry |
 | Repairing padding made up a missing last segment, whose fill then "proved" the log short | It needs segments of mixed sizes | Not before the log's end is known |
 
 The last two were shown by a failing test before they were fixed. The others were found by argument, and each then got a

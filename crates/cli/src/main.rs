@@ -27,7 +27,7 @@ use std::time::Duration;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A replicated log store that mends itself, behind the etcd v3 API
+/// A replicated log store that repairs itself, behind the etcd v3 API
 #[derive(Parser)]
 #[command(name = "caulk", version)]
 enum Command {

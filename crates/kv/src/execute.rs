@@ -1,7 +1,7 @@
 //! Executes a command on the leader, and records its effects for every other copy of the store.
 //!
 //! What etcd would refuse is checked before the first change. What a command costs shows only as it runs, since
-//! each step sees the changes of those before it. So a command that passes a limit or the quota is rolled back.
+//! each step sees the changes of those before it. So a command that exceeds a limit or the quota is rolled back.
 
 use crate::api::*;
 use crate::effects::{Action, Effects, PrevVersion};
@@ -42,7 +42,7 @@ impl Store {
         self.execute_within(command, views, context, &mut Meter::new(Cost::UNLIMITED))
     }
 
-    /// As [`Store::execute`], but refuses a command that passes the limits or the quota of `meter`.
+    /// As [`Store::execute`], but refuses a command that exceeds the limits or the quota of `meter`.
     pub fn execute_within(
         &mut self,
         command: &Command,

@@ -2,10 +2,10 @@
 //!
 //! The size of a request says little about its cost: ten bytes can ask for the whole store, and a transaction
 //! can ask for it a thousand times. So a command runs against a [`Meter`], which is charged *before* each piece
-//! of work is done. A command that passes a limit stops there, and has no effect.
+//! of work is done. A command that exceeds a limit stops there, and has no effect.
 //!
 //! The meter also tells the cheap commands from the dear ones. The node first runs a command with small limits,
-//! and if it passes those, runs it again where it holds up nobody else.
+//! and if it exceeds those, runs it again where it holds up nobody else.
 
 use crate::api::{Command, Error, Op, Resource};
 use crate::leases::{MAX_KEY_BYTES_PER_LEASE, MAX_KEYS_PER_LEASE};

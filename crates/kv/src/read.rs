@@ -53,7 +53,7 @@ impl Store {
         self.read_within(command, views, &mut Meter::new(Cost::UNLIMITED))
     }
 
-    /// As [`Store::read`], but refuses a command that passes the limits of `meter`.
+    /// As [`Store::read`], but refuses a command that exceeds the limits of `meter`.
     pub fn read_within(
         &self,
         command: &Command,

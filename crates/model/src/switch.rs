@@ -24,7 +24,7 @@ switches! {
     NoAgeing: "a permit is usable at once",
     EarlyDrop: "permits are dropped as soon as the leader stops asking",
     LostPermitsEmpty: "an unreadable permit record counts as full only until the node recovers",
-    NoStamps: "old votes and acknowledgements are counted (no crash vectors)",
+    NoNonces: "old votes and acknowledgements are counted (no crash vectors)",
     IdsFromDisk: "recovery ids are a counter kept on disk",
     ObeyStale: "a request with an old receiver nonce is obeyed, though its reply is not counted",
     LooseSurvey: "survey answers to different request nonces are combined",

@@ -14,7 +14,7 @@ const COUNTEREXAMPLES: &[(Switch, u64)] = &[
     (Switch::NoAgeing, 415),
     (Switch::EarlyDrop, 80),
     (Switch::LostPermitsEmpty, 45_009),
-    (Switch::NoStamps, 119),
+    (Switch::NoNonces, 119),
     (Switch::IdsFromDisk, 10_622),
     (Switch::ObeyStale, 2_633),
     (Switch::LooseSurvey, 1_964),

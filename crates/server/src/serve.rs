@@ -243,7 +243,7 @@ async fn drain(handle: &Handle, listener: &Listener) {
     listener.close();
     let status = handle.status().await;
     if status.role == Role::Leader && status.members.len() > 1 {
-        tracing::info!("stopping: handing over leadership first");
+        tracing::info!("stopping: transferring the leadership first");
         handle.0.inbox.post(Input::TransferLeadership);
         wait_until(handle, |status| status.role != Role::Leader && status.leader.is_some()).await;
         match handle.status().await.leader.filter(|leader| *leader != status.name) {

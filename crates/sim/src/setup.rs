@@ -252,7 +252,7 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         watch_progress_interval: election_timeout * 3,
         ..small_config(size)
     };
-    // Bursts are small here. With the smaller io units, they are made aside as a saturated leader's are.
+    // Bursts are small here. With the smaller I/O units, they are made aside as a saturated leader's are.
     let background_batch_commands =
         if config.io_unit_bytes <= 2 << 10 { 2 } else { config.background_batch_commands };
     // With the largest, checkpoints are put off as they are in a log of the usual size.

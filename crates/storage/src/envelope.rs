@@ -69,12 +69,12 @@ pub fn seal_at(version: Version, purpose: Purpose, value: &impl Serialize, unit:
     bytes.resize(length as usize, 0);
     bytes[HASH_BYTES..VERSION_AT].copy_from_slice(MAGIC);
     bytes[LENGTH_AT..RECORD_AT].copy_from_slice(&length.to_le_bytes());
-    stamp(purpose, version, &mut bytes);
+    set_version_and_hash(purpose, version, &mut bytes);
     bytes
 }
 
 /// Gives an envelope its version, and then its hash.
-pub fn stamp(purpose: Purpose, version: Version, bytes: &mut [u8]) {
+pub fn set_version_and_hash(purpose: Purpose, version: Version, bytes: &mut [u8]) {
     bytes[VERSION_AT] = version.0;
     let hash = purpose.hash(&bytes[HASH_BYTES..]);
     bytes[..HASH_BYTES].copy_from_slice(&hash);

@@ -222,7 +222,7 @@ impl Node {
     fn on_request(&mut self, m: &Message, env: &mut Environment) {
         if let Body::Survey { recovery } = m.body {
             let news = std::mem::replace(&mut self.recoveries[m.from], recovery) != recovery;
-            if news && recovery != 0 && !env.on(Switch::NoStamps) {
+            if news && recovery != 0 && !env.on(Switch::NoNonces) {
                 self.new_receiver_nonce(env);
             }
         }

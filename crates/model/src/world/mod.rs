@@ -292,7 +292,7 @@ impl<'a> World<'a> {
             let body = format!("{:?}", m.body);
             let body = body.split("Log {").next().unwrap();
             self.note(format_args!(
-                "n{}>n{} term {} round {} stamp {} {body}",
+                "n{}>n{} term {} request nonce {} receiver nonce {} {body}",
                 m.from, m.to, m.term, m.request_nonce, m.receiver_nonce
             ));
         }

@@ -398,7 +398,7 @@ fn would_keep_too_much(store: &Store, at: EntryId, config: &Config, replica: &Re
 impl Loading {
     fn go_on(mut self: Box<Self>, units: u64, io_unit: u64, pace: &mut dyn Pace) -> Progress {
         let (at, chunks, mut has_ended) = (self.at, &mut self.chunks, false);
-        // A whole io unit at a time. Between small claims, less urgent work would take most of the budget.
+        // A whole I/O unit at a time. Between small claims, less urgent work would take most of the budget.
         let reads = std::iter::from_fn(|| {
             let (mut unit, mut bytes) = (Vec::new(), 0);
             while !has_ended && bytes < io_unit {

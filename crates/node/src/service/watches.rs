@@ -15,7 +15,7 @@ use std::time::Duration;
 
 /// How much a stream may have unsent before its watchers become unsynced.
 const IO_UNITS_PER_STREAM: u64 = 4;
-/// The node's thread shows watchers at most one change at a time for this many bytes of an io unit: 8,192 as a rule.
+/// The node's thread shows watchers at most one change at a time for this many bytes of an I/O unit: 8,192 as a rule.
 const IO_UNIT_BYTES_PER_CHANGE: u64 = 128;
 const MAX_DEFERRED: usize = 1 << 16;
 const KEEP_VERSIONS: Duration = Duration::from_secs(3);

@@ -32,7 +32,7 @@ const CLIENTS_PERCENT: u64 = 75;
 /// Of what they use beyond that share, only this much is carried forward.
 const MOST_OWED_BY_CLIENTS: Duration = Duration::from_millis(250);
 
-/// A repair that a quorum waits for asks for one io unit at a time, and has nothing queued while it works on it. For
+/// A repair that a quorum waits for asks for one I/O unit at a time, and has nothing queued while it works on it. For
 /// this long, less urgent work does not take its place.
 const KEPT_FOR_QUORUM: Duration = Duration::from_millis(200);
 
@@ -110,7 +110,7 @@ impl Schedule {
         QueuePosition { class, ahead: self.asked[class] }
     }
 
-    /// A job waits for the work before it, and not for its own. So a lone job never waits for its first io unit, and an
+    /// A job waits for the work before it, and not for its own. So a lone job never waits for its first I/O unit, and an
     /// urgent one keeps its class busy while it works, where less urgent work would otherwise slip in.
     ///
     /// Scrubbing pays double. It goes on for minutes, and a disk that is kept full makes every sync wait.

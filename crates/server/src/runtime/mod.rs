@@ -1,8 +1,8 @@
 //! The threads of a node's process, and how they talk to each other.
 //!
 //! A node is a state machine with no threads of its own. `driver` steps it on the node's thread, and between steps
-//! runs the peer links and the clients' tasks there too. `standby` serves the clients while a step blocks.
-//! Those tasks reach the node through a [`Handle`](crate::Handle).
+//! runs the peer links and the clients' tasks there too. `standby` serves the clients while a step blocks, or when one
+//! thread is not enough. Those tasks reach the node through a [`Handle`](crate::Handle).
 
 pub(crate) mod driver;
 pub(crate) mod standby;

@@ -58,7 +58,7 @@ fn an_intact_file_of_a_later_version_is_refused_and_a_damaged_version_is_repaire
         (checkpoint::name(at), Purpose::Manifest(CLUSTER), pointer),
     ] {
         let disk = node.disk.copy();
-        disk.change(&name, |file| envelope::stamp(purpose, NEXT, &mut file[offset..]));
+        disk.change(&name, |file| envelope::set_version_and_hash(purpose, NEXT, &mut file[offset..]));
         let before = disk.copy();
         let error = open(disk.clone(), settings()).err().expect("it is refused").to_string();
         assert!(error.contains(&format!("{name} is at version 2")), "{error}");

@@ -1,7 +1,7 @@
 //! Where a read runs, by what it costs.
 //!
 //! Nothing tells the cost of a read but trying it. So it is first tried on the node's own thread, within small
-//! limits. If it passes them it has done little work, and has shown the least that it needs. It is then run by a
+//! limits. If it exceeds them it has done little work, and has shown the least that it needs. It is then run by a
 //! job, on a snapshot. Only a few jobs are given to long reads, so that a crowd of full lists leaves threads for
 //! the pages of other lists, and so that only a few huge answers are in the making at once.
 
@@ -30,7 +30,7 @@ pub(in crate::service) enum ReadResult {
     /// Its caller lacks a permission.
     Denied(Error),
     Needs(Keys, Revision),
-    /// It has passed the limits that it was tried with.
+    /// It has exceeded the limits that it was tried with.
     NeedsEffort(Effort),
     Unreadable(ReadError),
 }

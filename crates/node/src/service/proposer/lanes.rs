@@ -22,7 +22,7 @@ pub(super) enum Kind {
     Ordinary,
     /// The request itself is large.
     Large,
-    /// It was tried, and passed the limits of an ordinary write. It is run again with the full limits, and never
+    /// It was tried, and exceeded the limits of an ordinary write. It is run again with the full limits, and never
     /// on the node's own thread.
     Costly,
 }
