@@ -4,7 +4,7 @@ Why caulk is as it is. Each file is one decision: the **problem**, **how we knew
 **what failed** (our wrong guesses too), and the **decision**. A figure is from the time of its decision, and a commit
 is named by its hash. For caulk as it is now, start with [the overview](../docs/internals/overview.md).
 
-The entries assume that you know Raft and etcd, and these four things.
+The entries assume that you know Raft and etcd, and these six things.
 
 - caulk is built for one outage. A rack loses power, and with it three nodes of five. They come back damaged, on disks
   that may have dropped their last fsyncs. W is the longest that a disk may forget: 2 s by default.
@@ -14,6 +14,10 @@ The entries assume that you know Raft and etcd, and these four things.
 - The reference load is 8,000 writes a second on 100,000 keys, with 2 GB of log. The reference machine runs 45 nodes on
   a disk of 1 GB/s. A *target* or a *limit* is a figure that we set ourselves beforehand, and an *aim* is one that we
   hoped for.
+- Two commits are often named. c72f318 is [the baseline](baseline.md), from before any work on speed. 0785927 is the first
+  design, complete and tested: it had fixed members, and no racks, users or upgrades.
+- Many figures are from a machine that was busy with other work. "A load of 80" is its load average, on 32 cores. A
+  simulator's seed replays only on the commit at which it was found.
 
 ## Agreeing on disks that forget
 
@@ -41,6 +45,7 @@ The entries assume that you know Raft and etcd, and these four things.
 - [`caulk recover`: the way out of a refusal](forced-recovery.md)
 - [How far the revision jumps after a forced recovery](revision-after-recovery.md)
 - [Which branch a forced recovery keeps](which-branch-to-keep.md)
+- [Keeping what a forced recovery gives up](given-up-writes.md)
 - [Eras: putting two forced recoveries in order](eras.md)
 - [Restoring members apart](restore.md)
 
@@ -87,6 +92,9 @@ The entries assume that you know Raft and etcd, and these four things.
 - [Keeping out web pages and other local users](browsers-and-local-users.md)
 - [Clients take turns on the node's thread](turns-for-clients.md)
 - [The log's messages overtake forwarded requests](log-before-forwarded-traffic.md)
+- [Bounding what a request may cost](metering-requests.md)
+- [Keeping bulk work off the node's thread](pauses-for-bulk-work.md)
+- [A quota that counts memory, and lifts itself](quota.md)
 
 ## Replacing etcd
 
@@ -138,12 +146,3 @@ These are diaries, not decisions.
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, and [a review of those since 0785927](findings/reviewing-the-changed-tests.md)
 - [Gaps in the hour's soak](findings/gaps-in-the-soak.md)
 - [Earlier results](findings/earlier-results.md)
-
-## Newest
-
-- [Moving from an etcd that is in use](moving-from-etcd.md)
-- [Reading etcd's settings, and founding without `caulk init`](etcds-settings.md)
-- [When to tell a client that there is no leader](require-leader.md)
-- [Bounding what a request may cost](metering-requests.md)
-- [Keeping bulk work off the node's thread](pauses-for-bulk-work.md)
-- [A quota that counts memory, and lifts itself](quota.md)

@@ -52,7 +52,7 @@ Smaller changes, each measured in a pair. LTO is link-time optimisation.
 Three more were not built. HTTP/2 of our own: h2, hyper and http have 8% of the samples, and it is a protocol that
 strangers can reach. io_uring: the samples are in TCP and the scheduler, not in entering the kernel. Reading from
 clients only once for each batch: it adds up to a batch's time to every call, and a client that waits for each answer
-would miss every second batch.
+would miss every second batch. [Naps](crowded-machine.md) later did much the same, but only while writes queue anyway.
 
 ### What crept back in
 

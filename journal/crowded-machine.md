@@ -8,7 +8,7 @@ that of one cluster alone. Against 0785927 we wanted 0.8 of the CPU for a write 
 ## How we knew
 
 `caulk-lab compare --scenarios full-machine` with 10 GB of disk, which gives logs of about 125 MB. All builds were
-without link-time or profile-guided optimisation, and each session had a fresh virtual machine of 32 cores. Those differ
+without link-time or profile-guided optimisation, and each run had a fresh virtual machine of 32 cores. Those differ
 a lot, and so does one machine from minute to minute, as its host takes processors away. So the variants were switches
 that all nodes turned by the clock, every 0.3 to 0.8 s within one run of 30 to 56 s. **Only figures of one run can be
 compared.** Each variant had 4 to 6 s, so a p99 is good to about a fifth.
@@ -79,7 +79,7 @@ They cost little where the machine is not crowded. These are without and with a 
 A gap of ten times the queueing, 20 ms at most, and naps. Against the same build without them, that is 11 to 19% less
 CPU, with a p99 that is a third lower when the host is busy and no lower when it is quiet.
 
-**That did not reach the targets.** In the last session 0785927 took 174 µs, with a p50 of 13.9 ms and a p99 of 30.7.
+**That did not reach the targets.** In the last run, 0785927 took 174 µs, with a p50 of 13.9 ms and a p99 of 30.7.
 This design took 186 µs, 12.6 and 31.4, before the gain from profile-guided optimisation. The same code needs 60 µs at
 saturation, and the profile is as flat as there: a third is in the kernel, half of that in sleeping and waking, and 14%
 is copying and allocating. Our reading is that 45 processes keep emptying each other's caches.

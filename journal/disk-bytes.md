@@ -24,7 +24,7 @@ a segment is written before use, so that [a torn write can be told from a corrup
 ### Do without the fill
 
 Each design would reuse a trimmed segment, and take its old contents for "never written". None still proves a write
-unfinished, and none was built. Two clash with a rule of our interface: values lie in the files as they came, so that a
+unfinished, and none was built. Two clash with a rule that we keep: values lie in the files as they came, so that a
 test can find one and damage it.
 
 | Old contents are known by | Why not |
@@ -102,3 +102,6 @@ unit, unless it is small.
 The target is just met against etcd's 31.8. In a run of 110 s on a busy host, etcd fell behind and wrote 28.5 to our
 15.4, which misses it. **The aim of a quarter cannot be met** while there is a fill: two writes of five copies are 10
 already.
+
+We later [recycled segments after all](recycling-segments.md), by the last of the four designs above, with the fill only in
+the blocks that have no old header.

@@ -6,9 +6,9 @@ When an acknowledged write may be gone, caulk stops and reports `lost`. An opera
 is left. Such a *forced recovery* rewrites history on purpose. It must keep all that it can, say truthfully what it
 gives up, survive being interrupted, and never let a client see the revision fall.
 
-This entry is about keeping the most, and stopping the old history. Three other decisions have their own: [the new
-revision](revision-after-recovery.md), [which branch to keep](which-branch-to-keep.md) and [the order of two
-recoveries](eras.md). All describe the design at 0785927.
+This entry is about keeping the most, and stopping the old history. It describes the design at 0785927.
+Four other decisions have their own: [the new revision](revision-after-recovery.md), [which branch to
+keep](which-branch-to-keep.md), [the order of two recoveries](eras.md) and [keeping what is given up](given-up-writes.md).
 
 ## How we knew
 
@@ -41,7 +41,7 @@ forget its last W (2 s by default).
 |---|---|
 | Sync the fence | Failed: see below |
 | Wait W after the fence | Failed too. [One copy of the metadata rests](metadata-copies.md) through every such write. With the other three damaged, the fence was forgotten all the same |
-| **A fence records every [permit](four-node-quorums-and-permits.md)** | New permits go to every copy, and their holder cannot be vouched for by two peers. Their ageing is the wait, which is needed only when two machines miss the recovery |
+| **A fence records every [permit](four-node-quorums-and-permits.md)** | New permits go to every copy, and their holder cannot be vouched for by two peers. Their ageing is the wait, which was needed only when two machines missed the recovery. It is now made if any does |
 
 None of these was measured for speed.
 

@@ -32,3 +32,4 @@ metadata.
 ## Decision
 
 Four copies. One takes every update of `synced_to`. Of the other three, one always rests, unless it lacks a new permit.
+[Away records and standing permits](records-in-several-copies.md) later added to that rule.

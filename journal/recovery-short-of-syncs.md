@@ -52,7 +52,7 @@ Three changes lie between "before" and "after". On a prompt machine the first tw
 - The scrubbers' second passes began just as the stragglers were repairing. They now wait while the node's own syncs
   take over 100 ms. The machine's reads at that time fell only from 1.5 to 1.1 GB/s, so this is the least of the three.
 
-One journal entry for several holes would shorten the repair. It was not built.
+One write to the repair journal for several holes would shorten the repair. It was not built.
 
 ## What failed
 

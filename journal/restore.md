@@ -7,7 +7,7 @@ cluster. Members that were restored differently must not.
 
 ## How we knew
 
-It follows from the interface. Nothing was measured.
+It follows from how etcd's operators restore. Nothing was measured.
 
 ## Options
 

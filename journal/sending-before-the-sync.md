@@ -17,7 +17,7 @@ common, so the two gains conflict. We built both, and counted.
 
 ## Options
 
-The variant is the commit "Send a batch before the leader has synced it". The leader's appends leave in the step that makes the
+The variant is ca12c73, and 5fd4e71 takes it back. The leader's appends leave in the step that makes the
 batch, and the next step writes and syncs it. `strace` of a real leader shows the four sends before its own `pwrite`. The
 simulator can cut the power between the two steps, and did so some 5,500 times in each usual run below.
 

@@ -40,7 +40,7 @@ The budget serves classes of work in order. The quorum's class is that of the re
 | And fills pause for up to 25 ms, not 10 | 0.2, 0.3 | 6, 7 | 34, 27 | 2.52, 1.37 |
 | A class of their own, and 10 ms. **Chosen** | 0.3, 0.1 | 62, 4 | 191 (see below), 31 | 2.45, 2.20 |
 
-Two more were not built: reusing trimmed segments, which would end the fills, and slowing recovery when the device
+Two more were not built: reusing trimmed segments, which would end the fills ([that came later](recycling-segments.md)), and slowing recovery when the device
 itself is slow. The budget knows only the rate that it was told, and not other programs' use of the disk.
 
 ## What failed

@@ -49,3 +49,6 @@ One rule of the protocol follows: a leader syncs an entry before it sends it. Se
 latency. But three followers whose tears left garbage and no fill would then each seem to have acknowledged an entry of
 which nobody has a copy, and that is reported as a loss. With the leader's copy safe, it cannot happen.
 [We later built that and counted](sending-before-the-sync.md).
+
+Only new files now get the whole fill. [A recycled one](recycling-segments.md) keeps the same proof in the headers of its old
+entries, so the log is no longer written twice.

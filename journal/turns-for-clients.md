@@ -35,3 +35,6 @@ itself delays the node by that much.
 ## Decision
 
 Both of the last two (7c360db).
+
+One turn for all clients still let one of them delay the others. [Each address now has its own](fair-shares.md), of half a
+millisecond.

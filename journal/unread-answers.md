@@ -33,4 +33,4 @@ The shared pool. An answer that is dropped may be a write's, so the error cannot
 take for "not executed".
 
 The share was later given to an address and not to a connection, since twelve connections took the whole pool:
-[sharing a node fairly](fair-shares.md).
+[sharing a node fairly](fair-shares.md). [A meter](metering-requests.md) now stops the request that asks for the store 128 times.

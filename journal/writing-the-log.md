@@ -25,7 +25,7 @@ came with the fill of each segment, and with checkpoints.
 | Fills and checkpoints pause for 15 times as long as each write took (026c342) | 3.5 ms | 4.4 ms | 7.6 ms | 5.2 ms |
 
 Reusing a trimmed segment's file would save the discard altogether. It was not built: it does nothing for checkpoints,
-and it would overwrite a backup made of hard links.
+and it would overwrite a backup made of hard links. [It was built later](recycling-segments.md), to write fewer bytes.
 
 ## What failed
 
