@@ -57,7 +57,7 @@ Our own core. Three ideas keep it small.
 
 - **Everything that is missing is a hole.** A node has a *chain* (the history that it answers for) and *holdings* (the
   entries that it has intact). Damage shrinks the holdings. Recovery, a memo, and catching up past trimmed log each
-  replace the chain. One function is the only way in which a log is cut, and one fetcher fills the difference.
+  replace the chain. One function, `adopt`, is the only way in which a log is cut, and one fetcher fills the difference.
   Our first sketch had snapshot transfer, recovery and repair as three mechanisms. They turned out to be one.
 - **A healthy node keeps no separate record of how far it has synced.** Metadata is written only after the entries
   before it are synced, so `synced_to` is simply the end of the chain in the metadata. The rule "lower `synced_to`
