@@ -92,7 +92,8 @@ impl Voters {
         &self.standing
     }
 
-    /// The smallest quorums among `willing`, given the conditions that came with each one's reply. Those that need no permits come first.
+    /// The smallest quorums among `willing`, given the conditions that came with each one's reply. Those that need no
+    /// permits come first.
     pub fn quorums(
         &self,
         willing: Members,

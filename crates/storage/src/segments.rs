@@ -1,7 +1,7 @@
 //! The log's bytes as one address space, which is cut into files called segments.
 //!
-//! A segment has no header that could be damaged. Its name says which cluster and which directory it is of, and which of the log's bytes
-//! it holds, and, if its file is recycled, which it held before.
+//! A segment has no header that could be damaged. Its name says which cluster and which directory it is of, and which of
+//! the log's bytes it holds. If its file is recycled, the name also says which it held before.
 
 use crate::blank::Blank;
 use crate::disk::open_with_retry;

@@ -1,8 +1,9 @@
 //! The scenarios that change many keys at once.
 
-use super::prefix::{Prefix, revision_of};
+use super::prefix::Prefix;
 use super::{Bench, TIMEOUT, timed};
 use crate::grpc::{Pool, WatchStream};
+use crate::load::revision_of;
 use anyhow::{Context, Result, ensure};
 use caulk_server::proto::etcdserverpb::{LeaseGrantRequest, PutRequest, RangeRequest};
 use caulk_server::proto::mvccpb::{Event, event::EventType};

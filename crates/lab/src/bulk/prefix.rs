@@ -1,6 +1,7 @@
 //! A prefix of numbered keys, and a record of every change to it, against which answers are checked.
 
 use crate::grpc::Pool;
+use crate::load::revision_of;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use caulk_server::proto::etcdserverpb::{self as pb, request_op::Request};
@@ -20,10 +21,6 @@ pub struct Prefix {
 
 /// A key's number and its `mod_revision`. Its value follows from the number.
 pub type Version = (u32, i64);
-
-pub fn revision_of(header: &Option<pb::ResponseHeader>) -> i64 {
-    header.as_ref().map_or(0, |header| header.revision)
-}
 
 impl Prefix {
     pub fn empty(name: &str, keys: u32, value_bytes: usize) -> Prefix {

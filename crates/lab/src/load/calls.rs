@@ -25,7 +25,7 @@ pub(super) struct Client {
     pub tally: Mutex<Tally>,
 }
 
-pub(super) fn revision_of(header: &Option<pb::ResponseHeader>) -> i64 {
+pub fn revision_of(header: &Option<pb::ResponseHeader>) -> i64 {
     header.as_ref().map_or(0, |header| header.revision)
 }
 

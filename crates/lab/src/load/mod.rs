@@ -14,6 +14,7 @@ mod users;
 mod watch;
 
 pub use bulk::{fill_log, fill_log_like, first_read, gather, leader, plant, populate, reachable};
+pub use calls::revision_of;
 pub use checks::Checks;
 pub use keys::{Keys, Shape};
 pub use meter::{Gap, NOTABLE_GAP, Window};
