@@ -55,7 +55,7 @@ None of these was measured for speed.
   were later set aside. The simulator's checker allows the old history to go on beside the new, and so saw nothing
   wrong.
 - **We wrote that only a majority of replaced machines could continue the old history.** One is enough, if it lives on
-  out of reach and makes a majority with the absent members (the script `an_old_machine_and_an_absent_member_go_on`). No
+  out of reach and makes a majority with the absent members (the script `an_old_directory_and_an_absent_member_go_on`). No
   protocol can tell such machines from ones that are gone. It is a limit, and the runbook says so.
 
 ## Decision

@@ -48,7 +48,7 @@ served again, on any machine. Serving overwrites only the memo of the machine on
 
 **Fix.** The oracle keeps that fact for each machine (`left_in_memo`), until the member serves there or that memo is gone. As before, it counts
 only if the disk really held the entry and the node has saved a bound that high. A wipe in place of the older copy caused the same
-false alarm, so there are two scripts: `a_memo_outlives_a_disk_that_was_put_back` and `a_memo_outlives_a_disk_that_was_wiped`.
+false alarm, so there were two scripts: `a_memo_outlives_a_disk_that_was_put_back`, and one for a wipe, which fe7b2b7 removed.
 
 ## Numbers
 
