@@ -63,7 +63,25 @@ They cost little where the machine is not crowded. These are without and with a 
 | Every sync 2 ms slower: p50, p99 | 12.7, 21.9 | 13.0, 22.4 |
 | Writes a second from 16, 100 and 1,000 clients | 5,980, 21,900, 93,600 | 5,870, 21,800, 92,000 |
 
+### Naps that end just before the next batch
+
+A follower does not know when the leader's gap ends, so its nap often ends just after a batch has left. We tried telling it:
+each batch of answers said how much of the gap was left, and the follower napped until a *lead* before that. This was four
+clusters with their files in memory, a gap fixed at 8 ms, and a machine that other work kept busy.
+
+| The nap | CPU a write, µs | p50, ms |
+|---|---|---|
+| Follows the queueing, as above | 133 | 11.2 |
+| Always 8 ms | 129 | 12.3 |
+| Ends with a lead of 0.6 ms | 139 | 12.0 |
+| 1 ms | 145 | 10.1 |
+| 2 ms | 154 | 8.0 |
+
+We had expected the CPU of the longest nap with the latency of none. But a short lead misses the batch, and during a long
+one the node wakes for each request. That is one more point on the same curve, for a field on the wire, so it was not kept.
+
 ## What failed
+
 
 - **We guessed that fewer batches would save CPU.** But a thread that is stuck in a sync already gathers its clients'
   requests, and reads them in one go. Free it, and it wakes for each. Naps do on purpose what the slow disk did by accident.
