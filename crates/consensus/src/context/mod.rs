@@ -19,8 +19,8 @@ use crate::message::{Attendance, Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
 use crate::quorum::{Conditions, Voters};
 use crate::{
-    Config, Configuration, Configurations, EntryId, Event, HardState, Index, Log, Member, Members, Message,
-    Rng, Term, Time, Versions,
+    Config, Configuration, Configurations, EntryId, Event, HardState, Index, LeaderId, Log, Member, Members,
+    Message, Rng, Term, Time, Versions,
 };
 use address_book::AddressBook;
 use ageing::LogAgeing;
@@ -48,6 +48,8 @@ pub(crate) struct Context {
     pub lag: LocalLag,
     /// Until then it does not give up a leadership for being slow (R14).
     pub keeps_leading_until: Time,
+    /// The last leadership that it tried to give up for that reason.
+    pub made_way_in: Option<LeaderId>,
     /// What the node around consensus says of itself. `serving` is filled in when it is sent.
     pub fitness: Fitness,
 }
@@ -68,6 +70,7 @@ impl Context {
             peers,
             lag,
             keeps_leading_until: Time::ZERO,
+            made_way_in: None,
             fitness,
             book,
             ageing,

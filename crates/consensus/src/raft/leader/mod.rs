@@ -113,6 +113,7 @@ impl Leader {
             lesson: None,
             taught_at: Time::ZERO,
         };
+        Leader::stay_if_nobody_took_over(cx);
         leader.begin_round(cx);
         cx.peers.forget_reported_losses();
         cx.out.tell(Event::Elected { term: cx.term(), voters });

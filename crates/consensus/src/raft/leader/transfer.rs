@@ -8,6 +8,8 @@ use crate::{Event, Member, Time};
 /// R14: a slow leader makes way only for a follower that is this many times quicker. On a machine that is overloaded as a
 /// whole, the followers are slow too.
 const QUICKER: u32 = 8;
+/// R14: for how many election timeouts a slow leader stays, once it has made way in vain.
+const TIMEOUTS_BEFORE_ANOTHER_TRY: u32 = 60;
 
 #[derive(Clone, Copy)]
 pub(super) struct Transfer {
@@ -42,7 +44,16 @@ impl Leader {
             self.begin_transfer(to, false, cx);
         } else if let Some(to) = self.much_quicker(own, cx) {
             cx.out.tell(Event::MakesWay { to, delay: cx.lag.usual.at_best() });
+            cx.made_way_in = Some(self.id);
             self.begin_transfer(to, true, cx);
+        }
+    }
+
+    /// For a new leader. If it made way and nobody has led since, it may be the only node that reaches a majority. To try
+    /// again at once would then only stop writes again.
+    pub(super) fn stay_if_nobody_took_over(cx: &mut Context) {
+        if cx.made_way_in.take() == Some(cx.log.end().leader_id) {
+            cx.keeps_leading_until = cx.now + cx.config.election_timeout * TIMEOUTS_BEFORE_ANOTHER_TRY;
         }
     }
 
