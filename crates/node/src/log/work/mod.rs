@@ -116,8 +116,10 @@ impl Open {
             Outcome::Stored { peer, at, stored } => {
                 let has_failed = stored.is_none();
                 self.consensus.handle_stored(context.now(), peer, at, stored);
-                // No chunk can be stored without the manifest, and the scrubber reads only whole checkpoints.
                 if has_failed {
+                    // The disk may be full, and a log that waits for a checkpoint uses up no trimmed segment.
+                    self.storage.release_space();
+                    // No chunk can be stored without the manifest, and the scrubber reads only whole checkpoints.
                     self.examine(context, Suspect::Checkpoint { at, chunk: 0 })?;
                 }
             }
