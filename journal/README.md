@@ -141,6 +141,7 @@ These are diaries, not decisions.
 - [Bugs in `caulk recover`](findings/forced-recovery-bugs.md)
 - [What the checks on real processes found](findings/what-real-processes-found.md)
 - [What reading found that the simulator had not](findings/what-reading-found.md), and [what it found in the membership code](findings/reading-the-membership-code.md)
+- [What a fresh reader found in the latest changes](findings/reading-the-latest-changes.md)
 - [Looking for a way round a permission](findings/ways-round-a-permission.md)
 - [What following the runbook found](findings/following-the-runbook.md)
 - [Changes to the tests](findings/changes-to-the-tests.md), each with its checker's verdict, and [a review of those since 0785927](findings/reviewing-the-changed-tests.md)
