@@ -244,7 +244,7 @@ impl Storage {
         self.log.found_written_to(scan.written_to);
         let mut unlisted = scan.unlisted.iter().chain(scan.unchained.ranges());
         unlisted.try_for_each(|range| self.log.distrust(range.span()))?;
-        self.restore_cut_entries(&scan, files)?;
+        self.restore_cut_entries(&scan)?;
         self.restore_padding(&scan.findings)?;
         self.log.sync()?;
         Ok(scan)
@@ -252,12 +252,9 @@ impl Storage {
 
     /// What is cut off a file reads as `UNREADABLE`, so an entry that happens to end in that byte is still intact. But a
     /// write further on would turn its end into zeros, so that is written back now.
-    fn restore_cut_entries(&mut self, scan: &Scan, files: &[(String, u64)]) -> Result<(), Failure> {
-        // A second look has extended the files already.
-        if self.settings.effort == Effort::SecondLook {
-            return Ok(());
-        }
-        for missing in scan::short_parts(&self.log.segments, files) {
+    fn restore_cut_entries(&mut self, scan: &Scan) -> Result<(), Failure> {
+        // Listed afresh, since the repair journal or a second look may have made a file longer.
+        for missing in scan::short_parts(&self.log.segments, &self.log.segments.disk.list()?) {
             let is_padding = scan.findings.bad_padding.iter().any(|bad| bad.padding.contains(&missing.start));
             let cut = scan.holdings.ranges().iter().find(|range| range.span().contains(&missing.start));
             if let Some(range) = cut.filter(|_| !is_padding) {

@@ -55,6 +55,21 @@ fn an_entry_that_is_intact_though_its_last_byte_is_cut_off_stays_intact() {
 }
 
 #[test]
+fn what_the_journal_adds_to_a_short_file_is_kept() {
+    let mut node = Node::new();
+    let end = each(&node.append(&[30, 300]))[2].last.end;
+    node.save();
+    let (name, start) = (node.segment(0), (end - 1) / BLOCK * BLOCK);
+    let block = Bytes::copy_from_slice(&node.disk.state().files[&name][start as usize..][..BLOCK as usize]);
+    node.disk.change(&name, |file| file.truncate(start as usize));
+
+    let journal = envelope::seal(Purpose::RepairJournal(CLUSTER), &vec![(start, block)], BLOCK);
+    node.disk.open(crate::writer::REPAIR_JOURNAL).unwrap().write(0, &journal).unwrap();
+    reopen(&node.disk);
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
+}
+
+#[test]
 fn a_torn_repair_harms_no_neighbour() {
     tear_everywhere(holed);
 }
