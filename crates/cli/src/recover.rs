@@ -141,7 +141,7 @@ fn describe(Inquiry { plan, .. }: &Inquiry) -> String {
                 format!("{}. Clients may have been told of these writes.", entries(kept + 1, last.0)),
             );
         }
-        _ if recovery.supplanted.is_some() => {}
+        _ if recovery.supplanted.is_some() || recovery.rival.is_some() => {}
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
         None => say("Given up", "No entry that any of these members knows of.".into()),
     }
@@ -151,8 +151,7 @@ fn describe(Inquiry { plan, .. }: &Inquiry) -> String {
         say("Maybe kept", text.into());
     }
     if let Some((first, last)) = recovery.rival.filter(|_| recovery.supplanted.is_none()) {
-        let text =
-            "of an earlier leader, in whose place others are kept. Nobody can tell which were committed.";
+        let text = "of another leader, in whose place others are kept. Nobody can tell which were committed.";
         say("Maybe lost", format!("{} {text}", entries(first.0, last.0)));
     }
     if !recovery.open_ended.is_empty() {

@@ -27,8 +27,9 @@ pub struct RecoveryPlan {
     /// The first and last of the entries that a member knows were committed, and in whose place others are kept. There
     /// are such only after R7's halt for two histories.
     pub supplanted: Option<(Index, Index)>,
-    /// The first and last of an earlier leader's entries, in whose place others are kept. Their holder may have lost
-    /// the later entry that committed them.
+    /// The first and last of another leader's entries, in whose place others are kept, and which may have been committed.
+    /// Their holder may have lost the later entry that committed them. Or they are the higher ones, and are given up
+    /// because a majority hold the others.
     pub rival: Option<(Index, Index)>,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
@@ -75,7 +76,8 @@ pub fn plan_recovery(
     let mut remains = Remains::new(all().collect());
     let mut call = call_roll(present, &remains.reports, seeds);
     let held = remains.ranges.clone();
-    remains.drop_dead_branches(call.needed);
+    let forgotten = remains.forgotten_leaders(call.needed);
+    remains.drop_dead_branches(&forgotten);
     // The voters fetch only from members. So the others are either not relied on, or are made learners.
     let is_stranger = |own: &Introduction| call.strangers.contains(&own.name);
     let of_voters = present.iter().filter(|(own, _)| !is_stranger(own)).flat_map(|(_, report)| report);
@@ -110,10 +112,12 @@ pub fn plan_recovery(
     let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
     let is_unbounded =
         |report: &Option<MemberReport>| report.as_ref().is_none_or(|it| it.answer.acked_at_most > known);
+    let outvoted = held.iter().filter(|range| forgotten.contains(&range.leader_id()));
+    let outvoted = outvoted.map(|range| (Index(range.after.index.0 + 1), range.last.index));
     RecoveryPlan {
         discarded_to,
         supplanted: remains.commits_supplanted_by(&chain, all()),
-        rival: remains.rival_of(&chain),
+        rival: outvoted.chain(remains.rival_of(&chain)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))),
         open_ended: present
             .iter()
             .filter(|(own, report)| is_unbounded(report) || call.on_other_directories.contains(own.member()))
@@ -195,10 +199,10 @@ impl<'a> Remains<'a> {
 
     /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
     /// told that they failed, so they must not take the place of what was lost.
-    fn drop_dead_branches(&mut self, majority: usize) {
+    fn drop_dead_branches(&mut self, forgotten: &[LeaderId]) {
         // A leader whose entries begin before a commit, in a later term than that entry's, did not have it. So that
         // leader was deposed, and its entries never counted.
-        let (commits, forgotten) = (self.binding_commits(), self.forgotten_leaders(majority));
+        let commits = self.binding_commits();
         let is_deposed = |range: &EntryRange| {
             forgotten.contains(&range.leader_id())
                 || commits.iter().any(|commit| {
@@ -245,10 +249,21 @@ impl<'a> Remains<'a> {
     /// An old directory can return with terms that the others have forgotten (R12). If the highest chain would replace an
     /// entry that a `majority` hold, that entry was probably committed, though nobody saved that it was. Returns the leaders
     /// that outrank it, unless one of them is known to have committed something.
+    ///
+    /// A member that knows it wrote those leaders' entries has not forgotten them. Its copy was replaced, and has only come
+    /// back because its disk went back in time. So that copy does not count.
     fn forgotten_leaders(&self, majority: usize) -> Vec<LeaderId> {
         let highest = self.chain_from(self.best_base().0);
         let holds = |report: &MemberReport, entry| report.answer.intact().any(|range| range.contains(entry));
-        let holders = |entry| self.reports.iter().filter(|report| holds(report, entry)).count();
+        let wrote_over = |report: &MemberReport, entry: EntryId| {
+            let AckBound { term, end } = report.answer.acked_at_most;
+            let is_in = |range: EntryRange| range.after.end < end && end <= range.last.end;
+            term > entry.leader_id.term
+                && highest.ranges().any(|range| range.leader_id().term == term && is_in(range))
+        };
+        let holders = |entry| {
+            self.reports.iter().filter(|report| holds(report, entry) && !wrote_over(report, entry)).count()
+        };
         let replaced = self.ranges.iter().map(|range| range.last).filter(|&entry| highest.replaces(entry));
         let Some(held) =
             replaced.filter(|&entry| holders(entry) >= majority).map(|entry| entry.leader_id).min()

@@ -101,6 +101,24 @@ fn a_known_commit_shows_which_branch_is_alive() {
     assert_eq!((plan.forced_recovery.chain.end(), plan.supplanted, plan.rival), (e(4), None, None));
 }
 
+/// Three hold entry 4. n4 alone holds a branch of term 2, which forks after entry 2. Nobody saved which was committed.
+#[test]
+fn a_majority_outvotes_a_higher_branch_unless_one_of_them_wrote_that_too() {
+    let higher = EntryId { leader_id: LeaderId { term: Term(2), nonce: 0 }, ..e(3) };
+    let mut holdings = whole(2).holdings;
+    holdings.insert(EntryRange { after: e(2), last: higher });
+    let kept = |third_wrote: EntryId| {
+        let lower =
+            |wrote| report(Answer { acked_at_most: AckBound::of(wrote), commit: e(2), ..whole(4) }, chain(2));
+        let alone = Answer { holdings: holdings.clone(), acked_at_most: AckBound::of(higher), ..whole(2) };
+        let reports = [lower(e(4)), lower(e(4)), lower(third_wrote), report(alone, chain(2))];
+        let plan = plan(reports, LeaderId::default());
+        (plan.forced_recovery.chain.end(), plan.rival)
+    };
+    assert_eq!(kept(e(4)), (e(4), Some((Index(3), Index(3)))));
+    assert_eq!(kept(higher), (higher, None));
+}
+
 /// Term 2 forked after entry 2 and went nowhere. One member knows that entry 4 is committed, another that entry 6 is.
 #[test]
 fn a_known_commit_counts_though_a_later_one_is_lost() {
