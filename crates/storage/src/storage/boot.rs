@@ -232,10 +232,13 @@ impl Storage {
         self.restore_lengths(files)?;
         let io_unit = self.settings.io_unit_bytes;
         let quick = Depth { newest_bytes: 8 * io_unit, blank_bytes: io_unit };
+        let known = metadata.and_then(|metadata| metadata.configurations.newest());
+        let has_peers = !known.is_some_and(|it| it.configuration.is_lone());
         let depth = match self.settings.effort {
             // With no metadata, the tail begins after the last entry that is found, and what it shows is saved for
-            // good. So the search must miss nothing.
-            Effort::Quick if metadata.is_some() => quick,
+            // good. So the search must miss nothing. Nor may a lone voter's: if the far end of a torn write were left
+            // there, it would later pass for a damaged entry, and no peer could say otherwise.
+            Effort::Quick if metadata.is_some() && has_peers => quick,
             Effort::Quick | Effort::SecondLook => Depth { blank_bytes: Depth::FULL.blank_bytes, ..quick },
             Effort::Full => Depth::FULL,
         };

@@ -1,11 +1,14 @@
 //! What a start makes of files that are missing, short, ruined or someone else's.
 
 use super::disk::{TestDisk, TestMemory};
-use super::{BLOCK, CLUSTER, FALLBACK, LEADER, Node, SEGMENT, each, open, owner, reopen, settings};
+use super::{
+    BLOCK, CLUSTER, FALLBACK, LEADER, Node, SEGMENT, configuration_of, each, open, owner, reopen, settings,
+};
+use crate::cursor::Cursor;
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
 use crate::{Disk, Effort, OpenError, Owner, Refusal, Settings, Storage, verify};
-use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, Records, Write};
+use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, Metadata, Records, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
 use std::sync::Arc;
@@ -34,6 +37,20 @@ fn a_quick_boot_reads_little_and_still_finds_a_missing_and_a_short_segment() {
     holes.sort_by_key(|hole| hole.start);
     assert_eq!(holes, [3 * SEGMENT..4 * SEGMENT, 7 * SEGMENT..8 * SEGMENT]);
     assert!(boot.bytes_read < 25 * SEGMENT, "{} bytes", boot.bytes_read);
+}
+
+#[test]
+fn a_lone_voter_clears_the_far_end_of_a_torn_write() {
+    let mut node = Node::new();
+    node.metadata = Metadata::founding(configuration_of(&["n1"]));
+    let kept = node.append(&[10]).range.last;
+    node.save();
+    let torn = node.append(&[8 * BLOCK as usize]).range;
+    node.unwrite(kept.end..torn.last.end - BLOCK);
+
+    let mut boot = open(node.disk.clone(), Settings { effort: Effort::Quick, ..settings() }).unwrap();
+    boot.storage.write(Write::Cut(kept.end), &mut node.memory).unwrap();
+    assert_eq!(Cursor::not_blank(&node.segments(), kept.end..SEGMENT, SEGMENT), []);
 }
 
 #[test]

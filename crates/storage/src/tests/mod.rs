@@ -36,11 +36,15 @@ fn owner(name: &str) -> Owner {
 }
 
 fn configuration() -> Configuration {
-    let introduce = |name| {
+    configuration_of(&["n1", "n2", "n3"])
+}
+
+fn configuration_of(names: &[&str]) -> Configuration {
+    let introduce = |name: &&str| {
         let Owner { name, address } = owner(name);
         Introduction { name, address, rack: None, directory: DIRECTORY, versions: Versions::default() }
     };
-    Configuration::founding(&["n1", "n2", "n3"].map(introduce)).unwrap()
+    Configuration::founding(&Vec::from_iter(names.iter().map(introduce))).unwrap()
 }
 
 fn settings() -> Settings {
