@@ -245,8 +245,11 @@ impl Storage {
         let term = metadata.filter(|_| !term_may_be_old).map(|metadata| metadata.hard_state.term);
         let scan = scan::scan(segments, metadata, term, files, depth);
         self.log.found_written_to(scan.written_to);
+        // What a crashed process wrote may be readable, and yet not durable.
         let mut unlisted = scan.unlisted.iter().chain(scan.unchained.ranges());
         unlisted.try_for_each(|range| self.log.distrust(range.span()))?;
+        // The same goes for the fill after the last entry. A crash may have come between a cut and its sync.
+        self.log.distrust(scan.holdings.ranges().last().map_or(0, |range| range.last.end)..segments.end())?;
         self.restore_cut_entries(&scan)?;
         self.restore_padding(&scan.findings)?;
         self.log.sync()?;

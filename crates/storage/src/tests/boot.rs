@@ -39,6 +39,15 @@ fn a_quick_boot_reads_little_and_still_finds_a_missing_and_a_short_segment() {
     assert!(boot.bytes_read < 25 * SEGMENT, "{} bytes", boot.bytes_read);
 }
 
+/// A crashed process may have written that fill, and not synced it.
+#[test]
+fn a_start_syncs_the_fill_that_shows_where_the_log_ends() {
+    let node = filled(2);
+    let disk = node.disk.copy();
+    reopen(&disk);
+    assert!(disk.state().synced.contains(&node.segment(node.metadata.synced_to.end().end)));
+}
+
 #[test]
 fn a_lone_voter_clears_the_far_end_of_a_torn_write() {
     let mut node = Node::new();

@@ -1,7 +1,7 @@
 //! A disk in memory with small blocks, so that a test can afford to try every bit and every write.
 
 use crate::{Disk, File, Memory, Origin};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -18,6 +18,8 @@ pub struct State {
     /// So many reads will fail.
     pub read_errors: usize,
     pub syncs_fail: bool,
+    /// The files that have been synced.
+    pub synced: BTreeSet<String>,
     pub has_unsynced_renames: bool,
     pub free_bytes: Option<u64>,
     pub open_files: usize,
@@ -130,6 +132,7 @@ impl File for TestFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.disk.state().synced.insert(self.name.clone());
         if self.disk.state().syncs_fail { Err(io::Error::other("not synced")) } else { Ok(()) }
     }
 
