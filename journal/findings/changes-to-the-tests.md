@@ -195,4 +195,10 @@ Seeds with fixed members are judged as before.
 | The messages that the network has held back are delivered before the members count as settled, and again afterwards as before | One of them may be a request for a change, which its leader rightly carries out | Not yet checked |
 | Once a copy has been put back while its member had directories unmounted, those are mounted again only where a copy could be put back | The copy and its original have one id, so each is an older copy of the other. Two seeds mounted one from before a change of voters, beside a removed member that still ran, and **forked the history**. [The limits](../../docs/operating/limits.md#what-caulk-assumes) forbid that, and the simulator already left it out for copies (`members/a_directory_with_a_twin_is_an_older_copy`) | Not yet checked |
 
+## In the simulator, after [the release's long runs](long-runs.md#before-the-release)
+
+| The change | Why | Verdict |
+|---|---|---|
+| When a node starts with only one copy of its metadata, the oracle looks at its disk again to see whether that shows where its log ends. No excuse has changed | It had forgotten damage that came while the node served, since the memo normally makes up for that. Harsh seed 1119001008 at 596e682 (`regressions/old_metadata_makes_unnoticed_damage_count`) | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

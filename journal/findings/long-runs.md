@@ -145,6 +145,16 @@ Ten million crashes at 643cc39 had 26 failing seeds, and a million in the rack c
 In a quarter of those ten million, the oracle was [too lenient about changes of members](reviewing-the-changed-tests.md). It was
 made strict again in 8ca5123.
 
+## Before the release
+
+A run at 596e682 found these.
+
+| Seeds | Cause |
+|---|---|
+| Most | A start overwrote what the repair journal had just added to a short file |
+| 1001300421 | `caulk recover` kept a majority's dead branch, and gave no warning |
+| 1103100099, 1005300627 | Two ways for a node not to know where its log ended |
+
 ## The test suite on two cores
 
 `cargo xtask test` under `taskset -c 0,1` passed at 592f208, and at 241efba in 27 minutes. It has failed there twice.

@@ -269,6 +269,10 @@ impl Oracle {
         // Only the metadata could show that the disk has run elsewhere since, and is not an older copy.
         known.end_hidden |= memo_hides_end && copies == Some(0);
         self.nodes[member].intact_at_start = known.damaged.then(|| self.intact_entries(member).len());
+        // Its memo is of no use now, so damage counts that came while it served, and that it never noticed.
+        if copies == Some(1) && !self.shows_its_end(member) {
+            self.nodes[member].end_hidden = true;
+        }
         self.look_for_metadata(member);
     }
 
