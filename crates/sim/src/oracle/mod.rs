@@ -412,7 +412,15 @@ impl Oracle {
     /// R9. Even a trim that was written after a member's wipe counts, if the log breaks off before it: nobody can tell
     /// that the member did not commit it, and delete the last copy.
     fn may_take_for_committed(&self, trim: EntryId) -> bool {
-        let owed = self.ledger.committed_after(self.ledger.trim.index).iter();
+        // Nobody may have saved that the last trim was committed. Damage to what it covers then breaks the log off too.
+        let decided = self.ledger.trim.index;
+        let before =
+            self.ledger.committed_after(Index(0)).iter().rev().find_map(|entry| match entry.content {
+                Content::Trim(to) if to.index < decided => Some(to.index),
+                _ => None,
+            });
+        let recent = self.ledger.committed_after(before.unwrap_or_default()).iter();
+        let owed = recent.filter(|entry| entry.id.index > decided || entry.fate.get().destroyed);
         let mut below = owed.take_while(|entry| entry.id.index <= trim.index);
         let is_gone = |entry: &Written| {
             let copies = self.copies(entry);
