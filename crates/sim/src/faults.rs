@@ -6,11 +6,10 @@ use super::oracle::Cause;
 use super::outcome::Check;
 use super::setup::BLOCK_BYTES;
 use super::trace::note;
-use super::world::World;
+use super::world::{Shelved, World};
 use crate::disk::damage::{self, Backup, Harm};
 use crate::disk::{Medium, PowerLoss, Remains, lose_power};
 use crate::nodes::NodeId;
-use caulk_consensus::Index;
 use caulk_consensus::Link;
 use caulk_storage::Disk;
 use std::time::Duration;
@@ -128,14 +127,17 @@ impl World {
     }
 
     /// A copy may be of a directory that is on the shelf. The two then have one id, and each is an older copy of the other.
-    pub fn may_mount_earlier(&self, member: NodeId) -> bool {
-        !self[member].may_have_twins || !self.oracle.could_fork_from_a_copy(member, Index(0))
+    pub fn may_mount_earlier(&self, member: NodeId, place: usize) -> bool {
+        let Shelved { id, synced_commit, .. } = &self[member].shelf[place];
+        let has_twin = id.as_ref().is_some_and(|id| self[member].twins.contains(id));
+        !has_twin || !self.oracle.could_fork_from_a_copy(member, *synced_commit)
     }
 
     pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {
         let unmounted = matches!(disk_damage, DiskDamage::Remount(_)).then(|| {
             self[member].host.disk.settle().expect("memory does not fail");
-            self[member].host.disk.image()
+            let (id, synced_commit) = (self.oracle.directory(member), self.oracle.synced_commit(member));
+            Shelved { image: self[member].host.disk.image(), id, synced_commit }
         });
         let applied = self.try_fault(member, |world| {
             note!(world, Story, "{member:?} IS DAMAGED: {disk_damage:?}");
@@ -155,7 +157,7 @@ impl World {
                 DiskDamage::AllMetadata => damage::ruin_metadata(disk, &mut world.rng),
                 DiskDamage::Wipe | DiskDamage::Remount(None) => damage::wipe(disk),
                 DiskDamage::Remount(Some(place)) => {
-                    disk.mount(world[member].shelf[*place].clone());
+                    disk.mount(world[member].shelf[*place].image.clone());
                     Ok(())
                 }
                 DiskDamage::OlderCopy => backup.expect("a backup comes first").put_back(disk),
@@ -163,8 +165,11 @@ impl World {
             done.expect("the file is there");
             Cause::DiskDamage(disk_damage.clone())
         });
-        self[member].may_have_twins |=
-            applied && matches!(disk_damage, DiskDamage::OlderCopy) && !self[member].shelf.is_empty();
+        if let (true, DiskDamage::OlderCopy) = (applied, &disk_damage) {
+            let id = self.oracle.directory(member);
+            let is_shelved = self[member].shelf.iter().any(|shelved| shelved.id == id);
+            self[member].twins.extend(id.filter(|_| is_shelved));
+        }
         if let (true, DiskDamage::Remount(place)) = (applied, &disk_damage) {
             place.iter().for_each(|&place| drop(self[member].shelf.remove(place)));
             self[member].shelf.extend(unmounted);

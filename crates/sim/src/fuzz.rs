@@ -44,6 +44,7 @@ pub fn disk(input: &[u8]) {
             let (name, mut bytes) = files.swap_remove(position);
             edit(&mut bytes, edits);
             reseal(&mut bytes, &name, world.oracle.cluster());
+            world[member].host.state().is_forged = true;
             let file = disk.open(&name).expect("it was listed");
             file.set_len(0).and_then(|()| file.write(0, &bytes)).expect("memory does not fail");
         }

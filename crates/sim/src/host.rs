@@ -51,6 +51,8 @@ pub struct HostState {
     pub dies_after_log_write: bool,
     last_read: Option<(u64, u64)>,
     pub blown: bool,
+    /// `fuzz` has edited a file, and given it a valid checksum.
+    pub is_forged: bool,
     /// There are two machines that the disk can be plugged into, and each has its own memory.
     memos: [Option<Vec<u8>>; 2],
     pub machine: usize,
@@ -99,6 +101,7 @@ impl Host {
             dies_after_log_write: false,
             last_read: None,
             blown: false,
+            is_forged: false,
             memos: [None, None],
             machine: 0,
             activity: Activity::default(),

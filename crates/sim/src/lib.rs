@@ -141,7 +141,7 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
         let episodes = world.rng.pick(climate.episodes());
         let result = match climate {
             Climate::Usual | Climate::Harsh => world.suffer_mixed_faults(seed, episodes),
-            Climate::Blackout => world.suffer_blackouts(episodes),
+            Climate::Blackout => world.suffer_blackouts(episodes).map_err(Stop::excusing_nothing),
             Climate::Rack => world.suffer_rack_outages(episodes).map_err(|stop| {
                 let is_damage = world.may_lose_to_damage && !world.oracle.has_lost_a_commit_to_drops_alone();
                 stop.excusing_no_lost_write(is_damage)

@@ -107,6 +107,11 @@ impl Stop {
         if lost_a_write { Stop::Violation(format!("one rack's outage cost a commit ({self})")) } else { self }
     }
 
+    /// For a run whose faults can lose nothing.
+    pub fn excusing_nothing(self) -> Stop {
+        if self.is_failure() { self } else { Stop::Violation(format!("nothing is excused here ({self})")) }
+    }
+
     /// Orders the reasons for a refusal: a real loss, then an excuse, then one that fails the seed.
     pub fn weakness(&self) -> (bool, bool) {
         (self.is_failure(), matches!(self, Stop::Excused(_)))

@@ -329,8 +329,9 @@ impl World {
         }
         for member in self.victims(hazards.remount, victims.except(self.running())).iter() {
             let shelved = self[member].shelf.len();
-            let earlier = Some(self.rng.usize(..shelved.max(1)))
-                .filter(|_| shelved > 0 && self.rng.percent(70) && self.may_mount_earlier(member));
+            let earlier = Some(self.rng.usize(..shelved.max(1))).filter(|&place| {
+                shelved > 0 && self.rng.percent(70) && self.may_mount_earlier(member, place)
+            });
             self.damage_disk(member, DiskDamage::Remount(earlier));
         }
         let bystanders = self.victims(hazards.rot / 2, self.running());

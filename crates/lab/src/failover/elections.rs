@@ -160,12 +160,13 @@ pub async fn measure(args: &Args, threads: &Threads) -> Result<Elections> {
         end_part(&mut loads, &mut clusters, began);
     }
     let cores = Cores::used(&testbeds)?.since(used, began.elapsed().as_secs_f64());
+    // The starved nodes answer for their terms too, once they are fed.
+    drop(spinners);
+    steer_disks(&testbeds, Faults::default())?;
     for ((testbed, cluster), before) in testbeds.iter().zip(&mut clusters).zip(terms_before) {
         let (term, leader) = leadership(&testbed.cluster)?;
         (cluster.elections, cluster.leader) = (term - before, leader);
     }
-    drop(spinners);
-    steer_disks(&testbeds, Faults::default())?;
     let elections: Vec<_> = clusters.iter().map(|cluster| cluster.elections).collect();
     eprintln!("elections: {elections:?}. Reading all keys back");
 

@@ -83,6 +83,8 @@ struct Call {
     effect: Option<Effect>,
 
     answer: Option<Result<Reply, Error>>,
+    /// The newest commit when that came.
+    answered_at: Index,
 }
 
 enum Effect {
@@ -166,7 +168,7 @@ impl Clients {
             self.leases.handle_revoke_sent(lease);
         }
         let (min_revision, min_compacted) = (self.seen, self.seen_compacted);
-        let (effect, answer) = (None, None);
+        let (effect, answer, answered_at) = Default::default();
         self.calls.push(Call {
             member,
             request: request.clone(),
@@ -177,6 +179,7 @@ impl Clients {
             lease_time: sent - self.leaderless,
             effect,
             answer,
+            answered_at,
         });
         self.pending.insert((member, id));
         Input::Request(id, request)
@@ -223,16 +226,18 @@ impl Clients {
         revision <= self.compacted
     }
 
-    /// A forced recovery has given up some commits. The history that it kept is to be handed in again, from its start.
+    /// A forced recovery has given up the commits after `shared`. The history that it kept is to be handed in again, from its
+    /// start.
     ///
-    /// What clients were told of the old history binds the new one in one way only: revisions never fall.
-    pub fn forget_history(&mut self) {
+    /// Revisions must still never fall, and a write that had failed before the histories parted must still have no effect.
+    pub fn forget_history(&mut self, shared: Index) {
         (self.model, self.records, self.trim_units) = (Model::new(), Vec::new(), Vec::new());
         self.committed = Index(0);
         self.leases.forget_history();
         for call in &mut self.calls {
-            // A write that failed in the old history, for whatever reason, may be in a branch that is kept in its place.
-            (call.effect, call.answer) = (None, None);
+            call.effect = None;
+            // A write that failed later, for whatever reason, may be in a branch that is kept in place of those commits.
+            call.answer.take_if(|answer| answer.is_ok() || call.answered_at > shared);
         }
     }
 

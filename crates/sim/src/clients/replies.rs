@@ -31,7 +31,8 @@ impl Clients {
             _ => {}
         }
         self.learn(id, &result, now - self.leaderless)?;
-        self.calls[id.0 as usize].answer = Some(result);
+        let call = &mut self.calls[id.0 as usize];
+        (call.answer, call.answered_at) = (Some(result), self.committed);
         Ok(())
     }
 

@@ -106,7 +106,7 @@ impl Oracle {
     }
 
     /// `None` if nothing is left that says, so that a start would take it for a new one.
-    pub(super) fn directory(&self, member: NodeId) -> Option<String> {
+    pub fn directory(&self, member: NodeId) -> Option<String> {
         let mut in_name = None;
         raw_disk::visit(self.host(member), |name, _| {
             if format::segment(name).is_some() {

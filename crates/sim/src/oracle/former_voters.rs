@@ -34,8 +34,8 @@ impl Oracle {
         })
     }
 
-    /// Whether damage took this commit from all of a set of voters, none of whom has heard that it is trimmed. The set may
-    /// have been replaced, if neither they nor `reporter` can know that. Nobody waits for anyone else.
+    /// Whether damage took this commit from `reporter` and all of a set of voters, and only others have a copy or have heard
+    /// that it is trimmed. Nobody waits for those. The set may have been replaced, if neither they nor `reporter` can know that.
     pub(super) fn is_lost_to_some_voters(&self, reporter: NodeId, index: Index) -> bool {
         let Some(entry) = self.ledger.committed(index) else { return false };
         let misses_it = |voter| self.nodes[voter].trim < index && !self.holds(voter, entry);
@@ -43,7 +43,10 @@ impl Oracle {
             |it: &Replacement| it.old_voters.with(reporter).except(self.unaware_of(it)).is_empty();
         let replaced = self.replacements().filter(is_unknown).map(|it| it.old_voters);
         let mut sets = self.possible_voter_sets().into_iter().chain(replaced);
-        entry.fate.get().destroyed && sets.any(|voters| voters.iter().all(misses_it))
+        let is_known_elsewhere = !self.setup.everyone().iter().all(misses_it);
+        entry.fate.get().destroyed
+            && is_known_elsewhere
+            && sets.any(|voters| voters.with(reporter).iter().all(misses_it))
     }
 
     /// Whether a copy of `member`'s disk, whose log ends at `end`, could begin a second history. It could if it were the

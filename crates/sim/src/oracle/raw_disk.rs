@@ -94,6 +94,9 @@ fn inspect_files(host: &Host, prefix: &str) -> Inspection {
             copy.create(name).and_then(|file| file.write(0, bytes)).expect("memory does not fail");
         }
     });
-    // Only files that `fuzz` has forged are refused. The node then refuses them too, and that ends the run.
-    caulk_storage::inspect(Arc::new(copy), crate::setup::NEW_PROGRAM).unwrap_or_default()
+    match caulk_storage::inspect(Arc::new(copy), crate::setup::NEW_PROGRAM) {
+        // The node refuses such files too, and that ends the run.
+        Err(_) if host.state().is_forged => Inspection::default(),
+        inspection => inspection.expect("no fault makes a file look as if it were of a later version"),
+    }
 }

@@ -67,10 +67,8 @@ impl Story {
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),
             "may-mount-earlier" => {
-                return Ok(format!(
-                    "{:?} may be remounted",
-                    nodes.filter(|node| world.may_mount_earlier(node))
-                ));
+                let may = |node| (0..world[node].shelf.len()).all(|at| world.may_mount_earlier(node, at));
+                return Ok(format!("{:?} may be remounted", nodes.filter(may)));
             }
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),

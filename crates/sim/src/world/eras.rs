@@ -63,7 +63,9 @@ impl World {
         let (_, mut known) = std::mem::replace(&mut self.eras().judged, (seen.era, top));
         if !self.oracle.leads_to(known, top) {
             self.tally.add("histories by which clients were judged afresh", 1);
-            self.clients.forget_history();
+            let [old, new] = [known, top].map(|end| self.oracle.entries_between(EntryId::GENESIS, end));
+            let shared = old.iter().zip(&new).take_while(|(old, new)| old.id == new.id).last();
+            self.clients.forget_history(shared.map(|(entry, _)| entry.id.index).unwrap_or_default());
             known = EntryId::GENESIS;
         }
         let entries = self.oracle.entries_between(known, top);

@@ -62,10 +62,10 @@ pub struct Site {
     pub backup: Option<Backup>,
     /// The backup surely knows of the commits up to here.
     pub backed_up_to: caulk_consensus::Index,
-    /// A backup has been put back while there were directories on the shelf.
-    pub may_have_twins: bool,
+    /// The ids of directories that were on the shelf while a backup of them was put back.
+    pub twins: Vec<String>,
     /// The directories that it has had, and that are not mounted.
-    pub shelf: Vec<Image>,
+    pub shelf: Vec<Shelved>,
     /// What happens when the host's fuse blows.
     pub pending_kill: Option<Kill>,
     /// Counts the processes that have run here.
@@ -77,15 +77,23 @@ pub struct Site {
     pub held: Option<(String, Vec<Job>)>,
 }
 
+/// A directory that is not mounted.
+pub struct Shelved {
+    pub image: Image,
+    pub id: Option<String>,
+    /// It surely knows of the commits up to here.
+    pub synced_commit: caulk_consensus::Index,
+}
+
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, backed_up_to, may_have_twins, shelf, pending_kill, held) = Default::default();
+        let (process, backup, backed_up_to, twins, shelf, pending_kill, held) = Default::default();
         Site {
             host,
             process,
             backup,
             backed_up_to,
-            may_have_twins,
+            twins,
             shelf,
             pending_kill,
             life: 0,

@@ -58,10 +58,18 @@ impl World {
 
     /// Before a start. A disk that drops syncs can forget its marker and keep later entries. Its node may then pass those
     /// on in messages that are stamped with the old version, which R15 allows for.
-    pub(super) fn look_for_unmarked_entries(&mut self, member: NodeId) {
+    pub(super) fn look_for_unmarked_entries(&mut self, member: NodeId) -> Check {
         let mut is_marked = false;
         self[member].host.disk.visit(|name, _, _| is_marked |= name == "version-2");
-        self.upgrade.is_forgotten |= !is_marked && self.holds_newer_entry(member);
+        if !self.upgrade.is_forgotten && !is_marked && self.holds_newer_entry(member) {
+            require!(
+                !self.oracle.is_unharmed(member),
+                "{member:?} has stored an entry of version {NEXT} before its marker, and no fault is to blame"
+            );
+            self.tally.add("seeds in which a disk lost its version's marker", 1);
+            self.upgrade.is_forgotten = true;
+        }
+        Ok(())
     }
 
     /// After each step: the version rises only if that was asked for, and the old program stores nothing newer.

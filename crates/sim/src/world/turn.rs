@@ -51,7 +51,7 @@ impl World {
         let machine = self[member].host.machine(seed);
         self[member].life += 1;
         self.oracle.handle_start(member);
-        self.look_for_unmarked_entries(member);
+        self.look_for_unmarked_entries(member)?;
         let Some((opened, activity)) = self.enter(member, |_| Node::open(config, machine, &mut Unpaced))?
         else {
             return Ok(());
