@@ -158,15 +158,15 @@ are in [the glossary](../../docs/internals/glossary.md).
 
 | The change | Why | Verdict |
 |---|---|---|
-| One rule replaces the excuses for a removed member and for a trim that only a learner heard of. A passing report of a commit is allowed if damage took it from all of a set of voters, none of them has heard that it is trimmed, and neither they nor the reporter have any record that they were replaced. It is stricter, since a removed member's report now needs that last condition. It is looser, since the reporter may still be a voter. The cluster must serve all the same | A voter's log fell back to when it was the only one, and the other voter was out of reach (`members/a_founder_falls_back_and_reports_until_it_is_answered`) | Not yet checked |
-| No older copy is put back if half of some replaced voters would then deny the change, or on a lone voter. That replaces "never on a member that has been the lone voter". Such a member now gets copies from after its growth, and some members of larger clusters are wiped instead. Seeds with fixed members are unchanged | Harsh seed 205013026 at f22e012 is [a real fork](simulating-members.md#a-copy-from-when-there-was-one-voter), and is not fixed. An old image is beyond what caulk assumes (`members/which_older_copies_are_put_back`) | Not yet checked |
-| A trim that only a removed member has heard of no longer makes a refusal needless. The entry must still be gone from every voter. With fixed members nothing changes | A lone voter's disk forgot a trim, the learner that knew of it was removed, and an entry below it rotted (harsh seed 201031038 at f22e012). We could not script it, since a node hears of a trim again unless its newest checkpoint is later. The seed passes with this change alone | Not yet checked |
+| One rule replaces the excuses for a removed member and for a trim that only a learner heard of. A passing report of a commit is allowed if damage took it from all of a set of voters, none of them has heard that it is trimmed, and neither they nor the reporter have any record that they were replaced. It is stricter, since a removed member's report now needs that last condition. It is looser, since the reporter may still be a voter. The cluster must serve all the same | A voter's log fell back to when it was the only one, and the other voter was out of reach (`members/a_founder_falls_back_and_reports_until_it_is_answered`) | **Tightened.** Some other node must have a copy or know of the trim, and the reporter must not |
+| No older copy is put back if half of some replaced voters would then deny the change, or on a lone voter. That replaces "never on a member that has been the lone voter". Such a member now gets copies from after its growth, and some members of larger clusters are wiped instead. Seeds with fixed members are unchanged | Harsh seed 205013026 at f22e012 is [a real fork](simulating-members.md#a-copy-from-when-there-was-one-voter), and is not fixed. An old image is beyond what caulk assumes (`members/which_older_copies_are_put_back`) | It leaves out a fault that forks the history, and no more than the limits now state |
+| A trim that only a removed member has heard of no longer makes a refusal needless. The entry must still be gone from every voter. With fixed members nothing changes | A lone voter's disk forgot a trim, the learner that knew of it was removed, and an entry below it rotted (harsh seed 201031038 at f22e012). We could not script it, since a node hears of a trim again unless its newest checkpoint is later. The seed passes with this change alone | Sound. It is a refusal, the limits state it, and `caulk recover` is still judged |
 
 ## In the simulator, after a forced recovery has given up commits
 
 | The change | Why | Verdict |
 |---|---|---|
-| Every failure that clients were told of in the history that was given up is forgotten, and not only the store's own errors. Entries that both histories share were judged before, and nothing changes if `caulk recover` keeps every commit | A write was in a deposed leader's branch. It was sent again, found no leader, and failed. Every disk that knew of the later leader was then lost, and `recover` kept that branch (harsh seed 330115004, just before 084d474). Any error can follow such a second sending. There is no script | Not yet checked |
+| Every failure that clients were told of in the history that was given up is forgotten, and not only the store's own errors. Entries that both histories share were judged before, and nothing changes if `caulk recover` keeps every commit | A write was in a deposed leader's branch. It was sent again, found no leader, and failed. Every disk that knew of the later leader was then lost, and `recover` kept that branch (harsh seed 330115004, just before 084d474). Any error can follow such a second sending. There is no script | **Tightened.** It also forgot failures from before the histories parted |
 
 ## In the busy machine
 
@@ -174,15 +174,15 @@ Its limit, its checks, its load and its faults with nine clusters are as they we
 
 | The change | Why | Verdict |
 |---|---|---|
-| It is measured in about 15 parts, each of whole cycles of the disks' stalls, and prints each. A length that does not divide is rounded up | It printed nothing for ten minutes | Not yet checked |
-| The final terms are read before the starving ends, and not just after. All clusters are read back at once, and not in turn | So the count is of the starved time. The checks took minutes | Not yet checked |
-| With fewer than nine clusters, two more threads spin for each that is missing | One node beside one thread was hardly starved | Not yet checked |
+| It is measured in about 15 parts, each of whole cycles of the disks' stalls, and prints each. A length that does not divide is rounded up | It printed nothing for ten minutes | Sound. A gap that spans two parts counts in full |
+| The final terms are read before the starving ends, and not just after. All clusters are read back at once, and not in turn | So the count is of the starved time. The checks took minutes | **Undone** for the terms, since a starved node may not answer. Reading back at once is no easier |
+| With fewer than nine clusters, two more threads spin for each that is missing | One node beside one thread was hardly starved | Stricter |
 
 ## When recoveries began to fetch more at a time
 
 | The change | Why | Verdict |
 |---|---|---|
-| The script `a_refill_leaves_fill_in_its_gaps` has an I/O unit of 1 KiB, in place of 4 KiB. Its expected output is unchanged | The refill now ended before the power loss that must interrupt it. The script still fails if a refill's new segments get no fill | Not yet checked |
+| The script `a_refill_leaves_fill_in_its_gaps` has an I/O unit of 1 KiB, in place of 4 KiB. Its expected output is unchanged | The refill now ended before the power loss that must interrupt it. The script still fails if a refill's new segments get no fill | Sound. We put the bug back, and it fails |
 
 ## In the simulator, after [raising the odds](simulating-members.md#raising-the-odds)
 
@@ -190,16 +190,16 @@ Seeds with fixed members are judged as before.
 
 | The change | Why | Verdict |
 |---|---|---|
-| A report of loss is judged by each set of voters that may be in force, and passes if it fits the reason of any. No reason has changed | The oracle chose one set's reason before it looked at the report. One set had an outranked majority, and the report was of the other's directories. There is no script | Not yet checked |
-| After a wipe, an uncommitted trim may count if an entry below it is gone from the voters, and not only if it is gone from every machine | The only copy was on a node that is no voter, for whom nobody waits (`members/a_trim_counts_though_a_learner_has_a_copy`). A checkpoint must still stand for the entry | Not yet checked |
-| The messages that the network has held back are delivered before the members count as settled, and again afterwards as before | One of them may be a request for a change, which its leader rightly carries out | Not yet checked |
-| Once a copy has been put back while its member had directories unmounted, those are mounted again only where a copy could be put back | The copy and its original have one id, so each is an older copy of the other. Two seeds mounted one from before a change of voters, beside a removed member that still ran, and **forked the history**. [The limits](../../docs/operating/limits.md#what-caulk-assumes) forbid that, and the simulator already left it out for copies (`members/a_directory_with_a_twin_is_an_older_copy`) | Not yet checked |
+| A report of loss is judged by each set of voters that may be in force, and passes if it fits the reason of any. No reason has changed | The oracle chose one set's reason before it looked at the report. One set had an outranked majority, and the report was of the other's directories. There is no script | Sound |
+| After a wipe, an uncommitted trim may count if an entry below it is gone from the voters, and not only if it is gone from every machine | The only copy was on a node that is no voter, for whom nobody waits (`members/a_trim_counts_though_a_learner_has_a_copy`). A checkpoint must still stand for the entry | **Tightened.** During a change it must be gone from the old voters and the new |
+| The messages that the network has held back are delivered before the members count as settled, and again afterwards as before | One of them may be a request for a change, which its leader rightly carries out | Sound. Its client was told that the outcome is unknown, or has gone. A repeated request is dropped |
+| Once a copy has been put back while its member had directories unmounted, those are mounted again only where a copy could be put back | The copy and its original have one id, so each is an older copy of the other. Two seeds mounted one from before a change of voters, beside a removed member that still ran, and **forked the history**. [The limits](../../docs/operating/limits.md#what-caulk-assumes) forbid that, and the simulator already left it out for copies (`members/a_directory_with_a_twin_is_an_older_copy`) | **Tightened.** Only a directory with the same id stays unmounted, and only if it is too old |
 
 ## In the simulator, after [the release's long runs](long-runs.md#before-the-release)
 
 | The change | Why | Verdict |
 |---|---|---|
 | When a node starts with only one copy of its metadata, the oracle looks at its disk again to see whether that shows where its log ends. No excuse has changed | It had forgotten damage that came while the node served, since the memo normally makes up for that. Harsh seed 1119001008 at 596e682 (`regressions/old_metadata_makes_unnoticed_damage_count`) | Not yet checked |
-| After a wipe, an uncommitted trim may also count if damage took every copy of an entry that only the last committed trim covers | Nobody had saved that that trim was committed, so the log broke off at the entry. The limits state this case. Harsh seed 1107101598 at 596e682; there is no script | Not yet checked |
+| After a wipe, an uncommitted trim may also count if damage took every copy of an entry that only the last committed trim covers | Nobody had saved that that trim was committed, so the log broke off at the entry. The limits state this case. Harsh seed 1107101598 at 596e682; there is no script | **Tightened.** During a change it must be gone from the old voters and the new |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

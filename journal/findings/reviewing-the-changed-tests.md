@@ -57,3 +57,34 @@ the rack climate, found one more report that named a committed entry. It was a r
 - During changes of members, only the report of loss that begins highest is judged, and permits are not checked.
 - The rack climate accepts a reported loss if damage took any one copy of the entry, and not only if it took them all.
 - The simulator restarts every node with an up-to-date `--initial-cluster`.
+
+## A second review, from 85ed70e on
+
+By another reader, who also checked the first one's own changes (8ca5123 and 5a88f9f, both stricter). The other verdicts are beside
+[each change](changes-to-the-tests.md). No change excuses a lost write that the oracle sees. These allowed more than they had to.
+
+| Test | What it let through | Now |
+|---|---|---|
+| Clients, after a forced recovery gave up commits | Any write that had ever failed could take effect | Only one that failed after the histories parted |
+| A passing report of a commit | It needed nobody who knew better, even with fixed members. The reporter could have a copy itself | Another node must have a copy or know of the trim, and the reporter must not |
+| A lasting report of a commit | A learner could have a copy, though the limits say that its answer ends the report | A needless refusal |
+| An uncommitted trim, after a wipe | During a change, it was enough that the old voters *or* the new ones lacked an entry | Both must |
+| The old program must store no newer entry | The check was off once any node had such entries and no marker, even if our own bug had caused that | A fault must be to blame |
+| The oracle's reading of metadata | Files that `inspect` refused counted as no metadata, which excuses refusals | Only if the fuzzer forged them |
+| `--climate blackout` | A refusal failed the fixed seeds, but not a long run | It fails any run |
+| Mounting an earlier directory | After one restore, none of that member's came back across a change of voters | Only a twin that is too old stays away |
+| The busy machine | It read the terms while a starved node might not answer | It reads them afterwards again |
+
+With these, 7,600 harsh seeds that all change members pass, as do 1,200 usual ones, 600 blackouts and 400 of the rack climate.
+
+**Twice more the workload lost a fault because it forked the history:** an older copy that makes half of the old voters forget a
+change, and the original of a restored directory. Neither is fixed. An old image was already outside what caulk assumes, and the
+limits name both cases, but the simulator's clean runs say nothing about them.
+
+| As strict | Why |
+|---|---|
+| The fault stories on a plain disk | It is a further run. A story that needs the faulty disk fails there, and is not silently passed |
+| The rack drill's report; `compare`'s fuller logs; the large expiry | They add figures or load. No judge or limit changed |
+| Blackouts aimed at a write to the log; upgrades; `opens-fail-once` | They add faults |
+| The story of a member that was removed while down | Its write went to the wrong endpoint. It still comes after the removal, and must still never reach that member |
+| Planted bugs | Nine more, two renamed, and none removed |

@@ -41,6 +41,18 @@ impl Oracle {
         sets.filter(|&voters| possible.iter().any(|configuration| is_in(voters, configuration))).collect()
     }
 
+    /// For each of those configurations, all whom a survey waits for: during a change, the old voters and the new.
+    pub(super) fn voters_of_possible_configurations(&self) -> Vec<NodeSet> {
+        if self.voter_sets.len() == 1 {
+            return self.voter_sets.clone();
+        }
+        let voters = |it: &Arc<Configuration>| {
+            let members = it.voters().union(it.other_voters());
+            self.setup.everyone().filter(|node| members.contains(Member::at(&address(node))))
+        };
+        self.possible_configurations().iter().map(voters).collect()
+    }
+
     /// The nodes that all of those configurations name. The voters may refuse any other.
     pub(super) fn sure_members(&self) -> NodeSet {
         let possible = self.possible_configurations();

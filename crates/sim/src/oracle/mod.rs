@@ -424,7 +424,7 @@ impl Oracle {
         let mut below = owed.take_while(|entry| entry.id.index <= trim.index);
         let is_gone = |entry: &Written| {
             let copies = self.copies(entry);
-            self.possible_voter_sets().iter().any(|&voters| voters.except(copies) == voters)
+            self.voters_of_possible_configurations().iter().any(|&voters| voters.except(copies) == voters)
         };
         trim.index <= self.trim_without_metadata.index
             || trim.index <= self.ledger.written_trim.index
@@ -462,6 +462,9 @@ impl Oracle {
             Stop::Excused(Excuse::MajorityOutranked) => return self.deny_loss(loss, context),
             _ => {}
         }
+        if !has_two && loss.is_some_and(|loss| self.is_only_on_learners(Index(loss.first))) {
+            return self.deny_loss(loss, context);
+        }
         let names_a_commit = loss.is_some_and(|loss| loss.first <= self.ledger.top().index.0);
         // Nor may a node call a loss certain when all that it has is doubt about where logs ended.
         let overstates =
@@ -471,6 +474,13 @@ impl Oracle {
         } else {
             reason
         }
+    }
+
+    /// Nobody waits for a learner, but once it answers, its copy of a commit must end the report.
+    fn is_only_on_learners(&self, index: Index) -> bool {
+        let Some(copies) = self.ledger.committed(index).map(|entry| self.copies(entry)) else { return false };
+        self.possible_voter_sets().iter().all(|&voters| voters.except(copies) == voters)
+            && self.sure_members().iter().any(|member| copies.contains(member))
     }
 
     /// Whether a read has failed, and need not fail again, on some node that has not served since.
