@@ -401,7 +401,7 @@ impl Oracle {
         if !entries.is_empty() && self.excusable.take().is_some() {
             self.find_excusable_loss();
         }
-        if self.ledger.trim.index < seen.trim.index && self.may_take_for_committed(seen.trim) {
+        if self.ledger.trim.index < seen.trim.index && self.may_take_for_committed(member, seen.trim) {
             self.ledger.trim = seen.trim;
         }
         let decided = self.ledger.trim;
@@ -411,7 +411,7 @@ impl Oracle {
 
     /// R9. Even a trim that was written after a member's wipe counts, if the log breaks off before it: nobody can tell
     /// that the member did not commit it, and delete the last copy.
-    fn may_take_for_committed(&self, trim: EntryId) -> bool {
+    fn may_take_for_committed(&self, member: NodeId, trim: EntryId) -> bool {
         // Nobody may have saved that the last trim was committed. Damage to what it covers then breaks the log off too.
         let decided = self.ledger.trim.index;
         let before =
@@ -424,7 +424,10 @@ impl Oracle {
         let mut below = owed.take_while(|entry| entry.id.index <= trim.index);
         let is_gone = |entry: &Written| {
             let copies = self.copies(entry);
-            self.voters_of_possible_configurations().iter().any(|&voters| voters.except(copies) == voters)
+            let misses_it = |voter| {
+                !copies.contains(voter) && (voter == member || self.nodes[voter].trim < entry.id.index)
+            };
+            self.voters_of_possible_configurations().iter().any(|voters| voters.iter().all(misses_it))
         };
         trim.index <= self.trim_without_metadata.index
             || trim.index <= self.ledger.written_trim.index
