@@ -200,6 +200,6 @@ Seeds with fixed members are judged as before.
 | The change | Why | Verdict |
 |---|---|---|
 | When a node starts with only one copy of its metadata, the oracle looks at its disk again to see whether that shows where its log ends. No excuse has changed | It had forgotten damage that came while the node served, since the memo normally makes up for that. Harsh seed 1119001008 at 596e682 (`regressions/old_metadata_makes_unnoticed_damage_count`) | Sound. The same damage to a stopped node was judged so already, and it excuses only a refusal |
-| After a wipe, an uncommitted trim may also count if damage took every copy of an entry that only the last committed trim covers | Nobody had saved that that trim was committed, so the log broke off at the entry. The limits state this case. Harsh seed 1107101598 at 596e682; there is no script | **Tightened.** During a change it must be gone from the old voters and the new |
+| After a wipe, an uncommitted trim may also count if damage took every copy of an entry that only the last committed trim covers | Nobody had saved that that trim was committed, so the log broke off at the entry. The limits state this case. Harsh seed 1107101598 at 596e682; there is no script | **Tightened.** It did not check that the other voters are unaware of that trim. The seed still passes |
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

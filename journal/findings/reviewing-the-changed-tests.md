@@ -87,4 +87,5 @@ limits name both cases, but the simulator's clean runs say nothing about them.
 | The rack drill's report; `compare`'s fuller logs; the large expiry | They add figures or load. No judge or limit changed |
 | Blackouts aimed at a write to the log; upgrades; `opens-fail-once` | They add faults |
 | The story of a member that was removed while down | Its write went to the wrong endpoint. It still comes after the removal, and must still never reach that member |
-| Planted bugs | Nine more, two renamed, and none removed |
+| `a_memo_outlives_a_disk_that_was_wiped` was deleted in fe7b2b7 | It expected a refusal, for a memo that a wiped disk no longer believes. `a_memo_of_another_directory_is_ignored` begins alike, and demands service |
+| Planted bugs | Nine more, three renamed, and none removed |
