@@ -28,8 +28,8 @@ pub struct RecoveryPlan {
     /// are such only after R7's halt for two histories.
     pub supplanted: Option<(Index, Index)>,
     /// The first and last of another leader's entries, in whose place others are kept, and which may have been committed.
-    /// Their holder may have lost the later entry that committed them. Or they are the higher ones, and are given up
-    /// because a majority hold the others.
+    /// The later entry that committed them may be lost. Or they are the higher ones, and are given up because a majority hold
+    /// the others.
     pub rival: Option<(Index, Index)>,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
@@ -322,8 +322,11 @@ impl<'a> Remains<'a> {
     /// See [`RecoveryPlan::rival`]. The higher branch is kept, but a later leader may have gone on from the lower one,
     /// as in figure 8 of the Raft paper.
     fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
-        let unsure =
-            self.reports.iter().filter(|report| report.answer.acked_at_most > AckBound::of(kept.end()));
+        let lacks_a_commit = self.commits().any(|commit| commit.term_index() > kept.end().term_index());
+        let unsure = self
+            .reports
+            .iter()
+            .filter(|report| lacks_a_commit || report.answer.acked_at_most > AckBound::of(kept.end()));
         let ranges = unsure.flat_map(|report| report.answer.intact());
         let is_earlier = |range: &&EntryRange| range.last.term_index() < kept.end().term_index();
         let rivals =

@@ -101,6 +101,18 @@ fn a_known_commit_shows_which_branch_is_alive() {
     assert_eq!((plan.forced_recovery.chain.end(), plan.supplanted, plan.rival), (e(4), None, None));
 }
 
+/// Term 2 forked after entry 2. A commit of term 3 is known and lost, and may have followed either branch.
+#[test]
+fn a_lost_commit_puts_the_higher_branch_in_doubt() {
+    let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
+    let mut holdings = whole(2).holdings;
+    holdings.insert(EntryRange { after: e(2), last: entry(2, 3) });
+    let higher = report(Answer { holdings, commit: entry(3, 6), ..whole(2) }, chain(2));
+    let lower = report(Answer { commit: e(2), ..whole(4) }, chain(4));
+    let plan = plan([higher, lower, None], LeaderId::default());
+    assert_eq!((plan.forced_recovery.chain.end(), plan.rival), (entry(2, 3), Some((Index(3), Index(4)))));
+}
+
 /// Three hold entry 4. n4 alone holds a branch of term 2, which forks after entry 2. Nobody saved which was committed.
 #[test]
 fn a_majority_outvotes_a_higher_branch_unless_one_of_them_wrote_that_too() {
