@@ -177,9 +177,10 @@ impl World {
         );
         let mut milestones =
             milestones(&observed.before, after, heard.as_ref().map(|packet| packet.from), activity.synced);
-        if after.role == Role::Leader
-            && (milestones.contains(&Milestone::Won) || after.commit_index > observed.before.commit_index)
-        {
+        // A leader's lease clock goes by what it has applied, and its state may catch up long after the commit.
+        let has_advanced = after.commit_index > observed.before.commit_index
+            || after.applied_index > observed.before.applied_index;
+        if after.role == Role::Leader && (milestones.contains(&Milestone::Won) || has_advanced) {
             self.last_commit_at = self.last_commit_at.max(observed.time);
         }
         if self.eras.is_some() {
