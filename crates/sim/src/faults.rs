@@ -129,8 +129,8 @@ impl World {
     /// A copy may be of a directory that is on the shelf. The two then have one id, and each is an older copy of the other.
     pub fn may_mount_earlier(&self, member: NodeId, place: usize) -> bool {
         let Shelved { id, synced_commit, .. } = &self[member].shelf[place];
-        let has_twin = id.as_ref().is_some_and(|id| self[member].twins.contains(id));
-        !has_twin || !self.oracle.could_fork_from_a_copy(member, *synced_commit)
+        !self.oracle.has_twin(member, id.as_ref())
+            || !self.oracle.could_fork_from_a_copy(member, *synced_commit)
     }
 
     pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {
@@ -167,8 +167,9 @@ impl World {
         });
         if let (true, DiskDamage::OlderCopy) = (applied, &disk_damage) {
             let id = self.oracle.directory(member);
-            let is_shelved = self[member].shelf.iter().any(|shelved| shelved.id == id);
-            self[member].twins.extend(id.filter(|_| is_shelved));
+            if self[member].shelf.iter().any(|shelved| shelved.id == id) {
+                self.oracle.handle_twin(member);
+            }
         }
         if let (true, DiskDamage::Remount(place)) = (applied, &disk_damage) {
             place.iter().for_each(|&place| drop(self[member].shelf.remove(place)));

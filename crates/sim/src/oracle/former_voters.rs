@@ -61,6 +61,17 @@ impl Oracle {
             || self.replacements().any(is_denied)
     }
 
+    /// The copy that has just been put back is of a directory that is not mounted.
+    pub fn handle_twin(&mut self, member: NodeId) {
+        let id = self.directory(member);
+        self.nodes[member].twins.extend(id);
+    }
+
+    /// Whether two directories have this id. Each is then an older copy of the other.
+    pub fn has_twin(&self, member: NodeId, id: Option<&String>) -> bool {
+        id.is_some_and(|id| self.nodes[member].twins.contains(id))
+    }
+
     /// The last commit that `member`'s metadata names, so the least that a copy of its disk would show.
     pub fn synced_commit(&self, member: NodeId) -> Index {
         let synced_to = raw_disk::synced_to(self.host(member));

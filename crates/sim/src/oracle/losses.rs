@@ -107,8 +107,14 @@ impl Oracle {
         {
             self.look_for_new_entries(member);
         }
-        let is_silent =
-            matches!(cause, Cause::PowerLoss { lied: true, .. } | Cause::DiskDamage(DiskDamage::OlderCopy));
+        let is_silent = match cause {
+            Cause::PowerLoss { lied, .. } => lied,
+            Cause::DiskDamage(DiskDamage::OlderCopy) => true,
+            Cause::DiskDamage(DiskDamage::Remount(Some(_))) => {
+                self.has_twin(member, self.directory(member).as_ref())
+            }
+            Cause::DiskDamage(_) => false,
+        };
         let is_damage = matches!(cause, Cause::DiskDamage(_)) && !is_silent;
         if let Cause::DiskDamage(DiskDamage::Unreadable(_)) = cause {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
@@ -131,11 +137,21 @@ impl Oracle {
             if is_ambiguous {
                 self.nodes[member].torn_unseen = self.nodes[member].torn_unseen.max(entry.id.term_index());
             }
-            let is_silent = is_silent || is_damage && self.is_hidden_by_a_drop(member, &entry);
+            if is_damage {
+                self.nodes[member].ruined.push(entry.clone());
+            }
             let (dropped, destroyed) =
                 (fate.dropped || is_silent, fate.destroyed || is_damage || is_ambiguous);
             let extinct = fate.extinct || (dropped || destroyed) && self.copies(&entry).is_empty();
             entry.fate.set(Fate { dropped, destroyed, extinct });
+        }
+        // Damage to the metadata can hide an entry that was ruined earlier, by lowering `synced_to` below a drop.
+        for entry in self.nodes[member]
+            .ruined
+            .iter()
+            .filter(|entry| is_damage && self.is_hidden_by_a_drop(member, entry))
+        {
+            entry.fate.set(Fate { dropped: true, ..entry.fate.get() });
         }
         // A ruined copy is evidence too, and can be lost without a sign.
         for entry in self.ledger.committed_after(self.owed_after()).iter().filter(|_| is_silent) {
@@ -362,8 +378,11 @@ impl Oracle {
         }) {
             return Some(Stop::Excused(Excuse::FinishedEntryGone));
         }
-        if self.ledger.top() == EntryId::GENESIS && voters.iter().all(|voter| self.nodes[voter].lost_metadata)
-        {
+        let has_forgotten = |voter| {
+            self.nodes[voter].lost_metadata
+                || self.nodes[voter].has_lied && self.nodes[voter].ever_lost_metadata
+        };
+        if self.ledger.top() == EntryId::GENESIS && voters.iter().all(has_forgotten) {
             return Some(Stop::Excused(Excuse::MembersUnknown));
         }
         let names_the_gone = |synced_to: EntryId| {

@@ -95,6 +95,12 @@ struct NodeHistory {
     recovering: bool,
     /// Since it last served. The bound that it leaves in place of a memo is then of no disk that it can recognise.
     lost_metadata: bool,
+    /// A disk that goes back in time can return to that state.
+    ever_lost_metadata: bool,
+    /// The entries that damage has taken from it since it last served.
+    ruined: Vec<Rc<Written>>,
+    /// The ids of its directories that were not mounted while a backup of them was put back.
+    twins: Vec<String>,
     /// It has been damaged, and has not since read its whole disk and repaired it.
     damaged: bool,
     damaged_while_running: bool,
@@ -290,7 +296,7 @@ impl Oracle {
 
     fn look_for_metadata(&mut self, member: NodeId) {
         if self.lacks_metadata(member) {
-            self.nodes[member].lost_metadata = true;
+            (self.nodes[member].lost_metadata, self.nodes[member].ever_lost_metadata) = (true, true);
             // A memo says nothing of a directory that cannot be recognised.
             self.nodes[member].unproven |= self.directory(member).is_none();
             self.trim_without_metadata = self.ledger.written_trim;
@@ -359,6 +365,7 @@ impl Oracle {
         known.end_hidden |= known.may_be_learner && !status.proven;
         if status.state == State::Serving {
             known.in_old_memo = TermIndex::default();
+            known.ruined.clear();
             known.end_hidden_at = if known.end_hidden { Some(seen.time) } else { known.end_hidden_at };
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();

@@ -62,8 +62,6 @@ pub struct Site {
     pub backup: Option<Backup>,
     /// The backup surely knows of the commits up to here.
     pub backed_up_to: caulk_consensus::Index,
-    /// The ids of directories that were on the shelf while a backup of them was put back.
-    pub twins: Vec<String>,
     /// The directories that it has had, and that are not mounted.
     pub shelf: Vec<Shelved>,
     /// What happens when the host's fuse blows.
@@ -87,13 +85,12 @@ pub struct Shelved {
 
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, backed_up_to, twins, shelf, pending_kill, held) = Default::default();
+        let (process, backup, backed_up_to, shelf, pending_kill, held) = Default::default();
         Site {
             host,
             process,
             backup,
             backed_up_to,
-            twins,
             shelf,
             pending_kill,
             life: 0,
