@@ -11,6 +11,8 @@ struct Peer {
     link: Option<Link>,
     /// When it last spoke. A broken connection clears this.
     heard_at: Option<Time>,
+    /// When it last asked what this node holds, which it does only while it is not serving.
+    surveyed_at: Option<Time>,
     /// The newest of its statements of attendance, as leader, that this node has seen.
     attendance: (LeaderId, u32),
     /// A loss that it reports, and until when to believe that.
@@ -54,6 +56,14 @@ impl Peers {
     /// Its machine has closed or refused the connection. So the network works, and the process is gone.
     pub fn has_closed(&self, peer: Member) -> bool {
         self.is_disconnected(peer) && self.0[peer].link == Some(Link::Closed)
+    }
+
+    pub fn on_survey(&mut self, peer: Member, now: Time) {
+        self.0[peer].surveyed_at = Some(now);
+    }
+
+    pub fn has_surveyed_since(&self, peer: Member, since: Time) -> bool {
+        self.0[peer].surveyed_at.is_some_and(|at| at >= since)
     }
 
     pub fn heard_at(&self, peer: Member) -> Option<Time> {

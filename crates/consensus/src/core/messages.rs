@@ -79,6 +79,7 @@ impl Consensus {
             // A disk that has just moved could forget having been here, so it does not answer yet (R6).
             Request::Survey { .. } if !self.health.is_proven() && cx.now < self.quiet_until => None,
             Request::Survey { loss, .. } => {
+                cx.peers.on_survey(from, cx.now);
                 cx.peers.report_loss(from, loss, cx.now + cx.config.election_timeout * 3);
                 Some(Reply::Answer(Box::new(self.answer())))
             }

@@ -227,13 +227,15 @@ impl Campaign {
         let (others, three_since) =
             (cx.voters().all().except(willing), *self.three_since.get_or_insert(cx.now));
         let soonest = self.permits_from.max(self.began_at + cx.config.heartbeat_interval);
+        // One that is in reach and still cannot recover may be waiting for a leader to admit it. It could vouch for nobody.
+        let is_stuck = |peer| cx.peers.has_surveyed_since(peer, three_since + cx.patience());
         let ask_at = match self.standing_trio_at(cx) {
             Some(at) => at,
             // R13: the rack's switch may have died, and its power may be next. The wait is to spare it new permits, so a
             // trio that has them already, and has only lost its leader, does not wait again.
             None if cx.voters().share_a_rack(willing)
                 && !cx.hard.records().has_given(willing)
-                && !others.iter().all(|peer| cx.peers.has_closed(peer)) =>
+                && !others.iter().all(|peer| cx.peers.has_closed(peer) || is_stuck(peer)) =>
             {
                 three_since + RACK_PATIENCE
             }
