@@ -34,7 +34,7 @@ pub enum Excuse {
     OtherDirectories,
     /// Refused: the same, where one of them has only an old copy of its metadata, which may lack a later term.
     OldMetadata,
-    /// Refused: the same, where one of them lost its metadata, and has a gap that may be a tear or a dropped write.
+    /// Refused: the same, where one of them lost its metadata or is a copy, and has a gap that may be a tear or a dropped write.
     TornWithoutMetadata,
     /// Refused: a node cut its log, and its disk brought back a `synced_to` that names an entry which was cut.
     SyncedToCameBack,
@@ -83,7 +83,7 @@ impl Excuse {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"
             }
             Excuse::TornWithoutMetadata => {
-                "refused for a write that was torn before its end, on a disk that then lost all its metadata"
+                "refused for a write that was torn before its end, on a disk that then lost all its metadata or was put back"
             }
             Excuse::SyncedToCameBack => {
                 "refused because a disk kept a cut, and forgot that it had lowered synced_to first"

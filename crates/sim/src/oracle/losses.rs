@@ -201,8 +201,9 @@ impl Oracle {
         known.write_spoiled |= matches!(cause, Cause::PowerLoss { torn: true, .. });
         known.damaged_while_running |= matches!(cause, Cause::DiskDamage(_));
         self.look_for_metadata(member);
-        if self.nodes[member].damaged {
-            self.look_at_log_without_metadata(member);
+        let is_copy = matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
+        if self.nodes[member].damaged && (is_copy || raw_disk::synced_to(self.host(member)).is_none()) {
+            self.look_for_gap(member);
         }
         self.reconsider(member);
     }
@@ -237,11 +238,8 @@ impl Oracle {
         }
     }
 
-    /// With no `synced_to`, fill before an intact entry may as well be a finished write that was dropped.
-    fn look_at_log_without_metadata(&mut self, member: NodeId) {
-        if raw_disk::synced_to(self.host(member)).is_some() {
-            return;
-        }
+    /// With no `synced_to`, or a copy's, fill before an intact entry may as well be a finished write that was dropped.
+    fn look_for_gap(&mut self, member: NodeId) {
         let Some(last) = self.intact_entries(member).pop().map(|entry| entry.id) else { return };
         let has_gap = self.ledger.branch(last).any(|entry| !self.holds(member, entry));
         if last.term_index() > self.ledger.top().term_index() && has_gap {
