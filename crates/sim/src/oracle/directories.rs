@@ -5,7 +5,7 @@
 use super::{Oracle, Written, format, raw_disk};
 use crate::nodes::{NodeId, NodeSet};
 use crate::setup::address;
-use caulk_consensus::{Configuration, Index, Member, Offset};
+use caulk_consensus::{Configuration, Index, Member, Offset, TermIndex};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -83,6 +83,21 @@ impl Oracle {
     /// The voters whose directories count, whichever configuration comes out on top.
     pub fn surely_named(&self) -> NodeSet {
         self.unnamed_voters().iter().fold(self.setup.everyone(), |named, &(_, unnamed)| named.except(unnamed))
+    }
+
+    /// Whether `member` is back on an earlier directory, and no disk shows that that was ever replaced. Beyond `witnessed`, only
+    /// an intact entry could.
+    pub(super) fn passes_for_named(&self, member: NodeId, witnessed: TermIndex) -> bool {
+        let is_known = |entry: &&Rc<Written>| {
+            entry.configuration.is_some()
+                && (entry.id.term_index() <= witnessed || !self.copies(entry).is_empty())
+        };
+        self.nodes[member].remounted && {
+            let newest = self.ledger.committed_after(Index(0)).iter().rfind(is_known);
+            let newest = newest.and_then(|entry| entry.configuration.clone()).or(self.founding.clone());
+            let named = newest.and_then(|it| it.get(Member::at(&address(member)))?.directory);
+            named.is_some_and(|named| Some(format!("{:016x}", named.0)) == self.directory(member))
+        }
     }
 
     /// The known gap of R12: a directory that was mounted again holds an entry that outranks the commits, and is not of

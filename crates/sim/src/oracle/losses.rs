@@ -285,7 +285,9 @@ impl Oracle {
         let unwitnessed = &committed[committed.partition_point(|entry| entry.id.term_index() <= witnessed)..];
         // A majority that lost it to damage alone must refuse, whatever the others dropped.
         let is_traceless = |entry: &&Rc<Written>| {
-            let got_so_far = voters.filter(|m| self.nodes[m].reached >= entry.id.term_index());
+            let got_so_far = voters.filter(|m| {
+                self.nodes[m].reached >= entry.id.term_index() && !self.passes_for_named(m, witnessed)
+            });
             is_dropped(entry) && got_so_far.len() < voters.majority()
         };
         let Some(dropped) = unwitnessed.iter().find(is_traceless) else { return };

@@ -259,24 +259,25 @@ impl Oracle {
             known.left_in_memo[host.machine] = TermIndex::default();
         }
         known.taken_back = known.taken_back.max(known.left_in_memo[host.machine]);
-        if known.recovering && host.has_memo() {
-            known.in_old_memo = known.in_old_memo.max(known.end_when_it_left[host.machine]);
-        }
-        known.end_when_it_left[host.machine] = TermIndex::default();
+        let end_in_memo =
+            Some(std::mem::take(&mut known.end_when_it_left[host.machine])).filter(|_| host.has_memo());
         let memo_hides_end = std::mem::take(&mut known.left_with_end_hidden[host.machine]) && host.has_memo();
         drop(host);
         known.damaged_while_running = false;
         known.memo_lost |= known.recovering && known.lost_metadata;
         let copies =
             known.damaged.then(|| raw_disk::metadata(&self.hosts[member.position()]).metadata_copies);
+        if known.recovering || copies == Some(0) {
+            known.in_old_memo = known.in_old_memo.max(end_in_memo.unwrap_or_default());
+        }
         // With no metadata it begins to recover, even if it dies before it is seen to.
         known.recovering |= known.unproven || copies == Some(0);
         known.fell_back |= copies == Some(1);
         // Only the metadata could show that the disk has run elsewhere since, and is not an older copy.
         known.end_hidden |= memo_hides_end && copies == Some(0);
         self.nodes[member].intact_at_start = known.damaged.then(|| self.intact_entries(member).len());
-        // Its memo is of no use now, so damage counts that came while it served, and that it never noticed.
-        if copies == Some(1) && !self.shows_its_end(member) {
+        // Its memo may be of no use now, so damage counts that came while it served, and that it never noticed.
+        if matches!(copies, Some(0 | 1)) && !self.shows_its_end(member) {
             self.nodes[member].end_hidden = true;
         }
         self.look_for_metadata(member);
