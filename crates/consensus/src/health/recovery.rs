@@ -183,7 +183,7 @@ impl Recovery {
         let known = cx.book.members().with(cx.config.me);
         survey.answers.retain(known);
         survey.answers[cx.config.me] = Some(own);
-        // Answers get a moment to arrive before anyone is named, or a loss is reported without them.
+        // Answers get a moment to arrive before anyone is named, or anything is concluded without them.
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
         match survey::decide(&cx.config, known, &survey.answers) {
@@ -197,11 +197,13 @@ impl Recovery {
                     true => Decision::FetchManifests(manifests),
                 }
             }
+            // The voters have answered, but a learner may have a copy that they all lack, or know of newer voters.
+            Verdict::Lost(_) | Verdict::Target { grounds: Grounds::Everyone, .. } if may_hear_more => {
+                Decision::Wait
+            }
             Verdict::Target { chain, grounds } => {
                 Decision::Take(Box::new(self.end_survey(chain, grounds, cx.now)))
             }
-            // The voters have answered, but a learner may have a copy, or know of newer voters.
-            Verdict::Lost(_) if may_hear_more => Decision::Wait,
             Verdict::Lost(loss) => {
                 let manifests = survey::manifests_to_fetch(cx.config.me, &survey.answers);
                 self.suspect(loss, cx);
