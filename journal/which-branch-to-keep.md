@@ -29,7 +29,12 @@ simulated seeds fails. Later, the simulator's harsh seeds found a wrong choice t
 - A dead branch that reached *past* the start of the named history was dropped whole, with the commits before its fork.
   Those are now kept.
 
+- We then let an entry that a majority hold beat a higher branch, for the sake of [old directories](directory-ids.md). But a disk
+  that goes back in time can bring a replaced entry back, and so make that majority. `recover` then gave up commits, and called
+  them an earlier leader's (usual seed 1001300421 at 596e682).
+
 ## Decision
 
 In this order: the highest commit that any member knows of decides. Then the header of a ruined entry that follows one
-branch decides. With neither, the higher branch is kept, and `recover` says that the other may have been the one.
+branch decides. Then a majority of copies does, not counting any whose holder knows that it wrote the higher branch too. With none
+of these, the higher branch is kept. In the last two cases `recover` says that the other may have been the one.
