@@ -201,13 +201,13 @@ Seeds with fixed members are judged as before.
 |---|---|---|
 | When a node starts with only one copy of its metadata, the oracle looks at its disk again to see whether that shows where its log ends. No excuse has changed | It had forgotten damage that came while the node served, since the memo normally makes up for that. Harsh seed 1119001008 at 596e682 (`regressions/old_metadata_makes_unnoticed_damage_count`) | Sound. The same damage to a stopped node was judged so already, and it excuses only a refusal |
 | After a wipe, an uncommitted trim may also count if damage took every copy of an entry that only the last committed trim covers | Nobody had saved that that trim was committed, so the log broke off at the entry. The limits state this case. Harsh seed 1107101598 at 596e682; there is no script | **Tightened.** It did not check that the other voters are unaware of that trim. The seed still passes |
-| The clock by which leases are judged also runs on from when a leader *applies* a commit | A new leader's state caught up seconds after its last commit, and its own clock began only then. Both leases lasted their TTL from when they were asked for. Usual seeds 2015500248 and 2018200474 | Not yet checked |
-| Mounting the twin of a restored directory counts as a silent drop, as putting a copy back does. **This can excuse a lost write** | It is an older copy. Harsh seed 2118900722 | Not yet checked |
-| A ruined entry counts as hidden by a drop also if later damage to the metadata makes it so. **This can excuse a lost write** | The oracle looked only when the entry was ruined, so the order of two faults decided. Harsh seed 2116100973 | Not yet checked |
-| A member on an earlier directory is not among those who must show a write, if no disk knows that the directory was replaced. **This can excuse a lost write**, and still only one that some disk silently dropped | That directory then passes for the one on record, and truthfully denies the write. Harsh seed 2115501361 | Not yet checked |
-| Before the first commit, a voter whose disk went back in time has forgotten the members if it ever lost its metadata | Harsh seeds 2109100215 and 2119400665 | Not yet checked |
-| The excuse for a gap before an intact entry also holds for a copy that was put back | Its memo counts that entry as perhaps acknowledged. Harsh seed 2121902255 | Not yet checked |
-| A node that starts with no metadata is judged by what its disk shows then, and by the memo that it once left on that machine | Harsh seeds 2121501961 and 2114002803 | Not yet checked |
+| The clock by which leases are judged also runs on from when a leader *applies* a commit | A new leader's state caught up seconds after its last commit, and its own clock began only then. Both leases lasted their TTL from when they were asked for. Usual seeds 2015500248 and 2018200474 | Sound. Time without a leader still does not count |
+| Mounting the twin of a restored directory counts as a silent drop, as putting a copy back does. **This can excuse a lost write** | It is an older copy. Harsh seed 2118900722 | Sound. It is judged as any older copy is |
+| A ruined entry counts as hidden by a drop also if later damage to the metadata makes it so. **This can excuse a lost write** | The oracle looked only when the entry was ruined, so the order of two faults decided. Harsh seed 2116100973 | Sound. The same bytes were excused already, after the other order |
+| A member on an earlier directory is not among those who must show a write, if no disk knows that the directory was replaced. **This can excuse a lost write**, and still only one that some disk silently dropped | That directory then passes for the one on record, and truthfully denies the write. Harsh seed 2115501361 | **Tightened.** It spared every member that had ever been remounted, even for what it wrote on that directory afterwards. The seed still passes |
+| Before the first commit, a voter whose disk went back in time has forgotten the members if it ever lost its metadata | Harsh seeds 2109100215 and 2119400665 | Sound. Nothing was committed |
+| The excuse for a gap before an intact entry also holds for a copy that was put back | Its memo counts that entry as perhaps acknowledged. Harsh seed 2121902255 | Sound. It excuses only a refusal, after which `caulk recover` must keep every commit |
+| A node that starts with no metadata is judged by what its disk shows then, and by the memo that it once left on that machine | Harsh seeds 2121501961 and 2114002803 | Sound, for the same reason |
 
 The seeds of the last seven rows are at 52771b4. Those changes have no scripts.
 

@@ -85,14 +85,14 @@ impl Oracle {
         self.unnamed_voters().iter().fold(self.setup.everyone(), |named, &(_, unnamed)| named.except(unnamed))
     }
 
-    /// Whether `member` is back on an earlier directory, and no disk shows that that was ever replaced. Beyond `witnessed`, only
-    /// an intact entry could.
+    /// Whether `member` is back on an earlier directory than it last served on, and no disk shows that that was ever replaced.
+    /// Beyond `witnessed`, only an intact entry could.
     pub(super) fn passes_for_named(&self, member: NodeId, witnessed: TermIndex) -> bool {
         let is_known = |entry: &&Rc<Written>| {
             entry.configuration.is_some()
                 && (entry.id.term_index() <= witnessed || !self.copies(entry).is_empty())
         };
-        self.nodes[member].remounted && {
+        self.nodes[member].remounted && self.nodes[member].served_on != self.directory(member) && {
             let newest = self.ledger.committed_after(Index(0)).iter().rfind(is_known);
             let newest = newest.and_then(|entry| entry.configuration.clone()).or(self.founding.clone());
             let named = newest.and_then(|it| it.get(Member::at(&address(member)))?.directory);

@@ -74,6 +74,8 @@ struct NodeHistory {
     trim: Index,
     /// Where its log ended when it last served, unless its disk has lied since. Damage cannot hide that it got so far.
     reached: TermIndex,
+    /// The directory on which it last served.
+    served_on: Option<String>,
     /// The highest entry that its disk held whole and then silently lost, since it last served.
     taken_back: TermIndex,
     /// For each of its two machines, the highest entry that went when an older copy was put back, and that the memo there may
@@ -382,6 +384,7 @@ impl Oracle {
         self.check_neighbours(member, status)?;
         if status.state == State::Serving {
             self.nodes[member].reached = seen.end.term_index();
+            self.nodes[member].served_on.clone_from(&status.directory);
             self.forget_repaired_blocks(member);
         }
         self.check_vote(member, &seen.before, status)?;
