@@ -6,6 +6,9 @@ replaced, and the runs that failed. The simulator's are in [long-runs.md](long-r
 
 ## The rack drill
 
+- **Four busy clusters at bea45cf**, built with `--release`, before [the work on the first
+  write](../first-write-after-an-outage.md). In ten outages with labels, the median and slowest first writes were 1.13
+  and 1.72 s with seed 1, and 1.19 and 2.24 s with seed 2. In eight without labels they were 1.18 and 1.99 s.
 - **Twenty outages of four busy clusters, at 592f208**, before there were rack labels, on 30 cores that other work kept
   full: `rack-outage --clusters 4 --outages 20 --patience 30s`. With seeds 1, 2 and 3, the median first write took 1.63,
   1.72 and 1.55 s, and the slowest 2.89, 3.13 and 2.70 s. The aim was then 3 s. The load was back at its rate within
@@ -22,6 +25,11 @@ replaced, and the runs that failed. The simulator's are in [long-runs.md](long-r
 - **600 small clusters on one machine** [follow their host](../recovery-short-of-syncs.md#what-failed). On one that kept
   our processors waiting, an earlier build had a median of 14.4 s and a slowest of 20.0. Another run there had not
   reported when we stopped it after 240 s.
+
+## Failover
+
+At 508de9b, on 8 cores, the worst of three runs had a gap of 23 ms for a killed leader, 167 ms for a silent one, 190 and
+236 ms for a silent rack without and with the leader, and 3.2 s for any two silent nodes without labels. Every limit was met.
 
 ## The busy machine
 
