@@ -82,7 +82,6 @@ one the node wakes for each request. That is one more point on the same curve, f
 
 ## What failed
 
-
 - **We guessed that fewer batches would save CPU.** But a thread that is stuck in a sync already gathers its clients'
   requests, and reads them in one go. Free it, and it wakes for each. Naps do on purpose what the slow disk did by accident.
   For the same reason, [recycling segments](recycling-segments.md) unloads the disk but does not lower the CPU here.

@@ -11,6 +11,7 @@ use caulk_consensus::{Configuration, EntryId, Introduction, LeaderId, Link, Memb
 use caulk_kv::{Credential, WatchRequest};
 use caulk_storage::Refusal;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// One member of a cluster: its copy of the log, and the service on top of that.
 pub struct Node {
@@ -108,6 +109,12 @@ impl Node {
     /// When `step` is next due, if nothing is handed in. It may be due at once: send the output first.
     pub fn deadline(&self) -> Time {
         self.replica.deadline().min(self.service.deadline())
+    }
+
+    /// The gap that the leader leaves between batches. It is zero unless the machines are crowded. A write waits for the
+    /// next batch anyway, so there is then no hurry to hand it in.
+    pub fn leaders_gap(&self, now: Time) -> Duration {
+        self.service.leaders_gap(now)
     }
 
     /// The end of the log, for a checker.

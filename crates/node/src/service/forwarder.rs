@@ -20,6 +20,9 @@ use std::time::Duration;
 /// No batch is in transit for this long, so a process that has been silent for longer can be forgotten.
 const REMEMBER_SENDER: Duration = Duration::from_secs(24 * 3600);
 
+/// A leader announces its gap with the answers of each batch. One that has not been repeated for this long is over.
+const REMEMBER_GAP: Duration = Duration::from_millis(50);
+
 /// A larger response would hold up the heartbeats behind it. In its place goes `TooLargeToForward`.
 pub(super) const MAX_ANSWER_BYTES: usize = kv::Cost::WRITE_LIMIT.answer_bytes;
 
@@ -89,6 +92,8 @@ pub(super) enum ForwardMessage {
 struct BatchHeader {
     process: u64,
     number: u64,
+    /// The gap that the sender leaves between batches of the log, if it announces one.
+    gap_micros: u16,
 }
 
 pub(super) struct Forwarder {
@@ -99,6 +104,10 @@ pub(super) struct Forwarder {
     outgoing: PerMember<Vec<ForwardMessage>>,
     batches_sent: PerMember<u64>,
     seen: BTreeMap<(Member, u64), ReplayWindow>,
+    /// This node's own gap, which goes out with this step's batches.
+    gap_to_announce: Duration,
+    /// The last gap that a leader announced, and when.
+    gap: (Duration, Time),
 }
 
 /// Which of one process's newest batches have been seen, as in IPsec.
@@ -126,8 +135,18 @@ impl ReplayWindow {
 
 impl Forwarder {
     pub fn new(me: Member, process: u64) -> Forwarder {
-        let (outgoing, batches_sent) = Default::default();
-        Forwarder { me, process, own: VecDeque::new(), outgoing, batches_sent, seen: BTreeMap::new() }
+        let (own, outgoing, batches_sent, seen, gap_to_announce, gap) = Default::default();
+        Forwarder { me, process, own, outgoing, batches_sent, seen, gap_to_announce, gap }
+    }
+
+    /// Tells this node, and those who get an answer from it in this step, what gap it leaves between batches of the log.
+    pub fn announce_gap(&mut self, gap: Duration, now: Time) {
+        (self.gap_to_announce, self.gap) = (gap, (gap, now));
+    }
+
+    pub fn leaders_gap(&self, now: Time) -> Duration {
+        let (gap, announced) = self.gap;
+        if now < announced + REMEMBER_GAP { gap } else { Duration::ZERO }
     }
 
     pub fn process(&self) -> u64 {
@@ -159,7 +178,8 @@ impl Forwarder {
 
     /// The messages of a batch that are new, and meant for this process.
     pub fn open(&mut self, from: Member, batch: &Bytes, now: Time) -> Vec<ForwardMessage> {
-        let Ok((BatchHeader { process, number }, mut rest)) = postcard::take_from_bytes(batch) else {
+        let Ok((BatchHeader { process, number, gap_micros }, mut rest)) = postcard::take_from_bytes(batch)
+        else {
             return Vec::new();
         };
         if !self.seen.contains_key(&(from, process)) {
@@ -169,6 +189,9 @@ impl Forwarder {
         seen.at = now;
         if !seen.admit(number) {
             return Vec::new();
+        }
+        if gap_micros > 0 {
+            self.gap = (Duration::from_micros(gap_micros.into()), now);
         }
         let messages = std::iter::from_fn(|| {
             let mut message;
@@ -187,13 +210,17 @@ impl Forwarder {
 
     /// Gives `send` all that waits, in batches of about `batch_bytes`.
     pub fn flush(&mut self, batch_bytes: u64, mut send: impl FnMut(Member, Bytes)) {
+        let gap_micros = std::mem::take(&mut self.gap_to_announce).as_micros().try_into().unwrap_or(u16::MAX);
         let waiting = self.outgoing.iter().filter(|(_, messages)| !messages.is_empty());
         for to in Vec::from_iter(waiting.map(|(to, _)| to)) {
             let mut messages = self.outgoing[to].drain(..).peekable();
             while messages.peek().is_some() {
                 self.batches_sent[to] += 1;
                 let mut batch = Vec::with_capacity(1024);
-                encode(&BatchHeader { process: self.process, number: self.batches_sent[to] }, &mut batch);
+                encode(
+                    &BatchHeader { process: self.process, number: self.batches_sent[to], gap_micros },
+                    &mut batch,
+                );
                 for message in messages.by_ref() {
                     let before = batch.len();
                     encode(&message, &mut batch);

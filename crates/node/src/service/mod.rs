@@ -42,6 +42,7 @@ use leader::Leader;
 use outbox::Outbox;
 use proposer::BatchBuilder;
 use state::State;
+use std::time::Duration;
 use views::{Rewound, ViewCache};
 use watches::{CaughtUp, Watches};
 
@@ -218,6 +219,10 @@ impl Service {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.out.poll().or_else(|| self.watches.poll_output())
+    }
+
+    pub fn leaders_gap(&self, now: Time) -> Duration {
+        self.forwarder.leaders_gap(now)
     }
 
     pub fn deadline(&self) -> Time {

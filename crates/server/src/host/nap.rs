@@ -2,12 +2,12 @@
 //!
 //! To wake for a request and forward it alone costs more than all else that is done for it. That is worth paying while
 //! writes are quick. But on a crowded machine a leader leaves many milliseconds between batches, and a write that is
-//! forwarded at once only waits there. So the thread naps: it ignores its clients' sockets for about as long as writes
-//! spend waiting anyway. A peer's message, the node's timer or the end of a job ends the nap, so neither commits nor
+//! forwarded at once only waits there. So the thread naps: it ignores its clients' sockets for half of the gap that the
+//! leader announces. A peer's message, the node's timer or the end of a job ends the nap, so neither commits nor
 //! elections are delayed. Clients are read then too.
 
 use super::Monotonic;
-use caulk_node::{Clock, QueueingDelay, Time};
+use caulk_node::{Clock, Time};
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, eventfd};
@@ -17,7 +17,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::thread::ThreadId;
 use std::time::Duration;
 
-/// A nap lasts as long as writes spend in queues, but never longer than this.
+/// No nap is longer.
 const LONGEST: Duration = Duration::from_millis(8);
 /// A nap ends with a wake-up of its own, so it pays only if it gathers this many requests.
 const REQUESTS_WORTH_A_NAP: u32 = 2;
@@ -82,9 +82,8 @@ impl Naps {
     }
 }
 
-/// Decides how long naps are, from how this node's own clients fare.
+/// Decides how long naps are, from the leader's gap and from how often this node's clients call.
 pub(crate) struct NapLength {
-    writes: QueueingDelay,
     last_request: Time,
     /// The usual time from one request to the next.
     spacing: Duration,
@@ -92,7 +91,7 @@ pub(crate) struct NapLength {
 
 impl NapLength {
     pub fn new() -> NapLength {
-        NapLength { writes: QueueingDelay::new(SAMPLES_AVERAGED), last_request: Time::ZERO, spacing: LONGEST }
+        NapLength { last_request: Time::ZERO, spacing: LONGEST }
     }
 
     pub fn note_request(&mut self, now: Time) {
@@ -100,14 +99,9 @@ impl NapLength {
         self.spacing = (self.spacing * (SAMPLES_AVERAGED - 1) + gap) / SAMPLES_AVERAGED;
     }
 
-    /// A write that came at `arrived` has been answered.
-    pub fn note_write(&mut self, arrived: Time, now: Time) {
-        self.writes.observe(now, now - arrived);
-    }
-
     /// Until when clients may be ignored. It runs from the last request, so one that comes after a pause is read at once.
-    pub fn until(&self, now: Time) -> Option<Time> {
-        let length = self.writes.estimate(now).min(LONGEST);
+    pub fn until(&self, now: Time, leaders_gap: Duration) -> Option<Time> {
+        let length = (leaders_gap / 2).min(LONGEST);
         Some(self.last_request + length)
             .filter(|&until| until > now && length >= self.spacing * REQUESTS_WORTH_A_NAP)
     }
@@ -118,23 +112,22 @@ mod tests {
     use super::*;
     use std::os::unix::net::UnixDatagram;
 
-    /// The nap after a thousand writes, which come every `spacing` and go round `latencies`. All are in µs.
-    fn nap_after(spacing: u64, latencies: &[u64]) -> Option<u128> {
+    /// The nap after a thousand requests, which come every `spacing`. All are in µs.
+    fn nap_after(spacing: u64, leaders_gap: u64) -> Option<u128> {
         let (mut length, mut now) = (NapLength::new(), Duration::from_secs(1));
-        for &latency in latencies.iter().cycle().take(1000) {
+        for _ in 0..1000 {
             now += Duration::from_micros(spacing);
             length.note_request(now);
-            length.note_write(now - Duration::from_micros(latency), now);
         }
-        length.until(now).map(|until| (until - now).as_micros())
+        length.until(now, Duration::from_micros(leaders_gap)).map(|until| (until - now).as_micros())
     }
 
     #[test]
-    fn only_many_writes_that_queue_anyway_lead_to_naps() {
-        assert_eq!(nap_after(500, &[2000, 20_000, 30_000]), Some(LONGEST.as_micros()));
-        assert_eq!(nap_after(500, &[1000, 2000]), None, "an empty machine");
-        assert_eq!(nap_after(500, &[40_000, 45_000]), None, "a distant leader");
-        assert_eq!(nap_after(9000, &[2000, 20_000, 30_000]), None, "few requests");
+    fn only_many_requests_that_wait_for_a_gap_anyway_lead_to_naps() {
+        assert_eq!(nap_after(500, 10_000), Some(5000));
+        assert_eq!(nap_after(500, 60_000), Some(LONGEST.as_micros()));
+        assert_eq!(nap_after(500, 0), None, "an empty machine");
+        assert_eq!(nap_after(9000, 20_000), None, "few requests");
     }
 
     #[test]

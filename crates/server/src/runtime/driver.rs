@@ -11,7 +11,7 @@ use crate::peer::{Event, Handshaker, Links};
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
-use caulk_node::{Clock, Config, Level, Machine, Node, Output, Request, RequestId, StreamId, Time};
+use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId, Time};
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -96,8 +96,7 @@ struct Driver {
     naps: Arc<Naps>,
     nap_length: NapLength,
     handle: Handle,
-    /// A write's is with the time of its arrival.
-    reply_senders: HashMap<RequestId, (ReplySender, Option<Time>)>,
+    reply_senders: HashMap<RequestId, ReplySender>,
     watchers: HashMap<StreamId, Watcher>,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
@@ -170,8 +169,7 @@ impl Driver {
         match input {
             Input::Request(id, credential, request, reply_to, _permit) => {
                 self.nap_length.note_request(now);
-                let is_write = matches!(&request, Request::Kv { command, .. } if !command.is_read());
-                self.reply_senders.insert(id, (reply_to, is_write.then_some(now)));
+                self.reply_senders.insert(id, reply_to);
                 self.node.handle_request(id, credential, request);
             }
             Input::Abandoned(id) => self.node.handle_abandoned(id),
@@ -200,9 +198,9 @@ impl Driver {
 
     /// Returns whether there was any output.
     fn carry_out_all(&mut self) -> bool {
-        let (mut any, now) = (false, Monotonic.now());
+        let mut any = false;
         while let Some(output) = self.node.poll_output() {
-            let delivery = self.carry_out(output, now);
+            let delivery = self.carry_out(output);
             self.deliveries.extend(delivery);
             any = true;
         }
@@ -210,13 +208,10 @@ impl Driver {
     }
 
     /// Returns what is for a client.
-    fn carry_out(&mut self, output: Output, now: Time) -> Option<Delivery> {
+    fn carry_out(&mut self, output: Output) -> Option<Delivery> {
         match output {
             Output::Reply { id, result } => {
-                let (reply_to, arrived) = self.reply_senders.remove(&id).expect("one reply for each request");
-                if let Some(arrived) = arrived.filter(|_| result.is_ok()) {
-                    self.nap_length.note_write(arrived, now);
-                }
+                let reply_to = self.reply_senders.remove(&id).expect("one reply for each request");
                 return Some(Delivery::Reply(reply_to, result));
             }
             Output::Watch { stream, response, weight } => {
@@ -247,7 +242,7 @@ impl Driver {
     async fn rest(&mut self) {
         let now = Monotonic.now();
         let deadline = self.node.deadline().min(now + LONGEST_SLEEP);
-        self.naps.allow_until(self.nap_length.until(now));
+        self.naps.allow_until(self.nap_length.until(now, self.node.leaders_gap(now)));
         let mut work = pin!(async {
             tokio::select! {
                 biased;

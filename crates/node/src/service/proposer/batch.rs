@@ -102,6 +102,7 @@ impl Proposer {
             confirmation = results.first().and_then(|_| cx.replica.request_confirmation());
         } else if let Some(proposed) = cx.replica.propose(draft) {
             self.timer.proposed(began);
+            self.gap.proposed(began, results.len(), proposed.range.bytes());
             (self.proposed, barrier) = (proposed.range.last.index, proposed.range.last.index);
             // A large batch is slow at any distance.
             if proposed.range.bytes() < SMALL_BYTES as u64 {

@@ -9,7 +9,9 @@
 mod batch;
 mod builder;
 mod distance;
+mod gap;
 mod lanes;
+mod queueing;
 mod timer;
 
 pub(super) use builder::BatchBuilder;
@@ -23,6 +25,7 @@ use crate::api::Error;
 use caulk_consensus::{EntryId, Index, LeaderId, Time};
 use caulk_kv::{Effects, HistoricalView, Keys, Revision, Store};
 use distance::FollowerDistance;
+use gap::BatchGap;
 use lanes::{Kind, Lanes};
 use std::collections::VecDeque;
 use timer::{BatchTimer, SMALL_BYTES, log_bytes};
@@ -48,6 +51,7 @@ pub(super) struct Proposer {
     /// Each with the confirmation of leadership that it waits for, once that has been requested.
     read_index_requests: VecDeque<(CallId, Option<u64>)>,
     timer: BatchTimer,
+    gap: BatchGap,
     distance: FollowerDistance,
     /// The last batch was for one request, and none came while it was under way. That suggests one client that
     /// waits for each reply, and holding its next request back to fill a batch would gain nothing.
@@ -116,6 +120,7 @@ impl Proposer {
             effects: VecDeque::new(),
             read_index_requests: VecDeque::new(),
             timer: BatchTimer::new(cx.config.batch_interval, cx.replica.block_bytes() as usize),
+            gap: BatchGap::new(cx.config.batch_interval),
             distance: FollowerDistance::new(cx.config.batch_interval),
             lone_client: true,
             wake: Time::ZERO,
@@ -187,10 +192,14 @@ impl Proposer {
     pub fn step(&mut self, cx: &mut Context) {
         // Replies leave only when the step ends, so a small batch waits for the next step. It takes in more
         // that way, too.
-        let gives_way = self.release(cx) && self.queue.log_bytes() < SMALL_BYTES;
+        let has_answered = self.release(cx);
+        let gives_way = has_answered && self.queue.log_bytes() < SMALL_BYTES;
         if let Some(took) = self.distance.committed(cx.now, cx.replica.commit().index, cx.replica.sync_time())
         {
-            self.timer.committed(cx.now, took);
+            self.gap.committed(cx.now, took, self.queue.ready.len());
+        }
+        if has_answered {
+            cx.forwarder.announce_gap(self.gap.length(), cx.now);
         }
         self.follow_state(cx);
         if cx.now >= self.queue.retry_at {
@@ -215,7 +224,7 @@ impl Proposer {
         }
         // A batch's acknowledgements confirm the leadership anyway, so reads wait for one that is about to go
         // out.
-        if !(held_back && self.wake <= cx.now + self.timer.longest_wait()) {
+        if !(held_back && self.wake <= cx.now + self.timer.longest_wait().max(self.gap.length())) {
             let unasked = self.read_index_requests.iter_mut().rev().take_while(|(_, asked)| asked.is_none());
             unasked.for_each(|(_, asked)| *asked = cx.replica.request_confirmation());
         }
@@ -290,7 +299,7 @@ impl Proposer {
             cx.replica.era().is_news_to(speculative) || builder::trim_point(speculative, cx).is_some();
         let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
         let under_way = self.proposed > cx.replica.commit().index;
-        wanted.max(self.timer.gap_ends(self.queue.log_bytes())).max(if under_way {
+        wanted.max(self.gap.ends(self.queue.log_bytes())).max(if under_way {
             self.timer.due_behind_another(self.queue.log_bytes(), self.distance.is_far())
         } else {
             self.timer.due()

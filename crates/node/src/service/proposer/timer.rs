@@ -5,15 +5,11 @@
 //! and leaves that request for the next. Batches then come at uneven times, but on average no more often than
 //! the batch interval.
 //!
-//! On a crowded machine that is too often. If every leader starts a batch as soon as its last is committed, the disk's
-//! queue is never empty, and a write waits behind a slow sync at each node that it passes. So a leader whose commits
-//! spend time in queues leaves a gap of several times as long between batches. As all leaders do that, the queues
-//! shrink, until gaps and queues are in balance.
+//! On a crowded machine that is too often, and the leader also leaves [a gap](super::gap).
 //!
 //! A lightly loaded leader has a sync for every write, and thousands of those can keep a disk's queue so full that no
 //! commit is ever quick. So while its own syncs are very slow, it leaves far longer gaps between its smallest batches.
 
-use crate::QueueingDelay;
 use caulk_consensus::Time;
 use caulk_storage::HEADER_BYTES;
 use std::time::Duration;
@@ -28,12 +24,6 @@ const PATIENCE: u32 = 8;
 const WORTH_A_SYNC: usize = 16;
 /// The gap between small batches, as a multiple of the time that a sync spends in the disk's queue.
 const GAP_PER_WAIT: u32 = 5;
-/// The gap between batches on a crowded machine, as a multiple of the time that a commit spends in queues,
-const GAP_PER_QUEUEING: u32 = 10;
-/// and at most, in batch intervals.
-const LONGEST_GAP: u32 = 20;
-const COMMITS_AVERAGED: u32 = 16;
-
 pub(super) struct BatchTimer {
     interval: Duration,
     block_bytes: usize,
@@ -42,9 +32,6 @@ pub(super) struct BatchTimer {
     latest: Time,
     /// The queue has grown into a new block since `earliest`.
     has_spilled: bool,
-    commits: QueueingDelay,
-    /// The least time from one batch to the next, for the sake of a crowded machine.
-    gap: Duration,
 }
 
 /// The length that requests are expected to have in the log.
@@ -54,20 +41,8 @@ pub(super) fn log_bytes(requests: usize, weight: usize) -> usize {
 
 impl BatchTimer {
     pub fn new(interval: Duration, block_bytes: usize) -> BatchTimer {
-        let (last, earliest, latest, gap) = Default::default();
-        let commits = QueueingDelay::new(COMMITS_AVERAGED);
-        BatchTimer { interval, block_bytes, last, earliest, latest, has_spilled: false, commits, gap }
-    }
-
-    /// A batch has been committed, this long after it was proposed.
-    pub fn committed(&mut self, now: Time, took: Duration) {
-        self.commits.observe(now, took);
-        self.gap = (self.commits.estimate(now) * GAP_PER_QUEUEING).min(self.interval * LONGEST_GAP);
-    }
-
-    /// Until when a batch is held back because the machine is crowded. A large one is not: it is worth its sync.
-    pub fn gap_ends(&self, queued_bytes: usize) -> Time {
-        if queued_bytes < SMALL_BYTES { self.last + self.gap } else { Time::ZERO }
+        let (last, earliest, latest) = Default::default();
+        BatchTimer { interval, block_bytes, last, earliest, latest, has_spilled: false }
     }
 
     pub fn due(&self) -> Time {
@@ -92,7 +67,7 @@ impl BatchTimer {
     }
 
     pub fn longest_wait(&self) -> Duration {
-        (self.interval * 3 / 2 + self.interval * PATIENCE).max(self.gap)
+        self.interval * 3 / 2 + self.interval * PATIENCE
     }
 
     pub fn queue_grew(&mut self, now: Time, from_bytes: usize, to_bytes: usize) {
@@ -177,20 +152,6 @@ mod tests {
         let until = |requests, micros| after_a_batch().spares_disk_until(requests, at(micros), at(500_000));
         assert_eq!([until(1, 0), until(1, 10_000), until(1, 900_000)], [10_000, 60_000, 510_000].map(at));
         assert_eq!(until(100, 10_000), Time::ZERO);
-    }
-
-    #[test]
-    fn batches_are_spaced_out_while_commits_queue_unless_they_are_large() {
-        let mut timer = after_a_batch();
-        let mut gap_after = |micros: &[u64]| {
-            micros.iter().cycle().take(200).for_each(|&took| timer.committed(at(10_000), at(took)));
-            assert_eq!(timer.gap_ends(SMALL_BYTES), Time::ZERO);
-            (timer.gap_ends(5000) - at(10_000)).as_millis()
-        };
-        assert_eq!(gap_after(&[1000, 1400]), 0);
-        assert!((8..12).contains(&gap_after(&[2500])));
-        assert_eq!(gap_after(&[50_000]), 20);
-        assert_eq!(gap_after(&[1000, 1400]), 0);
     }
 
     #[test]

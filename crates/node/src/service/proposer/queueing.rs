@@ -11,34 +11,35 @@ use std::time::Duration;
 const WINDOW: Duration = Duration::from_secs(1);
 /// One sample counts for at most twice the usual and this much more. A single stall is no sign of a crowd.
 const MOST_RISE: Duration = Duration::from_millis(1);
+/// The usual latency is a moving average over about this many samples.
+const SAMPLES_AVERAGED: u32 = 16;
 
 /// The queueing in one kind of operation.
-pub struct QueueingDelay {
-    samples_averaged: u32,
+pub(super) struct QueueingDelay {
     usual: Duration,
     /// In the window before this one, and in this one.
     quickest: [Duration; 2],
     window_ends: Time,
 }
 
-impl QueueingDelay {
-    /// The usual latency is a moving average over about this many samples.
-    pub fn new(samples_averaged: u32) -> QueueingDelay {
-        let quickest = [Duration::MAX; 2];
-        QueueingDelay { samples_averaged, usual: Duration::ZERO, quickest, window_ends: Time::ZERO }
+impl Default for QueueingDelay {
+    fn default() -> QueueingDelay {
+        QueueingDelay { usual: Duration::ZERO, quickest: [Duration::MAX; 2], window_ends: Time::ZERO }
     }
+}
 
+impl QueueingDelay {
     /// An operation has ended.
     pub fn observe(&mut self, now: Time, took: Duration) {
         if self.is_forgotten(now) {
-            *self = QueueingDelay::new(self.samples_averaged);
+            *self = QueueingDelay::default();
         }
         if now >= self.window_ends {
             (self.quickest, self.window_ends) = ([self.quickest[1], Duration::MAX], now + WINDOW);
         }
         self.quickest[1] = self.quickest[1].min(took);
         let sample = took.min(self.usual * 2 + MOST_RISE);
-        self.usual = (self.usual * (self.samples_averaged - 1) + sample) / self.samples_averaged;
+        self.usual = (self.usual * (SAMPLES_AVERAGED - 1) + sample) / SAMPLES_AVERAGED;
     }
 
     /// Up to half of the quickest is let pass as jitter, which even an empty machine has.
@@ -61,7 +62,7 @@ mod tests {
 
     /// The estimate in whole ms after each of `phases`, which lasts 3 s and goes round its latencies in ms.
     fn estimates<const N: usize>(phases: [&[u64]; N]) -> [u128; N] {
-        let (mut delay, mut now) = (QueueingDelay::new(16), Time::ZERO);
+        let (mut delay, mut now) = (QueueingDelay::default(), Time::ZERO);
         phases.map(|latencies| {
             for &ms in latencies.iter().cycle().take(300) {
                 now += Duration::from_millis(10);
@@ -78,7 +79,7 @@ mod tests {
 
     #[test]
     fn one_stall_changes_little_and_a_pause_forgets_all() {
-        let (mut delay, ms) = (QueueingDelay::new(16), Duration::from_millis);
+        let (mut delay, ms) = (QueueingDelay::default(), Duration::from_millis);
         (0..100).for_each(|at| delay.observe(ms(at), ms(1)));
         delay.observe(ms(600), ms(500));
         assert_eq!(delay.estimate(ms(600)), Duration::ZERO);
