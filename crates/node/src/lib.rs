@@ -14,7 +14,6 @@ mod job;
 mod log;
 mod node;
 mod packet;
-
 mod service;
 mod status;
 
@@ -30,5 +29,4 @@ pub use job::{Done, Job, Pace, Priority, Read};
 pub use log::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, restore};
 pub use node::Node;
 pub use packet::{Outgoing, describe_message, message_checksum};
-
 pub use status::*;

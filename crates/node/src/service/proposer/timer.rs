@@ -5,7 +5,7 @@
 //! and leaves that request for the next. Batches then come at uneven times, but on average no more often than
 //! the batch interval.
 //!
-//! On a crowded machine that is too often, and the leader also leaves [a gap](super::gap).
+//! On a crowded machine that is too often, and the leader also leaves a gap (see `gap`).
 //!
 //! A lightly loaded leader has a sync for every write, and thousands of those can keep a disk's queue so full that no
 //! commit is ever quick. So while its own syncs are very slow, it leaves far longer gaps between its smallest batches.
@@ -24,6 +24,7 @@ const PATIENCE: u32 = 8;
 const WORTH_A_SYNC: usize = 16;
 /// The gap between small batches, as a multiple of the time that a sync spends in the disk's queue.
 const GAP_PER_WAIT: u32 = 5;
+
 pub(super) struct BatchTimer {
     interval: Duration,
     block_bytes: usize,
