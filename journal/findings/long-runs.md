@@ -147,13 +147,50 @@ made strict again in 8ca5123.
 
 ## Before the release
 
-A run at 596e682 found these.
+### With the odds raised
 
-| Seeds | Cause |
+First we [raised the odds](simulating-members.md#raising-the-odds) of few voters, many changes and much damage. That led to five
+fixes (57c34a8 to 045d298), which are listed there. A second such run found two more things.
+
+| Cause | Mended in |
 |---|---|
-| Most | A start overwrote what the repair journal had just added to a short file |
-| 1001300421 | `caulk recover` kept a majority's dead branch, and gave no warning |
-| 1103100099, 1005300627 | Two ways for a node not to know where its log ended |
+| `caulk recover` refused for ever, since it took a wiped non-member's endless recovery for the cluster's | `forced_recovery/a_stranger_that_is_recovering_gives_no_hope` |
+| **Two forks.** A copy of a directory ran in its place, the voters changed, and the original was mounted again | Not mended. The original is then an old copy, which the limits forbid. The simulator leaves it out (596e682) |
+
+### The run that we stopped
+
+At 596e682 one bug failed a seed in every 1.3 million crashes. So we stopped that run, and began again after the fixes. It had
+made 15,174,723 usual, 7,610,870 harsh and 817,428 rack crashes, from seeds 1000000000, 1100000000 and 1200000000, with 20
+violations and 5 needless refusals. Seeds that begin with 10 are usual, and those with 11 harsh.
+
+| Seeds | Cause | Mended in |
+|---|---|---|
+| 1109400573 and 16 more | **Our own fix of an hour before** (57c34a8). It wrote back the missing end of a file, by the file's length from before the repair journal was replayed. That overwrote the repair, and the node served with a damaged entry or padding | b64785a |
+| 1001300421, 1119201725 | `caulk recover` gave up commits for [a replaced branch that a majority held](../which-branch-to-keep.md), with no warning | 09847de |
+| 1103100099 | A process crashed between writing the fill and syncing it. The next one could read that fill, and so never synced it. A power loss then hid where the log ended | 43e94d0 |
+| 1005300627 | Only the far end of a lone voter's torn write landed, beyond where a start stops searching. Once the log had grown up to it, it passed for a damaged entry. No disk was damaged, and none had lied | 1d9bb63 |
+| 1119001008, 1107101598 | Gaps in [the oracle](changes-to-the-tests.md) | 8d0b612, 52771b4 |
+| 1016000754 | With a quarter of all messages lost, a node reported a possible loss 10 ms after a peer's repair had made that untrue | **Not mended.** Any report rests on answers that are a moment old |
+| 1001600934 | A wiped node had refilled 1.2 of 1.7 MB after 30 s, in segments of 2 KiB with a sync of 31 ms. The other two took writes | **Not mended.** It was still making progress |
+
+### Thirty million
+
+[The run at 52771b4](../../docs/results/simulation.md) had 16 failing seeds. Those that begin with 20 are usual, and those with 21
+harsh.
+
+| Seeds | Cause | Mended in |
+|---|---|---|
+| 2122402774 | **A stale read.** Only a learner still had the last commits. A survey waited for it before it reported a loss, but not before it went on. So the verdict flapped with the order of the answers, and in the end the voters went on without those commits | 8861061 |
+| 2018800821 | `caulk recover` knew of a lost commit that could have followed either of two branches. It kept the wrong one, and did not say that it might | 7d87095, which only warns |
+| 2108101584, 2117901073, 2119501318 | A rack waited its 10 s for two members that were in reach, and could not recover without a leader. In two seeds it waited twice, because a repair came in between | 771827c |
+| 2121803986 | Peers kept 8 KiB of trimmed log for a slow member, and the load wrote that in under a second. It began again for 30 s, while the other four took writes | **Not mended.** A real node is allowed 1 GiB. The limits now say so |
+| 2115501361, 2116100973, 2118900722 | **Writes were lost.** A disk had silently dropped them, and the rest was lost to damage. The oracle did not see that this was the stated limit. For the first and the last we made the limits' wording more explicit | The oracle: ec3073e, 7ce1eeb |
+| 2015500248, 2018200474 | The oracle stopped the lease clock before a new leader had started its own | The oracle: ff2dd1a |
+| Five more | The oracle missed why a node could not tell where its log ended, or who the members were | The oracle: ec3073e, 6cce5f3, 7ce1eeb |
+
+We had expected fewer than that, since the run before had been mended. But apart from its one common bug, that run failed once in
+3 million crashes, and this one once in 2 million. Hardly any two seeds had the same cause. Each run samples a long tail, and does
+not use it up.
 
 ## The test suite on two cores
 
