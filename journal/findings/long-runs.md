@@ -192,6 +192,13 @@ We had expected fewer than that, since the run before had been mended. But apart
 3 million crashes, and this one once in 2 million. Hardly any two seeds had the same cause. Each run samples a long tail, and does
 not use it up.
 
+Someone who had not written them then took out each of five fixes (b64785a, 09847de, 7d87095, 771827c and 8861061), and saw its test
+fail. That reader found none unsafe, and two gaps:
+
+- 8861061 narrows its case, and does not close it. The script's learner saves the write over a link of 100 ms, and not over one of
+  500 ms. To wait for it without a bound would let a dead learner stop every such recovery. The limits now say so.
+- The warnings of 09847de and 7d87095 are tested in the plan. No test reads the line that `caulk recover` prints for them.
+
 ## The test suite on two cores
 
 `cargo xtask test` under `taskset -c 0,1` passed at 592f208, and at 241efba in 27 minutes. It has failed there twice.
