@@ -80,6 +80,38 @@ clusters with their files in memory, a gap fixed at 8 ms, and a machine that oth
 We had expected the CPU of the longest nap with the latency of none. But a short lead misses the batch, and during a long
 one the node wakes for each request. That is one more point on the same curve, for a field on the wire, so it was not kept.
 
+### Clients that wait for their answers
+
+The trial above with 100 clients had been on a quiet machine, where there is no gap. On a busy one, the gap nearly halved
+their writes. Such clients send nothing until they are answered, so a gap gathers nothing and only delays them. The leader
+can tell: all of them end up in one batch, and no write arrives while it is being committed. It then leaves no gap for 5 s.
+Followers could not tell, so the leader now announces its gap, and a nap is half of that.
+
+| Three builds at once, on a busy machine | Writes a second from 100 clients, three runs |
+|---|---|
+| 0785927 | 13,880, 13,670, 13,730 |
+| The gap | 7,500, 7,230, 7,670 |
+| No gap for such clients (0fccbe3) | 12,770, 11,760, 12,930 |
+
+At first a verdict took 32 expected writes, which one commit can supply. That took a steady stream for such clients about
+once in 250 verdicts, so it now takes eight commits too.
+
+### Queueing that does not count
+
+We had also been wrong that an empty machine has no queueing. A cluster's own checkpoints cause some, and ten times a
+little is a lot. These runs had a checkpoint every few seconds, on a machine that did nothing else. CPU in µs, p50 and
+p99 in ms:
+
+| The gap | One cluster | One cluster, again | Four clusters |
+|---|---|---|---|
+| None | 364, 3.10, 6.0 | 340, 2.54, 4.9 | 305, 5.86, 13.8 |
+| 10 times the queueing | 250, **6.14, 17.3** | 278, **3.21, 11.6** | 243, 8.19, 23.7 |
+| 10 times what exceeds 1 ms | 354, 3.13, 6.4 | 338, 2.51, 4.3 | 303, 6.30, 21.2 |
+| **20 times what exceeds 1 ms** | 372, 3.25, 6.0 | 342, 2.54, 4.8 | 281, 6.53, 28.0 |
+
+With 2 ms of queueing, the last row gives the same 20 ms as before. Naps of four fifths of the gap made no clear
+difference. Nine clusters with such frequent checkpoints overloaded the disk whatever the gap, and told us nothing.
+
 ## What failed
 
 - **We guessed that fewer batches would save CPU.** But a thread that is stuck in a sync already gathers its clients'
@@ -93,7 +125,8 @@ one the node wakes for each request. That is one more point on the same curve, f
 
 ## Decision
 
-A gap of ten times the queueing, 20 ms at most, and naps. Against the same build without them, that is 11 to 19% less
+A gap of twenty times the queueing beyond 1 ms, 20 ms at most, and naps of half of it. Against the same build without
+them, the first version of that took 11 to 19% less
 CPU, with a p99 that is a third lower when the host is busy and no lower when it is quiet.
 
 **That did not reach the targets.** In the last run, 0785927 took 174 µs, with a p50 of 13.9 ms and a p99 of 30.7.

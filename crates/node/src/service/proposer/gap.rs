@@ -2,7 +2,7 @@
 //!
 //! If every leader there starts a batch as soon as its last is committed, the disk's queue is never empty, and a write
 //! waits behind a slow sync at each node that it passes. So a leader whose commits spend time in queues leaves a gap of
-//! several times as long. As all leaders do that, the queues shrink, until gaps and queues are in balance.
+//! many times as long. As all leaders do that, the queues shrink, until gaps and queues are in balance.
 //!
 //! That suits writes which come at their own pace. But a fixed number of clients that each wait for an answer (a closed
 //! loop) have no more to send during a gap, and would only be slowed by it. They are easy to tell: a gap gathers them
@@ -13,9 +13,10 @@ use super::timer::SMALL_BYTES;
 use caulk_consensus::Time;
 use std::time::Duration;
 
-/// The gap, as a multiple of the time that a commit spends in queues,
-const GAP_PER_QUEUEING: u32 = 10;
-/// and at most, in batch intervals.
+/// The gap, as a multiple of the time that a commit spends in queues. The first batch interval of that time does not
+/// count, since a cluster that has a machine to itself sees as much,
+const GAP_PER_QUEUEING: u32 = 20;
+/// and the gap is at most this many batch intervals.
 const LONGEST_GAP: u32 = 20;
 /// A verdict on the clients takes this many commits, during which this many writes should have arrived.
 const COMMITS_FOR_A_VERDICT: u32 = 8;
@@ -27,7 +28,7 @@ const CLOSED_LOOP_LASTS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct BatchGap {
-    longest: Duration,
+    batch_interval: Duration,
     commits: QueueingDelay,
     /// What the queueing calls for.
     wanted: Duration,
@@ -56,7 +57,7 @@ struct Evidence {
 
 impl BatchGap {
     pub fn new(batch_interval: Duration) -> BatchGap {
-        BatchGap { longest: batch_interval * LONGEST_GAP, ..BatchGap::default() }
+        BatchGap { batch_interval, ..BatchGap::default() }
     }
 
     pub fn proposed(&mut self, now: Time, writes: usize, bytes: u64) {
@@ -70,7 +71,8 @@ impl BatchGap {
             self.closed_loop_until = now + CLOSED_LOOP_LASTS;
         }
         self.commits.observe(now, took);
-        let called_for = (self.commits.estimate(now) * GAP_PER_QUEUEING).min(self.longest);
+        let queueing = self.commits.estimate(now).saturating_sub(self.batch_interval);
+        let called_for = (queueing * GAP_PER_QUEUEING).min(self.batch_interval * LONGEST_GAP);
         self.wanted = if now < self.closed_loop_until { Duration::ZERO } else { called_for };
     }
 
@@ -133,8 +135,8 @@ mod tests {
     #[test]
     fn batches_are_spaced_out_while_commits_queue() {
         let mut leader = Leader::new();
-        assert_eq!(leader.gap_after(1400, 8000, 20), 0);
-        assert!((8..12).contains(&leader.gap_after(2500, 8000, 20)));
+        assert_eq!(leader.gap_after(2400, 8000, 20), 0);
+        assert!((8..12).contains(&leader.gap_after(3000, 8000, 20)));
         assert_eq!(leader.gap_after(9000, 8000, 70), 20);
         assert_eq!(leader.gap.ends(5000), leader.now + 20 * MS);
         assert_eq!(leader.gap_after(1400, 8000, 20), 0);
