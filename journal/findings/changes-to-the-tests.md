@@ -211,4 +211,10 @@ Seeds with fixed members are judged as before.
 
 The seeds of the last seven rows are at 52771b4. Those changes have no scripts.
 
+## In chaos, for two voters
+
+| The change | Why | Verdict |
+|---|---|---|
+| After an excused report of loss, chaos wipes the harmed disks and demands a write within 30 s, as before. If none comes, and it has wiped one of only two voters, the cluster must report an uncertain loss, and `caulk recover` must bring it back with every acknowledged write | Seed 3892224660 at bdfd46f had three members, of which one was being removed and added again. One voter of two is no majority that could admit an empty disk, as the limits say. The seed passes, but does not fix the timing that led there. A run of 1,584 such changes in clusters of three took the new step once, and passed | Not yet checked |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

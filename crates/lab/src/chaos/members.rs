@@ -1,6 +1,6 @@
 //! The round in which the members change: one is removed and added again, with an outage in the middle of each.
 
-use super::trial::{Failure, Trial};
+use super::trial::{Change, Failure, Trial};
 use crate::cluster::BACKGROUND;
 use crate::grpc::{Pool, Request};
 use anyhow::Result;
@@ -32,6 +32,10 @@ pub fn remove_and_add_again(trial: &mut Trial, order: &[usize]) -> Result<(), Fa
         std::thread::sleep(2 * trial.window);
         interrupt(trial, order, MemberPromoteRequest { id: member.id })?;
     }
+    if trial.round.was_recovered {
+        // A forced recovery keeps only the voters.
+        trial.cluster.catch_up_as_learner(node).map_err(Failure::NeedlessRefusal)?;
+    }
     trial.cluster.promote(address).map_err(Failure::NeedlessRefusal)
 }
 
@@ -42,6 +46,8 @@ fn interrupt(trial: &mut Trial, order: &[usize], request: impl Request + 'static
     let call = BACKGROUND.spawn(async move { drop(pool.call(&request).await) });
     trial.wait_and_check(trial.window.as_millis() as u64 * 5 / 4 + 100)?;
     let some: Vec<_> = order.iter().copied().filter(|_| trial.rng.u8(..3) > 0).collect();
+    let counted = trial.cluster[order[0]].status().is_ok_and(|status| status.counts);
+    trial.round.change = Some(Change { node: order[0], counted });
     trial.announce("an outage during a change of members");
     if trial.rng.bool() {
         trial.crash(&some)?;
@@ -50,5 +56,7 @@ fn interrupt(trial: &mut Trial, order: &[usize], request: impl Request + 'static
     }
     call.abort();
     order.iter().try_for_each(|&node| trial.bring_back(node))?;
-    trial.require_writes("all were back from an outage during a change of members")
+    trial.require_writes("all were back from an outage during a change of members")?;
+    trial.round.change = None;
+    Ok(())
 }

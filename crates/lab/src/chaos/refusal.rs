@@ -5,8 +5,10 @@
 //! cluster says `lost`.
 
 use super::trial::{Failure, Trial};
-use anyhow::anyhow;
+use crate::cluster::caulk;
+use anyhow::{anyhow, ensure};
 use caulk_node::Loss;
+use std::time::Duration;
 
 impl Trial<'_> {
     /// A loss that some node reports now, if clients have been told of one in this round.
@@ -43,5 +45,31 @@ impl Trial<'_> {
         let harmed = Vec::from_iter(self.round.harmed.iter().copied());
         self.cut_power(&harmed, &[])?;
         harmed.iter().try_for_each(|&node| self.cluster[node].wipe().and_then(|()| self.bring_back(node)))
+    }
+
+    /// If that wiped one of only two voters, the other is no majority that could admit the empty disk (R12). It must
+    /// then report a loss, and `caulk recover` must keep every acknowledged write. Any other `refusal` stands.
+    pub fn recover_two_voters(&mut self, refusal: anyhow::Error) -> anyhow::Result<Duration> {
+        if !self.wiped_one_of_two_voters() || self.reported_loss().is_none_or(|loss| loss.certain) {
+            return Err(refusal);
+        }
+        self.round.was_recovered = true;
+        self.tally("forced recovery");
+        self.announce("caulk recover --accept-loss");
+        let output = caulk(["recover", "--accept-loss", "--endpoints", &self.cluster.endpoints().join(",")])?;
+        ensure!(output.status.success(), "caulk recover failed: {}", String::from_utf8_lossy(&output.stderr));
+        self.clients.wait_for_write()
+    }
+
+    /// Of three members, one was wiped, and another had not yet become a voter or had begun to leave.
+    fn wiped_one_of_two_voters(&self) -> bool {
+        let Some(change) = &self.round.change else { return false };
+        let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
+        let knows_of_leaving = |&node: &usize| {
+            self.cluster[node].status().is_ok_and(|at| at.change.is_some() || at.members.len() < 3)
+        };
+        self.cluster.all().len() == 3
+            && unharmed.contains(&change.node)
+            && (!change.counted || unharmed.iter().any(knows_of_leaving))
     }
 }

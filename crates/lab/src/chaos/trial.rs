@@ -45,9 +45,20 @@ pub struct Round {
     pub harmed: BTreeSet<usize>,
     /// Those of them that were harmed as they ran, and may not know it yet.
     pub unaware: BTreeSet<usize>,
+    /// The change of members that an outage has just interrupted.
+    pub change: Option<Change>,
     /// The first entries of losses that were rightly reported.
     pub excused: Vec<u64>,
+    /// Whether one of them was ended with `caulk recover`.
+    pub was_recovered: bool,
     pub losses_reported_before: u64,
+}
+
+pub struct Change {
+    /// The one that is being removed or promoted.
+    pub node: usize,
+    /// Whether it counted in quorums when the outage began.
+    pub counted: bool,
 }
 
 pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
@@ -71,7 +82,7 @@ impl Trial<'_> {
             Some(Err(loss)) => {
                 self.excuse(&loss)?;
                 self.wipe_the_harmed()?;
-                self.clients.wait_for_write()
+                self.clients.wait_for_write().or_else(|refusal| self.recover_two_voters(refusal))
             }
             None => Err(anyhow!("no write in time; the last error: {}", self.clients.progress().last_error)),
         };
