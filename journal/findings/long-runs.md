@@ -186,7 +186,7 @@ harsh.
 | 2121803986 | Peers kept 8 KiB of trimmed log for a slow member, and the load wrote that in under a second. It began again for 30 s, while the other four took writes | **Not mended.** A real node is allowed 1 GiB. The limits now say so |
 | 2115501361, 2116100973, 2118900722 | **Writes were lost.** A disk had silently dropped them, and the rest was lost to damage. The oracle did not see that this was the stated limit. For the first and the last we made the limits' wording more explicit | The oracle: ec3073e, 7ce1eeb |
 | 2015500248, 2018200474 | The oracle stopped the lease clock before a new leader had started its own | The oracle: ff2dd1a |
-| Five more | The oracle missed why a node could not tell where its log ended, or who the members were | The oracle: ec3073e, 6cce5f3, 7ce1eeb |
+| [Five more](changes-to-the-tests.md) | The oracle missed why a node could not tell where its log ended, or who the members were | The oracle: ec3073e, 6cce5f3, 7ce1eeb |
 
 We had expected fewer than that, since the run before had been mended. But apart from its one common bug, that run failed once in
 3 million crashes, and this one once in 2 million. Hardly any two seeds had the same cause. Each run samples a long tail, and does
@@ -198,6 +198,9 @@ fail. That reader found none unsafe, and two gaps:
 - 8861061 narrows its case, and does not close it. The script's learner saves the write over a link of 100 ms, and not over one of
   500 ms. To wait for it without a bound would let a dead learner stop every such recovery. The limits now say so.
 - The warnings of 09847de and 7d87095 are tested in the plan. No test reads the line that `caulk recover` prints for them.
+
+Seed 2121803986 stays as it is. Each fetch there costs several jobs of up to 250 ms, and the load outruns the pin meanwhile. To mend
+that, a leader would have to slow its clients for a member that it can do without, or its peers keep log without a bound.
 
 ## The test suite on two cores
 
