@@ -7,7 +7,7 @@
 use super::trial::{Failure, Trial};
 use crate::cluster::caulk;
 use anyhow::{anyhow, ensure};
-use caulk_node::Loss;
+use caulk_node::{ChangeStep, Loss};
 use std::time::Duration;
 
 impl Trial<'_> {
@@ -61,12 +61,14 @@ impl Trial<'_> {
         self.clients.wait_for_write()
     }
 
-    /// Of three members, one was wiped, and another had not yet become a voter or had begun to leave.
+    /// Of three members, one was wiped, and another had not yet become a voter or had ceased to be one. A removal that is only
+    /// announced leaves three voters, and they must go on.
     fn wiped_one_of_two_voters(&self) -> bool {
         let Some(change) = &self.round.change else { return false };
         let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
         let knows_of_leaving = |&node: &usize| {
-            self.cluster[node].status().is_ok_and(|at| at.change.is_some() || at.members.len() < 3)
+            let status = self.cluster[node].status();
+            status.is_ok_and(|at| at.change == Some(ChangeStep::Switch) || at.members.len() < 3)
         };
         self.cluster.all().len() == 3
             && unharmed.contains(&change.node)
