@@ -215,6 +215,11 @@ The seeds of the last seven rows are at 52771b4. Those changes have no scripts.
 
 | The change | Why | Verdict |
 |---|---|---|
-| After an excused report of loss, chaos wipes the harmed disks and demands a write within 30 s, as before. If none comes, and it has wiped one of only two voters, the cluster must report an uncertain loss, and `caulk recover` must bring it back with every acknowledged write | Seed 3892224660 at bdfd46f had three members, of which one was being removed and added again. One voter of two is no majority that could admit an empty disk, as the limits say. The seed passes, but does not fix the timing that led there. A run of 1,584 such changes in clusters of three took the new step once, and passed | Not yet checked |
+| After an excused report of loss, chaos wipes the harmed disks and demands a write within 30 s, as before. If none comes, and it has wiped one of only two voters, the cluster must report an uncertain loss, and `caulk recover` must bring it back with every acknowledged write | Seed 3892224660 at bdfd46f had three members, of which one was being removed and added again. One voter of two is no majority that could admit an empty disk, as the limits say. The seed passes, but does not fix the timing that led there. A run of 1,584 such changes in clusters of three took the new step once, and passed | **Tightened.** The old step was wrong: one voter of two is no majority, so nothing promises service. But the new one also spared a removal that was only announced, where three voters can go on. Now it does not |
+
+To check that, we made chaos wipe a voter at every such outage in clusters of three. Of 77 wipes, 41 ended in a report of loss, and
+of 76 after the tightening, 39. `caulk recover` ended each of those, and no check of a record failed. Two clusters of the first run
+failed in another way. The wipe came 50 ms before a removal's Switch, and the leader still counted the wiped voter as alive. That
+left two voters with one disk, and a report of loss. A wipe just after the Switch does the same, so we only added it to the limits.
 
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).
