@@ -52,7 +52,7 @@ impl Resource {
             Resource::RequestBytes | Resource::WatchBytes => 256 << 20,
             Resource::Calls | Resource::Streams => 65_536,
             Resource::AnswerBytes => 256 << 20,
-            Resource::LargeAnswerBytes => 512 << 20,
+            Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes => 128 << 20,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
         }

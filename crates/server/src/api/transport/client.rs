@@ -208,6 +208,15 @@ mod tests {
         assert!(client.admit(LARGE_BYTES).is_ok());
     }
 
+    /// The allocator keeps freed lists for some seconds, so a node may hold twice what is counted here.
+    #[test]
+    fn one_sources_unread_lists_take_under_half_of_the_512_mb_that_clients_may_cost_a_node() {
+        const LIST_BYTES: usize = 43_000_000;
+        let client = client();
+        let unread = Vec::from_iter(std::iter::from_fn(|| client.admit(LIST_BYTES).ok()));
+        assert!(unread.len() * LIST_BYTES < 256_000_000, "{} lists", unread.len());
+    }
+
     #[test]
     fn a_connection_that_reads_is_served_beside_a_dozen_at_its_address_that_do_not() {
         let reader = client();
