@@ -192,7 +192,7 @@ pub struct SecurityArgs {
     /// Clients must show a certificate from one of these authorities
     #[arg(long, value_name = "FILE", requires = "cert_file")]
     pub trusted_ca_file: Option<PathBuf>,
-    /// Implied by --trusted-ca-file, and an error without it
+    /// Take the common name of a client's certificate as its user. Needs --trusted-ca-file
     #[arg(long)]
     pub client_cert_auth: bool,
     /// Clients' certificates that are revoked
