@@ -1,8 +1,11 @@
 //! The gap that a leader leaves between batches on a crowded machine.
 //!
 //! If every leader there starts a batch as soon as its last is committed, the disk's queue is never empty, and a write
-//! waits behind a slow sync at each node that it passes. So a leader whose commits spend time in queues leaves a gap of
-//! many times as long. As all leaders do that, the queues shrink, until gaps and queues are in balance.
+//! waits behind a slow sync at each node that it passes. So a leader whose commits spend time in queues leaves a gap.
+//! As all leaders do that, the queues shrink, until gaps and queues are in balance.
+//!
+//! A leader cannot tell whether its own batches cause the queues. If they do not, a gap only adds to the latency. So it
+//! never rests for longer than a commit takes: with commits of 4 ms, a batch begins at least every 8 ms.
 //!
 //! That suits writes which come at their own pace. But a fixed number of clients that each wait for an answer (a closed
 //! loop) have no more to send during a gap, and would only be slowed by it. They are easy to tell: a gap gathers them
@@ -14,10 +17,11 @@ use caulk_consensus::Time;
 use std::time::Duration;
 
 /// The gap, as a multiple of the time that a commit spends in queues. The first batch interval of that time does not
-/// count, since a cluster that has a machine to itself sees as much,
+/// count, since a cluster that has a machine to itself sees as much.
 const GAP_PER_QUEUEING: u32 = 20;
-/// and the gap is at most this many batch intervals.
-const LONGEST_GAP: u32 = 20;
+/// It is at most this many usual commits, and this many batch intervals.
+const LONGEST_GAP_IN_COMMITS: u32 = 2;
+const LONGEST_GAP_IN_INTERVALS: u32 = 20;
 /// A verdict on the clients takes this many commits, during which this many writes should have arrived.
 const COMMITS_FOR_A_VERDICT: u32 = 8;
 const WRITES_FOR_A_VERDICT: f64 = 32.0;
@@ -72,7 +76,9 @@ impl BatchGap {
         }
         self.commits.observe(now, took);
         let queueing = self.commits.estimate(now).saturating_sub(self.batch_interval);
-        let called_for = (queueing * GAP_PER_QUEUEING).min(self.batch_interval * LONGEST_GAP);
+        let called_for = (queueing * GAP_PER_QUEUEING)
+            .min(self.commits.usual() * LONGEST_GAP_IN_COMMITS)
+            .min(self.batch_interval * LONGEST_GAP_IN_INTERVALS);
         self.wanted = if now < self.closed_loop_until { Duration::ZERO } else { called_for };
     }
 
@@ -136,10 +142,15 @@ mod tests {
     fn batches_are_spaced_out_while_commits_queue() {
         let mut leader = Leader::new();
         assert_eq!(leader.gap_after(2400, 8000, 20), 0);
-        assert!((8..12).contains(&leader.gap_after(3000, 8000, 20)));
-        assert_eq!(leader.gap_after(9000, 8000, 70), 20);
+        assert_eq!(leader.gap_after(2720, 8000, 20), 4);
+        assert_eq!(leader.gap_after(12_000, 8000, 70), 20);
         assert_eq!(leader.gap.ends(5000), leader.now + 20 * MS);
         assert_eq!(leader.gap_after(1400, 8000, 20), 0);
+    }
+
+    #[test]
+    fn a_leader_rests_no_longer_than_a_commit_takes() {
+        assert_eq!(Leader::new().gap_after(4200, 8000, 30), 8);
     }
 
     #[test]
@@ -153,6 +164,6 @@ mod tests {
     fn clients_that_all_wait_for_their_answers_get_no_gap_until_it_is_tried_again() {
         let mut leader = Leader::new();
         assert_eq!(leader.gap_after(4000, 8000, 1), 0);
-        assert_eq!([(); 5].map(|()| leader.gap_after(4000, 8000, 30)), [0, 0, 0, 0, 20]);
+        assert_eq!([(); 5].map(|()| leader.gap_after(4200, 8000, 30)), [0, 0, 0, 0, 8]);
     }
 }

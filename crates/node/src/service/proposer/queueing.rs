@@ -42,6 +42,10 @@ impl QueueingDelay {
         self.usual = (self.usual * (SAMPLES_AVERAGED - 1) + sample) / SAMPLES_AVERAGED;
     }
 
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
     /// Up to half of the quickest is let pass as jitter, which even an empty machine has.
     pub fn estimate(&self, now: Time) -> Duration {
         if self.is_forgotten(now) {
