@@ -112,6 +112,20 @@ p99 in ms:
 With 2 ms of queueing, the last row gives the same 20 ms as before. Naps of four fifths of the gap made no clear
 difference. Nine clusters with such frequent checkpoints overloaded the disk whatever the gap, and told us nothing.
 
+### Queueing that is not ours
+
+Then a lone cluster had a median of 25 ms for a whole run, and half its usual CPU. The host of that virtual machine was taking 2.3
+cores away. The leader saw queueing and left the longest gap, which did nothing to shorten the queues. It cannot tell whose they are, so the
+harm needs a bound. We had tried one on a busy machine, with a gap of ten times the queueing:
+
+| The gap | One cluster | Four | Nine |
+|---|---|---|---|
+| None | 313, 2.83, 8.1 | 235, 5.95, 13.3 | 149, 19.8, 69.6 |
+| 20 ms at most | 164, 8.13, 16.3 | 158, 9.79, 20.9 | 122, 18.4, 35.1 |
+| **Twice the usual commit at most** | 268, 3.90, 8.4 | 195, 7.52, 14.3 | 131, 15.4, 40.7 |
+
+The bound keeps two thirds of the gain in CPU for nine clusters, and removes most of the harm to one.
+
 ## What failed
 
 - **We guessed that fewer batches would save CPU.** But a thread that is stuck in a sync already gathers its clients'
@@ -125,7 +139,7 @@ difference. Nine clusters with such frequent checkpoints overloaded the disk wha
 
 ## Decision
 
-A gap of twenty times the queueing beyond 1 ms, 20 ms at most, and naps of half of it. Against the same build without
+A gap of twenty times the queueing beyond 1 ms, but at most two commits or 20 ms, and naps of half of it. Against the same build without
 them, the first version of that took 11 to 19% less
 CPU, with a p99 that is a third lower when the host is busy and no lower when it is quiet.
 

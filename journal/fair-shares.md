@@ -46,6 +46,8 @@ after the handshake, and the handshake is what is attacked. That leaves the addr
 - **An address as the only unit.** An older test has a stuck connection and a good one at one address, as behind a proxy,
   and the good one was refused. So a connection that reads may go somewhat beyond its address's share.
 - **384 MiB for unread answers.** Twelve addresses took a node up by 575 MB. It is 256 MiB.
+- **512 MiB for unread lists.** A flood of 43 MB lists took a node up by 430 to 460 MB, which we took for enough of a margin. The
+  release's tests then saw 527. Only 300 MB of that is counted. With 384 MiB, six runs grew by 339 to 375 MB.
 - **Counting only what we had read.** HTTP/2 buffers a window for each stream whose call is not reading: `full-windows`.
   Streams are now read ahead, and charged.
 - **Giving a request's room back when it is cancelled.** The node still holds the request, so a cancelled call now runs on,

@@ -6,6 +6,9 @@ replaced, and the runs that failed. The simulator's are in [long-runs.md](long-r
 
 ## The rack drill
 
+- **600 clusters of 1.5 GB on 167 machines, at 3668ec2,** before there were rack labels, and with no member down beforehand.
+  The median first write took 0.78 s and the slowest 2.91, since three nodes had to wait for their permits. All were at
+  their full rate after 6.02 s, and verified after 199. Sixty clusters of 2 GB at fb6c77e took 0.71 and 2.90 s.
 - **Four busy clusters at bea45cf**, built with `--release`, before [the work on the first
   write](../first-write-after-an-outage.md). In ten outages with labels, the median and slowest first writes were 1.13
   and 1.72 s with seed 1, and 1.19 and 2.24 s with seed 2. In eight without labels they were 1.18 and 1.99 s.
