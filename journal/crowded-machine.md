@@ -139,13 +139,14 @@ The bound keeps two thirds of the gain in CPU for nine clusters, and removes mos
 
 ## Decision
 
-A gap of twenty times the queueing beyond 1 ms, but at most two commits or 20 ms, and naps of half of it. Against the same build without
-them, the first version of that took 11 to 19% less
-CPU, with a p99 that is a third lower when the host is busy and no lower when it is quiet.
+A gap of twenty times the queueing beyond 1 ms, but at most two commits or 20 ms, and naps of half of it. Against the same
+build without them, the first version of that took 11 to 19% less CPU. Its p99 was a third lower when the host was busy, and no lower
+when it was quiet. The gap has had three faults since, each a slowdown where the machine was not crowded by caulk. If it has a fourth, delete it.
 
-**That did not reach the targets.** In the last run, 0785927 took 174 µs, with a p50 of 13.9 ms and a p99 of 30.7.
-This design took 186 µs, 12.6 and 31.4, before the gain from profile-guided optimisation. The same code needs 60 µs at
-saturation, and the profile is as flat as there: a third is in the kernel, half of that in sleeping and waking, and 14%
+**That did not reach the targets.** [The results](../docs/results/performance.md) have the final figures. The same code needs 60 µs
+for a write at saturation, and the profile is as flat as there: a third is in the kernel, half of that in sleeping and waking, and 14%
 is copying and allocating. Our reading is that 45 processes keep emptying each other's caches.
 
-A disk with a cap on its operations should look like a crowded one to the leader, but was not measured.
+Nor does it help on a disk with a cap on its operations, where waiting for the commit before already sizes the batches. With five
+nodes sharing 3,000 operations a second, at 2,000 writes a second, the p50 was 16.9 ms (16.8 to 18.6) at 92ae161 and 18.8 (16.8 to 19.2)
+at 0785927. The p99s were 67 and 69 ms.
