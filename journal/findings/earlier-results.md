@@ -58,14 +58,27 @@ a lost write, or a watcher that was still behind at the end. Clusters 8 and 9 pa
 their watch events was 61 and 71 s. Apart from the verdict, the run shows that a cluster whose leader is short of CPU
 can go without a write for over a minute.
 
+## A full machine
+
+`caulk-lab compare --scenarios full-machine --disk-space 20GB` at 27f5a7c, before [the gap between batches was
+bounded](../crowded-machine.md#queueing-that-is-not-ours). The logs held 301 MB, and the 32 cores ran nothing else. Both targets were missed.
+
+| Round | CPU for a write, µs: 27f5a7c, 0785927 | p50, ms | p99, ms | Cores that the host took |
+|---|---|---|---|---|
+| 1 | 145, 126 | 14.5, 569 | 36.6, 1,655 | 2.5, **18** |
+| 2 | 141, 170 | 17.2, 15.4 | 163, 47.6 | 0.25, 0.17 |
+| 3 | 157, 177 | 10.8, 10.6 | 31.1, 26.9 | 0.58, 0.03 |
+
 ## Cold starts
 
 At fb6c77e, on another machine, all five nodes started cold and answered a read in 0.70 to 0.81 s with 2 GB of log, and
-in 12.7 s with the large state. At 241efba they took twice as long. With the usual state
+in 12.7 s with the large state. At 241efba they took twice as long, and a bit flipped in a checkpoint cost up to 272 kB, against a limit of 256. With the usual state
 [that was the machine, and not the code](../replaying-at-a-start.md#how-we-knew).
 
 ## Beside etcd
 
+- At 592f208, on 32 cores, caulk had a p50 of 2.51 ms, a p99 of 4.45 ms, 302 µs of CPU for a write and 15.1 disk bytes for a byte. It
+  saturated at 106,200 writes a second. [The baseline](../baseline.md) had 3.36, 22.1, 400, 21.3 and 75,000, and etcd 5.76, 42, 1,304, 32.2 and 20,400.
 - At 3668ec2, caulk's p99 at 8,000 writes a second was the same as at 592f208. etcd's was 30.7 ms, and the ratio 6.95.
   The ratio has moved only because etcd's figure did.
 - Our targets for CPU (4 times better than etcd) and disk bytes (2 times) were both missed on a busy host at fb6c77e
