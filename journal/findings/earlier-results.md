@@ -58,6 +58,8 @@ a lost write, or a watcher that was still behind at the end. Clusters 8 and 9 pa
 their watch events was 61 and 71 s. Apart from the verdict, the run shows that a cluster whose leader is short of CPU
 can go without a write for over a minute.
 
+After [the fix](../starved-nodes.md), ten minutes at 9879570 passed: the four starved leaders were each replaced once, and no gap was over 445 ms.
+
 ## A full machine
 
 `caulk-lab compare --scenarios full-machine --disk-space 20GB` at 27f5a7c, before [the gap between batches was
