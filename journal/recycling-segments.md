@@ -81,4 +81,5 @@ A trimmed segment's file waits under a temporary name, up to one trim's worth of
 job reads it and writes the fill into the blocks that have no old header. Its new name says where in the log it was
 before, which is what its old headers are checked against. A file with a second hard link is left alone.
 
-Nothing is saved until the log has first been trimmed, which takes seven minutes at the reference load.
+Nothing is saved until the log has first been trimmed, which takes seven minutes at the reference load. From then on, a disk reads
+about as many more bytes as it writes fewer: [the results](../docs/results/performance.md) have both.
