@@ -39,8 +39,8 @@ A gap lowered the latency, and *raised* the CPU. On an empty machine, twice the 
 ### A gap that follows the queueing, and naps
 
 The *queueing* in a commit is the usual commit's time, less one and a half times the quickest of the last second or two.
-It is zero on an empty machine, on a disk that is slow but has no queue, and across a long link. The leader's gap is a
-multiple of it. In a *nap*, a node ignores its clients' sockets, but wakes for its peers. A nap's length follows the
+We meant it to be zero on an empty machine, on a disk that is slow but has no queue, and across a long link. The leader's gap is a
+multiple of it. In a *nap*, a node ignores its clients' sockets, but wakes for its peers. In this first version, a nap's length followed the
 queueing in that node's own clients' writes, measured in the same way.
 
 CPU in µs, p50 and p99 in ms. The third run had 18 threads in the generator, and the others 9.

@@ -7,7 +7,7 @@
 //! A leader cannot tell whether its own batches cause the queues. If they do not, a gap only adds to the latency. So it
 //! never rests for longer than a commit takes: with commits of 4 ms, a batch begins at least every 8 ms.
 //!
-//! That suits writes which come at their own pace. But a fixed number of clients that each wait for an answer (a closed
+//! A gap suits writes which come at their own pace. But a fixed number of clients that each wait for an answer (a closed
 //! loop) have no more to send during a gap, and would only be slowed by it. They are easy to tell: a gap gathers them
 //! all into one batch, so no write arrives while that batch is being committed. The leader then leaves no gaps for a while.
 
