@@ -38,3 +38,16 @@ simulated seeds fails. Later, the simulator's harsh seeds found a wrong choice t
 In this order: the highest commit that any member knows of decides. Then the header of a ruined entry that follows one
 branch decides. Then a majority of copies does, not counting any whose holder knows that it wrote the higher branch too. With none
 of these, the higher branch is kept. In the last two cases `recover` says that the other may have been the one.
+
+## A case that is still wrong
+
+In usual seed 117326117188999 at 7b5ece0, three members hold uncommitted entries from 21 on, of terms 1 and 2. They cut those off,
+n5 is elected in term 4, and it commits entries up to 46. Within 0.2 s of the election all five lose power, and drop their last syncs.
+The three now hold their old entries again, and know nothing of term 4. n5 still has its own, but no record that they were committed.
+The cluster halts, as it should. `recover` then keeps the majority's branch, and warns that entries 21 to 46 may be lost. They are,
+although n5's copies are intact, and the oracle calls that a violation.
+
+We did not find a rule that is safe. The same disks could come from the opposite order: term 4 is forgotten while n5's directory is
+unmounted, and a leader of term 2 then commits the other branch. That n5's directory is still the one on record does not rule this out,
+since a blank node may have answered in its place without being admitted. The next thing to try, in the model first, is to record in
+each entry what its leader had committed. Or `recover` could let the operator name the branch. Until then the limits state the case.
