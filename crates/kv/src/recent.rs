@@ -56,15 +56,16 @@ impl Recent {
     /// Forgets the oldest revisions until `bytes` are left. This is not part of `push`, so that watchers can be
     /// shown each change before it goes.
     pub fn shrink_to(&mut self, bytes: u64) {
-        // Old records have left the cache. Counting them first lets the processor wait for many at once, which it cannot
-        // do between two drops.
+        // Old records have left the processor's cache. Counting them first lets it wait for many at once, which it
+        // cannot do between two drops.
         let mut count = 0;
         for change in &self.changes {
             if self.bytes <= bytes && change.record.revision() != self.floor {
                 break;
             }
-            (self.bytes, self.floor, count) =
-                (self.bytes - change.bytes(), change.record.revision(), count + 1);
+            self.bytes -= change.bytes();
+            self.floor = change.record.revision();
+            count += 1;
         }
         self.changes.drain(..count);
         if self.changes.capacity() > 4 * self.changes.len().max(1024) {

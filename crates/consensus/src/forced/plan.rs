@@ -117,7 +117,7 @@ pub fn plan_recovery(
     RecoveryPlan {
         discarded_to,
         supplanted: remains.commits_supplanted_by(&chain, all()),
-        rival: outvoted.chain(remains.rival_of(&chain)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))),
+        rival: covering(outvoted.chain(remains.rival_of(&chain))),
         open_ended: present
             .iter()
             .filter(|(own, report)| is_unbounded(report) || call.on_other_directories.contains(own.member()))
@@ -140,6 +140,11 @@ pub fn plan_recovery(
             trim,
         },
     }
+}
+
+/// The shortest span that covers all of `spans`. Each is a first and a last index.
+fn covering(spans: impl Iterator<Item = (Index, Index)>) -> Option<(Index, Index)> {
+    spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
 }
 
 /// What the members hold between them, less what an earlier forced recovery gave up.
@@ -316,7 +321,7 @@ impl<'a> Remains<'a> {
             (is_past_fork && self.admits(answer.commit))
                 .then_some((Index(fork.index.0 + 1), answer.commit.index))
         });
-        supplanted.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+        covering(supplanted)
     }
 
     /// See [`RecoveryPlan::rival`]. The higher branch is kept, but a later leader may have gone on from the lower one,
@@ -335,7 +340,7 @@ impl<'a> Remains<'a> {
             let fork = kept.overlap(range).map_or(range.after, |shared| shared.last);
             (Index(fork.index.0 + 1), range.last.index)
         });
-        spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).filter(|&(first, _)| first <= kept.end().index)
+        covering(spans).filter(|&(first, _)| first <= kept.end().index)
     }
 
     /// The damaged checkpoints from which the log would lead beyond `end`, newest first.

@@ -3,8 +3,7 @@
 use super::prefix::{Prefix, Version};
 use super::{Bench, timed};
 use crate::grpc::Pool;
-use crate::load::Keys;
-use crate::load::revision_of;
+use crate::load::{Keys, revision_of};
 use anyhow::{Result, ensure};
 use caulk_server::proto::etcdserverpb::RangeRequest;
 use futures_util::future::try_join_all;

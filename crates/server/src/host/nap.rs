@@ -95,8 +95,8 @@ impl NapLength {
     }
 
     pub fn note_request(&mut self, now: Time) {
-        let gap = (now - std::mem::replace(&mut self.last_request, now)).min(4 * LONGEST);
-        self.spacing = (self.spacing * (SAMPLES_AVERAGED - 1) + gap) / SAMPLES_AVERAGED;
+        let since_last = (now - std::mem::replace(&mut self.last_request, now)).min(4 * LONGEST);
+        self.spacing = (self.spacing * (SAMPLES_AVERAGED - 1) + since_last) / SAMPLES_AVERAGED;
     }
 
     /// Until when clients may be ignored. It runs from the last request, so one that comes after a pause is read at once.
