@@ -222,4 +222,10 @@ of 76 after the tightening, 39. `caulk recover` ended each of those, and no chec
 failed in another way. The wipe came 50 ms before a removal's Switch, and the leader still counted the wiped voter as alive. That
 left two voters with one disk, and a report of loss. A wipe just after the Switch does the same, so we only added it to the limits.
 
+## In the test of users and tokens
+
+| The change | Why | Verdict |
+|---|---|---|
+| It waits until the restarted leader serves, before it fills the log | It called that node before the new process had opened its port, and once was refused | Sound. No assertion or fault has changed. The filling no longer overlaps the restart, which now has a limit of its own, of 30 s |
+
 The other changes since 0785927 are in [the review](reviewing-the-changed-tests.md).

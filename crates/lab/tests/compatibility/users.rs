@@ -61,6 +61,7 @@ fn users_and_tokens_outlast_their_leader_their_entries_and_a_power_loss() {
         .for_each(|node| assert_eq!(read_with(&token, &cluster, node), 200));
 
     cluster.start(&[leader]).unwrap();
+    cluster.wait_until_serving(&[leader]).unwrap();
     let written = cluster[cluster.wait_for_leader().unwrap()].status().unwrap().last_index;
     let filler = format!(r#"{{"key": "YXBwL2I=", "value": "{}"}}"#, "AAAA".repeat(4000));
     let is_trimmed = || {
