@@ -13,6 +13,8 @@ pub(crate) mod listener;
 mod listener_tests;
 mod metrics;
 mod probes;
+#[cfg(test)]
+mod queue_tests;
 mod service;
 mod services;
 #[cfg(test)]

@@ -2,6 +2,10 @@
 //!
 //! The keys are named as etcd's client library names them (`name/lease-in-hex`), so that those who use the
 //! services and those who run the recipe themselves, as etcdctl does, wait in the same queue.
+//!
+//! A place belongs to a lease, and not to a call. A client that gives up on a call may call again, here or on another
+//! node, before the first has been cleaned up after. So that clean-up, whenever it arrives, must spare a place that is at
+//! the front, which may be a lock that is held, and one that a later call has taken over.
 
 use super::watch::receive;
 use super::{Answer, Backend, errors, mismatch};
@@ -32,6 +36,8 @@ pub struct Place {
     pub lease: LeaseId,
 }
 
+type Caller = oneshot::Sender<Answer<(Place, Revision)>>;
+
 impl Queue {
     pub fn new(backend: &Arc<Backend>, name: Bytes) -> Queue {
         Queue { backend: backend.clone(), name }
@@ -43,7 +49,7 @@ impl Queue {
     pub async fn reach_front(self, lease: LeaseId, value: Option<Bytes>) -> Answer<(Place, Revision)> {
         let (mut caller, answer) = oneshot::channel();
         tokio::spawn(async move {
-            let result = self.join_and_wait(lease, value, caller.closed()).await;
+            let result = self.join_and_wait(lease, value, &mut caller).await;
             drop(caller.send(result));
         });
         answer.await.unwrap_or_else(|_| Err(Status::unavailable("etcdserver: server stopped")))
@@ -53,23 +59,28 @@ impl Queue {
         &self,
         lease: LeaseId,
         value: Option<Bytes>,
-        gone: impl Future<Output = ()>,
+        caller: &mut Caller,
     ) -> Answer<(Place, Revision)> {
-        let place = self.join(lease, value).await?;
+        let (place, written) = self.join(lease, value, caller).await?;
         let result = tokio::select! {
             result = self.wait(&place) => result,
-            () = gone => Err(Status::cancelled("context canceled")),
+            () = caller.closed() => Err(cancelled()),
         };
-        // A place that is first already may be a lock that its client holds from an earlier call.
-        if result.is_err() && !matches!(self.ahead_of(&place).await, Ok((None, _))) {
+        if result.is_err() {
             // If this fails too, the key goes with its lease.
-            drop(place.leave(&self.backend).await);
+            drop(self.withdraw(&place, written).await);
         }
         Ok((place, result.map_err(errors::after_a_write)?))
     }
 
-    /// A lease that has a place already keeps it, and only its value changes.
-    async fn join(&self, mut lease: LeaseId, value: Option<Bytes>) -> Answer<Place> {
+    /// Also returns the revision at which the key was last written. A lease that has a place already keeps it. If that is
+    /// still waiting it is written again, which takes it over from the earlier call.
+    async fn join(
+        &self,
+        mut lease: LeaseId,
+        value: Option<Bytes>,
+        caller: &Caller,
+    ) -> Answer<(Place, Revision)> {
         if lease == LeaseId(0) {
             let granted =
                 self.backend.run(Command::Grant { lease, ttl_seconds: DEFAULT_TTL_SECONDS }).await?;
@@ -79,19 +90,42 @@ impl Queue {
         let sign = if lease.0 < 0 { "-" } else { "" };
         let suffix = format!("/{sign}{:x}", lease.0.unsigned_abs());
         let key = Bytes::from([&self.name, suffix.as_bytes()].concat());
-        let vacancy = Place { key, created: Revision(0), lease };
-        let own = Op::Range(Range { keys: one(&vacancy.key), ..Range::default() });
-        let put = vacancy.put(value.clone().unwrap_or_default());
-        let (joined, response) = vacancy.guarded(&self.backend, put, vec![own]).await?;
-        if joined {
-            return Ok(Place { created: response.revision, ..vacancy });
+        while !caller.is_closed() {
+            let vacancy = Place { key: key.clone(), created: Revision(0), lease };
+            let own = Op::Range(Range { keys: one(&key), ..Range::default() });
+            let put = vacancy.put(value.clone().unwrap_or_default());
+            let (joined, response) = vacancy.guarded(&self.backend, put, vec![own]).await?;
+            if joined {
+                return Ok((Place { created: response.revision, ..vacancy }, response.revision));
+            }
+            let existing = first_kv(response)?.ok_or_else(mismatch)?;
+            let place = Place { created: existing.create_revision, ..vacancy };
+            let is_first = self.front().await?.0.is_some_and(|front| front.key == key);
+            let value = value.clone().unwrap_or_else(|| existing.value.clone());
+            if is_first && value == existing.value {
+                return Ok((place, existing.mod_revision));
+            }
+            // A call that has been given up may be the earlier one, and only have been slower.
+            if !caller.is_closed()
+                && let (true, response) = place.guarded(&self.backend, place.put(value), Vec::new()).await?
+            {
+                return Ok((place, response.revision));
+            }
         }
-        let existing = first_kv(response)?.ok_or_else(mismatch)?;
-        let place = Place { created: existing.create_revision, ..vacancy };
-        if let Some(value) = value.filter(|value| *value != existing.value) {
-            place.proclaim(&self.backend, value).await?;
-        }
-        Ok(place)
+        Err(cancelled())
+    }
+
+    /// Deletes the key, unless it is at the front or has been written since `written`. That must be one transaction. Nobody
+    /// ever gets ahead of a place, so one that still has somebody ahead has never been told that it is first.
+    async fn withdraw(&self, place: &Place, written: Revision) -> Answer<Response> {
+        let (keys, operand) = (self.oldest().keys, Operand::Create(Revision(place.created.0 - 1)));
+        let is_first = Compare { keys, relation: Relation::Greater, operand };
+        let unless_first =
+            Txn { compares: vec![is_first], success: Vec::new(), failure: vec![place.delete()] };
+        let is_ours =
+            Compare { keys: one(&place.key), relation: Relation::Equal, operand: Operand::Mod(written) };
+        let txn = Txn { compares: vec![is_ours], success: vec![Op::Txn(unless_first)], failure: Vec::new() };
+        self.backend.run(Command::Op(Op::Txn(txn))).await
     }
 
     /// Each waiter watches only the one before it, so that a release wakes one client.
@@ -149,8 +183,11 @@ impl Place {
     }
 
     pub async fn leave(&self, backend: &Backend) -> Answer<Revision> {
-        let delete = Op::Delete(Delete { keys: one(&self.key), prev_kv: false });
-        Ok(self.guarded(backend, delete, Vec::new()).await?.1.revision)
+        Ok(self.guarded(backend, self.delete(), Vec::new()).await?.1.revision)
+    }
+
+    fn delete(&self) -> Op {
+        Op::Delete(Delete { keys: one(&self.key), prev_kv: false })
     }
 
     fn put(&self, value: Bytes) -> Op {
@@ -194,6 +231,10 @@ impl Changes {
         }
         Ok(self.events.pop_front())
     }
+}
+
+fn cancelled() -> Status {
+    Status::cancelled("context canceled")
 }
 
 pub fn one(key: &Bytes) -> Keys {

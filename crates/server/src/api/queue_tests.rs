@@ -1,0 +1,160 @@
+//! Locks and elections on several nodes that share one store, with the order of their requests in the test's hands.
+
+use super::services::election;
+use super::{Service, Settings};
+use crate::Handle;
+use crate::handle::{Input, ReplySender, Watcher};
+use crate::proto::{v3electionpb::CampaignRequest, v3lockpb::LockRequest};
+use bytes::Bytes;
+use caulk_node::kv::{
+    Command, Delete, ExecContext, Keys, LeaseId, Op, Store, WatchId, WatchNews, WatchResponse,
+};
+use caulk_node::{Error, Reply, Request};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::task::JoinHandle;
+
+const HOLDER: i64 = 1;
+const RETRIER: i64 = 2;
+const SLOW: usize = 0;
+const QUICK: usize = 1;
+
+struct Cluster {
+    store: Store,
+    nodes: [(Service, VecDeque<(Command, ReplySender)>); 2],
+    watchers: Vec<Watcher>,
+    is_election: bool,
+}
+
+impl Cluster {
+    fn new(is_election: bool) -> Cluster {
+        let mut store = Store::default();
+        [HOLDER, RETRIER].into_iter().for_each(|lease| store.import_lease(LeaseId(lease), 60));
+        let node = |_| {
+            let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+            (Service::alone(handle, Settings::default()), VecDeque::new())
+        };
+        Cluster { store, nodes: std::array::from_fn(node), watchers: Vec::new(), is_election }
+    }
+
+    /// The call's answer is its key.
+    fn call(&self, node: usize, lease: i64) -> JoinHandle<Result<Bytes, tonic::Status>> {
+        let (backend, name) = (self.nodes[node].0.0.backend.clone(), Bytes::from("q"));
+        match self.is_election {
+            true => tokio::spawn(async move {
+                let request = CampaignRequest { name, lease, value: "v".into() };
+                Ok(election::campaign(backend, request).await?.leader.unwrap().key)
+            }),
+            false => {
+                tokio::spawn(
+                    async move { Ok(election::lock(backend, LockRequest { name, lease }).await?.key) },
+                )
+            }
+        }
+    }
+
+    fn execute(&mut self, command: &Command) -> Reply {
+        let context = ExecContext { offset: 1, lease_clock: Duration::ZERO, salt: 0 };
+        Reply::Kv(self.store.execute(command, &[], context).ok().unwrap().0)
+    }
+
+    /// Answers at most `most` of a node's requests. If `fail_reads`, the reads among them time out.
+    async fn serve(&mut self, node: usize, most: usize, fail_reads: bool) {
+        for served in 0..=most {
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+            let ((service, requests), mut inputs) = (&mut self.nodes[node], Vec::new());
+            service.0.backend.handle.publish_step(Default::default(), std::time::Instant::now());
+            service.0.backend.handle.0.inbox.collect(&mut inputs);
+            for input in inputs {
+                match input {
+                    Input::Request(_, _, Request::Kv { command, .. }, to, _) => {
+                        requests.push_back((command, to))
+                    }
+                    Input::WatchOpened(_, watcher) => self.watchers.push(watcher),
+                    _ => {}
+                }
+            }
+            let Some((command, to)) = requests.pop_front_if(|_| served < most) else { return };
+            let fails = fail_reads && command.is_read();
+            drop(to.send(if fails { Err(Error::TimedOut) } else { Ok(self.execute(&command)) }));
+        }
+    }
+
+    async fn settle(&mut self, node: usize) {
+        self.serve(node, 100, false).await;
+    }
+
+    /// Every waiter then looks again.
+    fn release(&mut self, key: Bytes) {
+        self.execute(&Command::Op(Op::Delete(Delete {
+            keys: Keys { key, end: Bytes::new() },
+            prev_kv: false,
+        })));
+        for watcher in self.watchers.drain(..) {
+            let news = WatchNews::Canceled(WatchId(0));
+            drop(watcher.send((Ok(WatchResponse { revision: self.store.revision(), news }), 0)));
+        }
+    }
+
+    async fn hold(&mut self, lease: i64) -> Bytes {
+        let call = self.call(QUICK, lease);
+        self.settle(QUICK).await;
+        call.await.unwrap().unwrap()
+    }
+}
+
+/// The slow node gets some way with the first call before it is given up, before the second call is made, while that
+/// waits, and after it has been answered. Every such order is tried.
+#[tokio::test]
+async fn a_call_that_was_given_up_never_takes_the_place_of_its_retry() {
+    for order in 0..2 * 2 * 4 * 4 * 4 {
+        let (is_election, fail_reads) = (order & 1 == 1, order & 2 == 2);
+        let [before_giving_up, before_retry, during_retry] = [2, 4, 6].map(|shift| order >> shift & 3);
+        let mut cluster = Cluster::new(is_election);
+        let held = cluster.hold(HOLDER).await;
+        let first = cluster.call(SLOW, RETRIER);
+        cluster.serve(SLOW, before_giving_up, false).await;
+        first.abort();
+        cluster.serve(SLOW, before_retry, fail_reads).await;
+        let retry = cluster.call(QUICK, RETRIER);
+        cluster.settle(QUICK).await;
+        cluster.serve(SLOW, during_retry, fail_reads).await;
+        cluster.release(held);
+        cluster.settle(QUICK).await;
+        assert_eq!(retry.await.unwrap().ok(), Some("q/2".into()), "order {order}");
+        cluster.serve(SLOW, 100, fail_reads).await;
+        assert_eq!(cluster.store.key_count(), 1, "order {order}: a lock that is held was taken away");
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_fails_leaves_the_lock_that_its_client_holds() {
+    for is_election in [false, true] {
+        for answered in 0..4 {
+            let mut cluster = Cluster::new(is_election);
+            cluster.hold(RETRIER).await;
+            let (revision, _again) = (cluster.store.revision(), cluster.call(SLOW, RETRIER));
+            cluster.serve(SLOW, answered, false).await;
+            cluster.serve(SLOW, 100, true).await;
+            assert_eq!((cluster.store.key_count(), cluster.store.revision()), (1, revision));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_gives_up_its_retry_too_leaves_the_queue() {
+    let mut cluster = Cluster::new(false);
+    cluster.hold(HOLDER).await;
+    let mut calls = Vec::new();
+    for node in [SLOW, QUICK] {
+        calls.push(cluster.call(node, RETRIER));
+        cluster.settle(node).await;
+    }
+    for (node, keys_left) in [(SLOW, 2), (QUICK, 1)] {
+        calls[node].abort();
+        cluster.settle(node).await;
+        assert_eq!(cluster.store.key_count(), keys_left);
+    }
+}
