@@ -136,6 +136,9 @@ impl Op {
 }
 
 /// The keys that one branch of a transaction may write.
+///
+/// This is worked out on the node's thread, for anybody who asks. So where two of these meet, only the smaller is gone
+/// through. Otherwise each level of nesting would cost as much as all the keys below it.
 #[derive(Default)]
 struct Writes<'a> {
     puts: BTreeSet<&'a [u8]>,
@@ -161,12 +164,11 @@ impl<'a> Writes<'a> {
         }
         for op in ops {
             if let Op::Txn(txn) = op {
-                let (success, failure) = (Writes::of(&txn.success)?, Writes::of(&txn.failure)?);
-                success.puts.union(&failure.puts).try_for_each(|key| writes.put(key))?;
-                for branch in [success, failure] {
-                    writes.deleted_keys.extend(branch.deleted_keys);
-                    branch.deleted_ranges.into_iter().for_each(|(key, end)| writes.delete_range(key, end));
+                let nested = Writes::of(&txn.success)?.union(Writes::of(&txn.failure)?);
+                if writes.forbids_a_put_of(&nested) {
+                    return Err(Error::DuplicateKey);
                 }
+                writes = writes.union(nested);
             }
         }
         for op in ops {
@@ -177,10 +179,39 @@ impl<'a> Writes<'a> {
         Ok(writes)
     }
 
-    fn put(&mut self, key: &'a [u8]) -> Result<(), Error> {
+    fn len(&self) -> usize {
+        self.puts.len() + self.deleted_keys.len() + self.deleted_ranges.len()
+    }
+
+    fn union(self, other: Writes<'a>) -> Writes<'a> {
+        let (mut larger, smaller) = if self.len() >= other.len() { (self, other) } else { (other, self) };
+        count_visits(smaller.len());
+        larger.puts.extend(smaller.puts);
+        larger.deleted_keys.extend(smaller.deleted_keys);
+        smaller.deleted_ranges.into_iter().for_each(|(key, end)| larger.delete_range(key, end));
+        larger
+    }
+
+    fn forbids_a_put_of(&self, other: &Writes<'a>) -> bool {
+        count_visits(self.len().min(other.puts.len()));
+        if other.puts.len() <= self.len() {
+            return other.puts.iter().any(|key| self.has(key));
+        }
+        self.puts.iter().chain(&self.deleted_keys).any(|key| other.puts.contains(key))
+            || self.deleted_ranges.iter().any(|(&key, &end)| other.puts.range(key..end).next().is_some())
+    }
+
+    fn has(&self, key: &'a [u8]) -> bool {
         let in_range = self.deleted_ranges.range(..=key).next_back().is_some_and(|(_, &end)| key < end);
-        let alone = self.puts.insert(key) && !in_range && !self.deleted_keys.contains(key);
-        if alone { Ok(()) } else { Err(Error::DuplicateKey) }
+        in_range || self.puts.contains(key) || self.deleted_keys.contains(key)
+    }
+
+    fn put(&mut self, key: &'a [u8]) -> Result<(), Error> {
+        if self.has(key) {
+            return Err(Error::DuplicateKey);
+        }
+        self.puts.insert(key);
+        Ok(())
     }
 
     fn delete_range(&mut self, mut start: &'a [u8], mut end: &'a [u8]) {
@@ -194,5 +225,94 @@ impl<'a> Writes<'a> {
             (start, end) = (start.min(other_start), end.max(other_end));
         }
         self.deleted_ranges.insert(start, end);
+    }
+}
+
+/// For the test of how much work the check takes.
+fn count_visits(_keys: usize) {
+    #[cfg(test)]
+    tests::VISITS.set(tests::VISITS.get() + _keys);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Delete, Put};
+    use std::cell::Cell;
+
+    thread_local!(pub static VISITS: Cell<usize> = const { Cell::new(0) });
+
+    fn put(key: &str) -> Op {
+        Op::Put(Put { key: key.to_owned().into(), ..Put::default() })
+    }
+
+    fn delete(key: &str, end: &str) -> Op {
+        Op::Delete(Delete {
+            keys: Keys { key: key.to_owned().into(), end: end.to_owned().into() },
+            prev_kv: false,
+        })
+    }
+
+    fn txn(success: Vec<Op>, failure: Vec<Op>) -> Op {
+        Op::Txn(Txn { compares: Vec::new(), success, failure })
+    }
+
+    #[test]
+    fn nesting_does_not_multiply_the_work_of_looking_for_duplicates() {
+        let kinds: [fn(&str) -> Op; 3] = [put, |key| delete(key, ""), |key| delete(key, &format!("{key}!"))];
+        for kind in kinds {
+            let mut op = txn((0..1600).map(|number| kind(&format!("{number:04}"))).collect(), Vec::new());
+            for level in 0..48 {
+                let ops = vec![txn(vec![kind(&format!("level {level:02}"))], Vec::new()), op];
+                op = if level % 2 == 0 { txn(ops, Vec::new()) } else { txn(Vec::new(), ops) };
+            }
+            VISITS.set(0);
+            assert_eq!(Command::Op(op).validate(2000), Ok(()));
+            assert!(VISITS.get() < 1600, "{} keys were gone through again", VISITS.get());
+        }
+    }
+
+    /// etcd's rule, with lists for sets. Returns the puts and the deletions.
+    fn naive(ops: &[Op]) -> Option<(Vec<&[u8]>, Vec<&Keys>)> {
+        let (mut puts, mut deleted) = (Vec::new(), Vec::new());
+        let clashes = |puts: &[&[u8]], deleted: &[&Keys], key: &[u8]| {
+            puts.contains(&key) || deleted.iter().any(|keys| keys.contains(key))
+        };
+        deleted
+            .extend(ops.iter().filter_map(|op| if let Op::Delete(it) = op { Some(&it.keys) } else { None }));
+        for op in ops {
+            let Op::Txn(txn) = op else { continue };
+            let (one, other) = (naive(&txn.success)?, naive(&txn.failure)?);
+            let nested = [one.0, other.0].concat();
+            (!nested.iter().any(|key| clashes(&puts, &deleted, key))).then(|| puts.extend(nested))?;
+            deleted.extend([one.1, other.1].concat());
+        }
+        for op in ops {
+            let Op::Put(put) = op else { continue };
+            (!clashes(&puts, &deleted, &put.key)).then(|| puts.push(&put.key))?;
+        }
+        Some((puts, deleted))
+    }
+
+    fn draw(rng: &mut fastrand::Rng, depth: usize) -> Vec<Op> {
+        let op = |rng: &mut fastrand::Rng| {
+            let at = rng.u8(10..60);
+            match rng.u8(..if depth == 0 { 6 } else { 10 }) {
+                0 => delete(&at.to_string(), ""),
+                1 => delete(&at.to_string(), &(at + rng.u8(..4)).to_string()),
+                2..6 => put(&at.to_string()),
+                _ => txn(draw(rng, depth - 1), draw(rng, depth - 1)),
+            }
+        };
+        (0..rng.usize(..5)).map(|_| op(rng)).collect()
+    }
+
+    #[test]
+    fn it_finds_the_same_duplicates_as_a_naive_search() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let ops = draw(&mut rng, 3);
+            assert_eq!(Writes::of(&ops).is_ok(), naive(&ops).is_some(), "{ops:?}");
+        }
     }
 }
