@@ -2,11 +2,16 @@
 //!
 //! The files are read at every handshake, so a certificate is rotated by replacing them.
 
+mod chain;
+#[cfg(test)]
+mod tests;
+
 use crate::logging::Throttle;
 use crate::net::Stream;
 use crate::reissue;
 use crate::settings::{SecurityArgs, Url};
 use anyhow::{Context, Result, bail, ensure};
+use chain::Bounded;
 use parking_lot::Mutex;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -45,8 +50,10 @@ pub(crate) struct Tls {
 struct Loaded {
     contents: Contents,
     server: Option<Arc<ServerConfig>>,
-    client: Option<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)>,
+    client: Option<Dialling>,
 }
+
+type Dialling = (Arc<ClientConfig>, Arc<dyn ServerCertVerifier>);
 
 /// Each of the [`Files`], in their order.
 type Contents = [Option<Vec<u8>>; 4];
@@ -180,7 +187,7 @@ impl Tls {
         found
     }
 
-    fn client(&self) -> io::Result<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)> {
+    fn client(&self) -> io::Result<Dialling> {
         self.current()
             .client
             .clone()
@@ -238,7 +245,9 @@ impl Tls {
             Some(Trust { roots, revoked }) => {
                 let verifier =
                     WebPkiClientVerifier::builder_with_provider(roots.clone(), self.provider.clone());
-                verifier.with_crls(revoked.clone()).allow_unknown_revocation_status().build()?
+                Arc::new(Bounded(
+                    verifier.with_crls(revoked.clone()).allow_unknown_revocation_status().build()?,
+                ))
             }
             None => WebPkiClientVerifier::no_client_auth(),
         };
@@ -253,16 +262,13 @@ impl Tls {
         Ok(Arc::new(config))
     }
 
-    fn client_config(
-        &self,
-        identity: Option<Identity>,
-        trust: Trust,
-    ) -> Result<(Arc<ClientConfig>, Arc<WebPkiServerVerifier>)> {
+    fn client_config(&self, identity: Option<Identity>, trust: Trust) -> Result<Dialling> {
         let verifier = WebPkiServerVerifier::builder_with_provider(trust.roots, self.provider.clone());
         let verifier = verifier.with_crls(trust.revoked).allow_unknown_revocation_status().build()?;
+        let verifier = Arc::new(Bounded::<dyn ServerCertVerifier>(verifier));
         let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()?;
-        let builder = builder.with_webpki_verifier(verifier.clone());
+        let builder = builder.dangerous().with_custom_certificate_verifier(verifier.clone());
         let mut config = match identity {
             Some((chain, key)) => builder.with_client_auth_cert(chain, key)?,
             None => builder.with_no_client_auth(),

@@ -1,0 +1,117 @@
+//! A bound on the work that the other side's chain of certificates can ask for.
+//!
+//! The chain is checked before its sender has proved anything, on the node's own thread. The library tries every path
+//! through it, and a few authorities of one name make hundreds of thousands. An honest chain has one path, or two where
+//! an authority is cross-signed. So a chain is shown to the library only if it is short and hardly forks.
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use std::sync::Arc;
+use x509_parser::asn1_rs::{Any, Class, FromDer};
+
+/// The library follows no longer path.
+const MAX_AUTHORITIES: usize = 6;
+
+/// What is needed of a certificate, as it is written there.
+pub(super) struct Fields<'a> {
+    pub subject: &'a [u8],
+}
+
+impl Fields<'_> {
+    /// The bytes may be a stranger's, so this steps over the outer fields and looks into none.
+    pub fn of(certificate: &[u8]) -> Option<Fields<'_>> {
+        let inside = |bytes| Any::from_der(bytes).ok().map(|(_, value)| value.data);
+        let mut rest = inside(inside(certificate)?)?;
+        let fields = std::iter::from_fn(|| {
+            let field;
+            (rest, field) = Any::from_der(rest).ok()?;
+            Some(field)
+        });
+        let mut fields = fields.peekable();
+        let _version = fields.next_if(|field| field.class() == Class::ContextSpecific);
+        let [_serial, _algorithm, _issuer, _validity, subject] = [(); 5].map(|()| fields.next());
+        Some(Fields { subject: subject?.data })
+    }
+}
+
+fn check_shape(authorities: &[CertificateDer]) -> Result<(), Error> {
+    let forks = || {
+        let mut names = Vec::from_iter(authorities.iter().filter_map(|it| Some(Fields::of(it)?.subject)));
+        names.sort();
+        names.dedup();
+        authorities.len() - names.len()
+    };
+    if authorities.len() <= MAX_AUTHORITIES && forks() <= 1 {
+        return Ok(());
+    }
+    Err(Error::General(format!(
+        "its chain of certificates is tangled: it may have {MAX_AUTHORITIES} authorities, and two of one name"
+    )))
+}
+
+/// The library's verifier, behind that check.
+#[derive(Debug)]
+pub(super) struct Bounded<V: ?Sized>(pub Arc<V>);
+
+/// What both kinds of verifier leave to the library.
+macro_rules! pass_on_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            message: &[u8],
+            own: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.0.verify_tls12_signature(message, own, signature)
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            own: &CertificateDer,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.0.verify_tls13_signature(message, own, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            self.0.supported_verify_schemes()
+        }
+    };
+}
+
+impl ClientCertVerifier for Bounded<dyn ClientCertVerifier> {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.0.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        own: &CertificateDer,
+        authorities: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        check_shape(authorities)?;
+        self.0.verify_client_cert(own, authorities, now)
+    }
+
+    pass_on_signatures!();
+}
+
+impl ServerCertVerifier for Bounded<dyn ServerCertVerifier> {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer,
+        authorities: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        check_shape(authorities)?;
+        self.0.verify_server_cert(own, authorities, name, ocsp_response, now)
+    }
+
+    pass_on_signatures!();
+}
