@@ -62,7 +62,8 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         seed: rand::random(),
     };
     log_start(&args, &roster);
-    let settings = api_settings(&args, client_tls.iter().chain(&peer_tls).cloned().collect());
+    let all_tls = Vec::from_iter(client_tls.iter().chain(&peer_tls).cloned());
+    let settings = api_settings(&args, all_tls.clone());
     let handshaker =
         Handshaker::new(roster, handle.clone(), peer_tls, args.security.peer_cert_allowed_cn.clone());
     let naps = Arc::new(Naps::new()?);
@@ -83,6 +84,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
     for (ports, routes) in ports_and_routes {
         ports.into_iter().for_each(|port| drop(runtime.spawn(listener.clone().listen(port, routes))));
     }
+    all_tls.into_iter().for_each(|tls| drop(runtime.spawn(tls.follow_revocations())));
     if let Some(settings) = auto_compaction {
         runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));
     }

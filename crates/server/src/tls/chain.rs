@@ -16,6 +16,7 @@ const MAX_AUTHORITIES: usize = 6;
 
 /// What is needed of a certificate, as it is written there.
 pub(super) struct Fields<'a> {
+    pub serial: &'a [u8],
     pub subject: &'a [u8],
 }
 
@@ -31,8 +32,8 @@ impl Fields<'_> {
         });
         let mut fields = fields.peekable();
         let _version = fields.next_if(|field| field.class() == Class::ContextSpecific);
-        let [_serial, _algorithm, _issuer, _validity, subject] = [(); 5].map(|()| fields.next());
-        Some(Fields { subject: subject?.data })
+        let [serial, _algorithm, _issuer, _validity, subject] = [(); 5].map(|()| fields.next());
+        Some(Fields { serial: serial?.data, subject: subject?.data })
     }
 }
 

@@ -3,6 +3,7 @@
 //! The files are read at every handshake, so a certificate is rotated by replacing them.
 
 mod chain;
+mod revocation;
 #[cfg(test)]
 mod tests;
 
@@ -13,18 +14,23 @@ use crate::settings::{SecurityArgs, Url};
 use anyhow::{Context, Result, bail, ensure};
 use chain::Bounded;
 use parking_lot::Mutex;
+use revocation::Revocations;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// How often the list of revoked certificates is read for the sake of open connections.
+const REVOCATIONS_EVERY: Duration = Duration::from_secs(1);
 
 /// One party's files.
 #[derive(Clone, Default)]
@@ -44,6 +50,7 @@ pub(crate) struct Tls {
     /// If there are any, the other side's certificate must be valid for one of them.
     allowed_hosts: Vec<ServerName<'static>>,
     loaded: Mutex<Arc<Loaded>>,
+    revocations: Option<Revocations>,
     complaints: Throttle,
 }
 
@@ -55,8 +62,8 @@ struct Loaded {
 
 type Dialling = (Arc<ClientConfig>, Arc<dyn ServerCertVerifier>);
 
-/// Each of the [`Files`], in their order.
-type Contents = [Option<Vec<u8>>; 4];
+/// The certificate, the key and the authorities.
+type Contents = [Option<Vec<u8>>; 3];
 
 /// The certificates that the other side showed, already verified against the authorities. There may be none.
 #[derive(Default)]
@@ -115,7 +122,9 @@ impl Tls {
 
     fn new(files: Files, provider: CryptoProvider, protocols: &[&str]) -> Result<Tls> {
         let nothing = Loaded { contents: Contents::default(), server: None, client: None };
+        let algorithms = provider.signature_verification_algorithms.all;
         let tls = Tls {
+            revocations: files.revoked.clone().map(|path| Revocations::new(path, algorithms)),
             files,
             provider: Arc::new(provider),
             protocols: protocols.iter().map(|name| name.as_bytes().into()).collect(),
@@ -137,7 +146,7 @@ impl Tls {
         let config = self.current().server.clone().expect("a port's TLS has a certificate");
         let stream = TlsAcceptor::from(config).accept(stream).await.map_err(reissue::explain)?;
         let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
-        Ok((Box::new(stream), shown))
+        Ok((self.unless_revoked(Box::new(stream), &shown)?, shown))
     }
 
     pub async fn connect(&self, url: &Url, stream: TcpStream) -> io::Result<(Box<dyn Stream>, Credentials)> {
@@ -145,7 +154,7 @@ impl Tls {
         let stream =
             TlsConnector::from(config).connect(server_name(url)?, stream).await.map_err(reissue::explain)?;
         let shown = self.admit(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
-        Ok((Box::new(stream), shown))
+        Ok((self.unless_revoked(Box::new(stream), &shown)?, shown))
     }
 
     fn admit(&self, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
@@ -160,6 +169,32 @@ impl Tls {
         Err(io::Error::new(io::ErrorKind::InvalidData, reason))
     }
 
+    fn unless_revoked(&self, stream: Box<dyn Stream>, shown: &Credentials) -> io::Result<Box<dyn Stream>> {
+        let loaded = self.loaded.lock().clone();
+        let (Some(revocations), [.., Some(authorities)]) = (&self.revocations, &loaded.contents) else {
+            return Ok(stream);
+        };
+        let refusal = |error| io::Error::new(io::ErrorKind::InvalidData, format!("{error:#}"));
+        revocations.guard(stream, &shown.0, authorities).map_err(refusal)
+    }
+
+    /// Keeps reading the list of revoked certificates, if there is one, so that their connections are closed.
+    pub async fn follow_revocations(self: Arc<Self>) {
+        while self.revocations.is_some() {
+            let tls = self.clone();
+            let _ = tokio::task::spawn_blocking(move || tls.refresh_revocations()).await;
+            tokio::time::sleep(REVOCATIONS_EVERY).await;
+        }
+    }
+
+    fn refresh_revocations(&self) {
+        if let (Some(revocations), [.., Some(authorities)]) = (&self.revocations, &self.current().contents)
+            && let Err(error) = revocations.refresh(authorities)
+        {
+            self.complaints.warn("revocations", format_args!("{error:#}"));
+        }
+    }
+
     /// Whether a caller's certificate would also pass for the server at `url`. A mere client's does not.
     pub fn could_serve(&self, credentials: &Credentials, url: &Url) -> io::Result<()> {
         let (own, issuers) = credentials.0.split_first().ok_or_else(|| io::Error::other("no certificate"))?;
@@ -171,7 +206,7 @@ impl Tls {
     /// Each certificate that is in use, the authorities' included: its file, its subject, and the Unix time of its end.
     pub fn expiries(&self) -> Vec<(PathBuf, String, i64)> {
         let loaded = self.current();
-        let [own, _, authorities, _] = &loaded.contents;
+        let [own, _, authorities] = &loaded.contents;
         let mut found = Vec::new();
         for (path, pem) in [(&self.files.certificate, own), (&self.files.authorities, authorities)] {
             let (Some(path), Some(pem)) = (path, pem) else { continue };
@@ -210,10 +245,10 @@ impl Tls {
             };
             path.as_ref().map(read).transpose()
         };
-        let Files { certificate, key, authorities, revoked } = &self.files;
-        let contents = [read(certificate)?, read(key)?, read(authorities)?, read(revoked)?];
+        let Files { certificate, key, authorities, .. } = &self.files;
+        let contents = [read(certificate)?, read(key)?, read(authorities)?];
         if self.loaded.lock().contents != contents {
-            let names = [certificate, key, authorities, revoked].into_iter().flatten();
+            let names = [certificate, key, authorities].into_iter().flatten();
             let names: Vec<_> = names.map(|path| path.display().to_string()).collect();
             let loaded = self.load(contents).with_context(|| format!("cannot use {}", names.join(", ")))?;
             *self.loaded.lock() = Arc::new(loaded);
@@ -222,7 +257,7 @@ impl Tls {
     }
 
     fn load(&self, contents: Contents) -> Result<Loaded> {
-        let [certificate, key, authorities, revoked] = &contents;
+        let [certificate, key, authorities] = &contents;
         let identity = match (certificate, key) {
             (Some(certificate), Some(key)) => Some((
                 certificates(certificate)?,
@@ -233,22 +268,22 @@ impl Tls {
         if let Some(advice) = identity.as_ref().and_then(|(chain, _)| reissue::advice_for(&chain[0])) {
             bail!(advice);
         }
-        let trust = authorities.as_ref().map(|pem| Trust::parse(pem, revoked.as_deref())).transpose()?;
+        let trust = authorities.as_deref().map(roots).transpose()?;
         let server =
             identity.as_ref().map(|identity| self.server_config(identity, trust.as_ref())).transpose()?;
         let client = trust.map(|trust| self.client_config(identity, trust)).transpose()?;
         Ok(Loaded { contents, server, client })
     }
 
-    fn server_config(&self, (chain, key): &Identity, trust: Option<&Trust>) -> Result<Arc<ServerConfig>> {
+    fn server_config(
+        &self,
+        (chain, key): &Identity,
+        trust: Option<&Arc<RootCertStore>>,
+    ) -> Result<Arc<ServerConfig>> {
         let verifier = match trust {
-            Some(Trust { roots, revoked }) => {
-                let verifier =
-                    WebPkiClientVerifier::builder_with_provider(roots.clone(), self.provider.clone());
-                Arc::new(Bounded(
-                    verifier.with_crls(revoked.clone()).allow_unknown_revocation_status().build()?,
-                ))
-            }
+            Some(roots) => Arc::new(Bounded(
+                WebPkiClientVerifier::builder_with_provider(roots.clone(), self.provider.clone()).build()?,
+            )),
             None => WebPkiClientVerifier::no_client_auth(),
         };
         let builder = ServerConfig::builder_with_provider(self.provider.clone())
@@ -262,9 +297,8 @@ impl Tls {
         Ok(Arc::new(config))
     }
 
-    fn client_config(&self, identity: Option<Identity>, trust: Trust) -> Result<Dialling> {
-        let verifier = WebPkiServerVerifier::builder_with_provider(trust.roots, self.provider.clone());
-        let verifier = verifier.with_crls(trust.revoked).allow_unknown_revocation_status().build()?;
+    fn client_config(&self, identity: Option<Identity>, roots: Arc<RootCertStore>) -> Result<Dialling> {
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots, self.provider.clone()).build()?;
         let verifier = Arc::new(Bounded::<dyn ServerCertVerifier>(verifier));
         let builder = ClientConfig::builder_with_provider(self.provider.clone())
             .with_safe_default_protocol_versions()?;
@@ -280,29 +314,12 @@ impl Tls {
 
 type Identity = (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>);
 
-struct Trust {
-    roots: Arc<RootCertStore>,
-    revoked: Vec<CertificateRevocationListDer<'static>>,
-}
-
-impl Trust {
-    fn parse(authorities: &[u8], revoked: Option<&[u8]>) -> Result<Trust> {
-        let mut roots = RootCertStore::empty();
-        for authority in certificates(authorities)? {
-            roots.add(authority)?;
-        }
-        let revoked = match revoked {
-            None => Vec::new(),
-            Some(bytes) => {
-                match CertificateRevocationListDer::pem_slice_iter(bytes).collect::<Result<Vec<_>, _>>() {
-                    Ok(lists) if !lists.is_empty() => lists,
-                    // etcd takes DER here as well.
-                    _ => vec![bytes.to_vec().into()],
-                }
-            }
-        };
-        Ok(Trust { roots: Arc::new(roots), revoked })
+fn roots(authorities: &[u8]) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    for authority in certificates(authorities)? {
+        roots.add(authority)?;
     }
+    Ok(Arc::new(roots))
 }
 
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {

@@ -1,8 +1,9 @@
 //! Handshakes over real sockets.
 
 use super::*;
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, SigningKey};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 struct Authority {
@@ -21,11 +22,29 @@ impl Authority {
         };
         Authority { pem: signed.unwrap().pem(), issuer: Issuer::new(params, key) }
     }
+
+    /// A list of version 1, in DER.
+    fn revoking(&self, serials: &[u8]) -> Vec<u8> {
+        let der = |tag: u8, parts: &[&[u8]]| {
+            let body = parts.concat();
+            let length = u8::try_from(body.len()).unwrap();
+            [&[tag][..], if length < 128 { &[] } else { &[0x81] }, &[length], &body].concat()
+        };
+        let own = certificates(self.pem.as_bytes()).unwrap();
+        let name = der(0x30, &[chain::Fields::of(&own[0]).unwrap().subject]);
+        let ecdsa_with_sha_256 = der(0x30, &[&der(6, &[b"\x2a\x86\x48\xce\x3d\x04\x03\x02"])]);
+        let time = der(0x17, &[b"010101000000Z"]);
+        let entries = Vec::from_iter(serials.iter().flat_map(|&it| der(0x30, &[&der(2, &[&[it]]), &time])));
+        let entries = if entries.is_empty() { entries } else { der(0x30, &[&entries]) };
+        let signed = der(0x30, &[&ecdsa_with_sha_256, &name, &time, &entries]);
+        let signature = der(3, &[&[0], &self.issuer.key().sign(&signed).unwrap()]);
+        der(0x30, &[&signed, &ecdsa_with_sha_256, &signature])
+    }
 }
 
 struct Party {
     tls: Arc<Tls>,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Party {
@@ -43,9 +62,14 @@ impl Party {
             certificate: file("own", &chain.iter().fold(own, |pem, authority| pem + &authority.pem)),
             key: file("key", &key.serialize_pem()),
             authorities: file("root", &root.pem),
-            revoked: None,
+            revoked: file("revoked", ""),
         };
-        Party { tls: Arc::new(Tls::for_dialling(files, &[]).unwrap()), _dir: dir }
+        std::fs::write(dir.path().join("revoked"), root.revoking(&[])).unwrap();
+        Party { tls: Arc::new(Tls::for_dialling(files, &[]).unwrap()), dir }
+    }
+
+    fn write(&self, file: &str, contents: &[u8]) {
+        std::fs::write(self.dir.path().join(file), contents).unwrap();
     }
 }
 
@@ -85,4 +109,59 @@ async fn a_chain_of_several_authorities_is_accepted_though_one_is_cross_signed()
     let (lower, namesake) = (Authority::new("lower", Some(&upper)), Authority::new("upper", None));
     let party = Party::new(&root, &[&lower, &namesake, &upper, &root], 1);
     assert_eq!(call(&party, &party).await.map(|end| end.err()), [None, None]);
+}
+
+#[tokio::test]
+async fn a_list_of_version_1_revokes_at_either_end_even_while_the_key_is_being_rotated() {
+    let root = Authority::new("root", None);
+    let [node, revoked, other] = [1, 2, 3].map(|serial| Party::new(&root, &[&root], serial));
+    node.write("key", b"half written");
+    node.write("revoked", &root.revoking(&[2]));
+    assert_refused(&call(&revoked, &node).await[1], "has been revoked");
+    assert_refused(&call(&node, &revoked).await[0], "has been revoked");
+    assert_eq!(call(&other, &node).await.map(|end| end.err()), [None, None]);
+}
+
+#[tokio::test]
+async fn a_list_that_cannot_be_used_admits_nobody_and_does_not_keep_a_node_from_starting() {
+    let root = Authority::new("root", None);
+    let [mut node, caller] = [1, 2].map(|serial| Party::new(&root, &[&root], serial));
+    let good = root.revoking(&[9]);
+    let [foreign, namesakes] = ["other", "root"].map(|name| Authority::new(name, None).revoking(&[]));
+    for list in [Some(&b""[..]), Some(&good[..good.len() - 1]), Some(&foreign), Some(&namesakes), None] {
+        match list {
+            Some(list) => node.write("revoked", list),
+            None => std::fs::remove_file(node.dir.path().join("revoked")).unwrap(),
+        }
+        assert_refused(&call(&caller, &node).await[1], "until the list of revoked ones");
+        node.tls = Arc::new(Tls::for_dialling(node.tls.files.clone(), &[]).unwrap());
+        assert_refused(&call(&node, &caller).await[0], "until the list of revoked ones");
+        node.write("revoked", &good);
+        assert_eq!(call(&caller, &node).await.map(|end| end.err()), [None, None]);
+    }
+}
+
+#[tokio::test]
+async fn a_list_may_come_from_an_authority_below_the_trusted_one() {
+    let root = Authority::new("root", None);
+    let lower = Authority::new("lower", Some(&root));
+    let [node, revoked] = [1, 2].map(|serial| Party::new(&root, &[&lower], serial));
+    node.write("revoked", &lower.revoking(&[2]));
+    assert_refused(&call(&revoked, &node).await[1], "has been revoked");
+    assert_eq!(call(&node, &node).await.map(|end| end.err()), [None, None]);
+}
+
+#[tokio::test]
+async fn a_revocation_breaks_that_certificates_open_connections_and_no_other() {
+    let root = Authority::new("root", None);
+    let [node, revoked, other] = [1, 2, 3].map(|serial| Party::new(&root, &[&root], serial));
+    let [_caller, mut broken] = call(&revoked, &node).await.map(Result::unwrap);
+    let [mut near, mut far] = call(&other, &node).await.map(Result::unwrap);
+    tokio::spawn(node.tls.clone().follow_revocations());
+    node.write("revoked", &root.revoking(&[2]));
+    let read = crate::net::within(Duration::from_secs(60), broken.read_u8()).await;
+    assert_eq!(read.unwrap_err().to_string(), "its certificate has been revoked");
+    assert!(broken.write_u8(1).await.is_err());
+    near.write_u8(7).await.unwrap();
+    assert_eq!(far.read_u8().await.unwrap(), 7);
 }

@@ -1,0 +1,183 @@
+//! Lists of revoked certificates.
+//!
+//! The TLS library cannot read a list of version 1, which is what `openssl ca -gencrl` writes, and passes over one that
+//! it cannot match with an authority. So the lists are kept from it, and serial numbers are compared here, as etcd does.
+//! Whatever is wrong with the file, the answer is a refusal: the file may be the very one that revokes the caller.
+
+use super::chain::Fields;
+use crate::net::Stream;
+use anyhow::{Context as _, Result, anyhow, ensure};
+use futures_util::future::{BoxFuture, FutureExt, MaybeDone, maybe_done};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, SignatureVerificationAlgorithm};
+use std::collections::HashSet;
+use std::io;
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::watch;
+use x509_parser::prelude::{CertificateRevocationList, X509Certificate};
+
+pub(super) struct Revocations {
+    path: PathBuf,
+    algorithms: &'static [&'static dyn SignatureVerificationAlgorithm],
+    /// As the file last was when it could be used.
+    lists: watch::Sender<Arc<Lists>>,
+}
+
+#[derive(Default)]
+struct Lists {
+    /// The file, and that of the authorities.
+    read_from: Option<[Vec<u8>; 2]>,
+    serials: HashSet<Vec<u8>>,
+    /// Whether a trusted authority has signed one of them.
+    has_trusted: bool,
+    /// The issuers of the others, which may be authorities below a trusted one.
+    other_issuers: Vec<String>,
+}
+
+impl Revocations {
+    pub fn new(path: PathBuf, algorithms: &'static [&dyn SignatureVerificationAlgorithm]) -> Revocations {
+        Revocations { path, algorithms, lists: watch::Sender::default() }
+    }
+
+    /// Reads the file, and breaks the streams of those whom it has come to list.
+    pub fn refresh(&self, authorities: &[u8]) -> Result<()> {
+        let refresh = || {
+            let read_from = [std::fs::read(&self.path)?, authorities.to_vec()];
+            if self.lists.borrow().read_from.as_ref() != Some(&read_from) {
+                let lists = self.parse(&read_from[0], authorities)?;
+                self.lists.send_replace(Arc::new(Lists { read_from: Some(read_from), ..lists }));
+            }
+            Ok::<_, anyhow::Error>(())
+        };
+        refresh().with_context(|| self.unusable())
+    }
+
+    fn unusable(&self) -> String {
+        let path = self.path.display();
+        format!("no certificate is accepted until the list of revoked ones, {path}, can be used")
+    }
+
+    fn parse(&self, file: &[u8], authorities: &[u8]) -> Result<Lists> {
+        let mut encoded =
+            CertificateRevocationListDer::pem_slice_iter(file).collect::<Result<Vec<_>, _>>()?;
+        if encoded.is_empty() {
+            encoded.push(file.into());
+        }
+        let authorities = super::certificates(authorities)?;
+        let trusted = Vec::from_iter(authorities.iter().filter_map(|authority| parse(authority)));
+        let mut lists = Lists::default();
+        for mut rest in encoded.iter().map(|list| &list[..]) {
+            // Lists in DER may have been joined end to end.
+            loop {
+                let list;
+                (rest, list) = x509_parser::parse_x509_crl(rest).ok().context("it is no such list")?;
+                lists.serials.extend(list.iter_revoked_certificates().map(|it| number(it.raw_serial())));
+                let issuer = list.issuer().to_string();
+                if trusted.iter().any(|authority| self.has_signed(authority, &list)) {
+                    lists.has_trusted = true;
+                } else {
+                    let is_named = trusted.iter().any(|authority| authority.subject().to_string() == issuer);
+                    ensure!(!is_named, "it lacks the signature of the trusted authority {issuer:?}");
+                    lists.other_issuers.push(issuer);
+                }
+                if rest.is_empty() {
+                    break;
+                }
+            }
+        }
+        Ok(lists)
+    }
+
+    fn has_signed(&self, authority: &X509Certificate, list: &CertificateRevocationList) -> bool {
+        let (key, signed) = (&authority.public_key().subject_public_key.data, list.tbs_cert_list.as_ref());
+        self.algorithms.iter().any(|it| it.verify_signature(key, signed, &list.signature_value.data).is_ok())
+    }
+
+    /// Refuses a verified `chain` that may be revoked. Otherwise it returns the stream, which breaks if that changes.
+    pub fn guard(
+        &self,
+        stream: Box<dyn Stream>,
+        chain: &[CertificateDer],
+        authorities: &[u8],
+    ) -> Result<Box<dyn Stream>> {
+        self.refresh(authorities)?;
+        let serials = chain.iter().map(|it| Some(number(Fields::of(it)?.serial))).collect::<Option<Vec<_>>>();
+        let serials = serials.context("a certificate in its chain is unreadable")?;
+        let is_listed = move |lists: &Arc<Lists>| serials.iter().any(|serial| lists.serials.contains(serial));
+        let mut changes = self.lists.subscribe();
+        let lists = changes.borrow().clone();
+        ensure!(!is_listed(&lists), REVOKED);
+        let issuer = || Some(parse(chain.first()?)?.issuer().to_string());
+        if !lists.has_trusted && !issuer().is_some_and(|issuer| lists.other_issuers.contains(&issuer)) {
+            let why = anyhow!("it is neither from a trusted authority, nor from this certificate's");
+            return Err(why.context(self.unusable()));
+        }
+        let revoked = async move { _ = changes.wait_for(is_listed).await };
+        Ok(Box::new(UntilRevoked { stream, revoked: maybe_done(revoked.boxed()) }))
+    }
+}
+
+const REVOKED: &str = "its certificate has been revoked";
+
+fn parse<'a>(certificate: &'a [u8]) -> Option<X509Certificate<'a>> {
+    x509_parser::parse_x509_certificate(certificate).ok().map(|(_, parsed)| parsed)
+}
+
+/// A serial number without the zeros that may lead it.
+fn number(serial: &[u8]) -> Vec<u8> {
+    serial.iter().copied().skip_while(|&byte| byte == 0).collect()
+}
+
+struct UntilRevoked {
+    stream: Box<dyn Stream>,
+    revoked: MaybeDone<BoxFuture<'static, ()>>,
+}
+
+impl UntilRevoked {
+    fn stream(&mut self, context: &mut Context) -> io::Result<Pin<&mut Box<dyn Stream>>> {
+        match self.revoked.poll_unpin(context) {
+            Poll::Ready(()) => Err(io::Error::new(io::ErrorKind::InvalidData, REVOKED)),
+            Poll::Pending => Ok(Pin::new(&mut self.stream)),
+        }
+    }
+}
+
+impl AsyncRead for UntilRevoked {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.stream(context)?.poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for UntilRevoked {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.stream(context)?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.stream(context)?.poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
