@@ -23,7 +23,8 @@ pub struct Recover {
     ///
     /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong,
     /// or if an earlier recover said to
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..1 << 61))]
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=caulk_node::kv::Revision::HIGHEST_ASKED.0.cast_unsigned()))]
     min_revision: u64,
     /// List every key that the given-up entries touched, and not just the first few
     #[arg(long)]

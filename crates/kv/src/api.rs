@@ -12,6 +12,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Revision(pub i64);
 
+impl Revision {
+    /// The highest that a history may go on from, after a restore or a forced recovery. The store's formats hold
+    /// twice as much, which no cluster can count up to.
+    pub const HIGHEST_START: Revision = Revision(crate::codec::LARGEST.cast_signed() / 2);
+    /// The highest that an operator may ask for, or import. It is far enough below [`Revision::HIGHEST_START`] that
+    /// the cluster can still be recovered, and its backups restored.
+    pub const HIGHEST_ASKED: Revision = Revision(Revision::HIGHEST_START.0 / 2);
+}
+
 /// Names a lease. Zero means "no lease".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LeaseId(pub i64);

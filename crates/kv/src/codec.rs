@@ -6,7 +6,7 @@
 pub struct Malformed;
 
 /// No count, revision, offset or time comes near this, so sums of a few of them cannot overflow.
-const LARGEST: u64 = 1 << 60;
+pub(crate) const LARGEST: u64 = 1 << 60;
 
 pub(crate) trait Sink {
     fn number(&mut self, number: u64);

@@ -18,6 +18,15 @@ impl Store {
         self.end_history();
     }
 
+    /// Whether every number in it can go on rising. One that outgrew the formats would be written, and never read back.
+    pub fn has_room_to_count(&self) -> bool {
+        let highest = Revision::HIGHEST_START.0;
+        let key_fits = |header: Header| header.modified <= self.revision && header.version <= highest;
+        self.revision.0 <= highest
+            && self.clock.max(self.auth.version().0) <= highest.cast_unsigned()
+            && self.keys.iter().map(Record::header).all(key_fits)
+    }
+
     /// Adds a lease, with its whole time to live before it. If it is known already, it keeps its keys.
     pub fn import_lease(&mut self, lease: LeaseId, ttl_seconds: i64) {
         let ttl_seconds = ttl_seconds.clamp(MIN_TTL_SECONDS, MAX_TTL_SECONDS);
@@ -73,8 +82,9 @@ impl Store {
     pub fn import_key(&mut self, kv: &KeyValue) -> Result<(), Malformed> {
         let (created, modified, version, lease) = (kv.create_revision, kv.mod_revision, kv.version, kv.lease);
         let in_order = Revision(0) < created && created <= modified && version > 0;
+        let fits = modified.0.max(version) <= Revision::HIGHEST_ASKED.0;
         let has_room = lease.0 == 0 || self.leases.get(lease).is_some_and(|it| it.has_room_for(&kv.key));
-        if kv.key.is_empty() || !in_order || !has_room {
+        if kv.key.is_empty() || !in_order || !fits || !has_room {
             return Err(Malformed);
         }
         self.revision = self.revision.max(modified);
@@ -94,4 +104,14 @@ fn a_lease_that_is_imported_again_keeps_its_keys() {
     assert_eq!((store.lease_ttls().next(), store.empty_leases().next()), (Some((lease, 20)), None));
     assert_eq!(store.import_deletion(b"a"), Some(lease));
     assert_eq!(store.empty_leases().next(), Some(lease));
+}
+
+#[test]
+fn a_key_with_a_number_that_could_outgrow_the_formats_is_not_imported() {
+    let (low, high) = (2, Revision::HIGHEST_ASKED.0);
+    for (modified, version, fits) in [(high, high, true), (high + 1, low, false), (low, high + 1, false)] {
+        let (create_revision, mod_revision) = (Revision(low), Revision(modified));
+        let kv = KeyValue { key: "a".into(), create_revision, mod_revision, version, ..Default::default() };
+        assert_eq!(Store::default().import_key(&kv).is_ok(), fits);
+    }
 }

@@ -94,6 +94,8 @@ pub enum BackupError {
         "the backup's checksum is right, but it cannot be loaded; use the version of caulk that wrote it"
     )]
     Malformed,
+    #[error("the backup holds a revision, a version or a time that is too high to go on from")]
+    TooHigh,
     #[error(transparent)]
     Unsupported(#[from] Unsupported),
     #[error(transparent)]
@@ -117,7 +119,7 @@ pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let (version, digest) = reader.join().expect("reading does not panic")?;
     Unsupported::check("the backup", version, Versions::SUPPORTED)?;
     let store = loaded.and_then(|()| loader.finish()).map_err(|_| BackupError::Malformed)?;
-    Ok(Backup { store, version, digest })
+    store.has_room_to_count().then_some(Backup { store, version, digest }).ok_or(BackupError::TooHigh)
 }
 
 /// Returns the version and the digest. The chunks are not to be trusted until it has.
@@ -197,6 +199,17 @@ mod tests {
             (backup.version, backup.store.revision(), backup.store.key_count()),
             (Version::FIRST, revision, 1)
         );
+    }
+
+    #[test]
+    fn a_backup_that_no_cluster_could_count_on_from_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut store, path) = (Store::default(), folder.path().join("backup"));
+        for (revision, fits) in [(Revision::HIGHEST_START.0, true), ((1 << 60) - 1, false)] {
+            store.detach_from_log(Revision(revision));
+            save(&store, &path).unwrap();
+            assert_eq!(matches!(load(&path), Err(BackupError::TooHigh)), !fits);
+        }
     }
 
     #[test]

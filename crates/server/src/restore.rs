@@ -31,7 +31,7 @@ pub struct RestoreArgs {
     #[arg(long, env = "CAULK_INITIAL_CLUSTER_TOKEN", value_name = "TOKEN", default_value = "etcd-cluster")]
     initial_cluster_token: String,
     /// Go on from this far above the backup's revision, so that no client sees it fall. The same for every member
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(i64).range(0..1 << 60))]
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(i64).range(0..))]
     bump_revision: i64,
     /// Accepted for etcdutl's sake: a backup has no history, so all is compacted in any case
     #[arg(long)]
@@ -57,7 +57,14 @@ pub fn restore(args: &RestoreArgs) -> Result<Restored> {
     }
     let backup::Backup { mut store, version, digest } = backup::load(&args.file)
         .with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
-    store.detach_from_log(Revision(store.revision().0.saturating_add(args.bump_revision)));
+    let bumped = Revision(store.revision().0.saturating_add(args.bump_revision));
+    ensure!(
+        args.bump_revision == 0 || bumped <= Revision::HIGHEST_ASKED,
+        "--bump-revision {} would take the revision above {}; nothing was changed",
+        args.bump_revision,
+        Revision::HIGHEST_ASKED.0
+    );
+    store.detach_from_log(bumped);
 
     // Members that were restored differently must not take each other for peers.
     let recipe = format!("{members:?} {:?} {}", args.initial_cluster_token, args.bump_revision);

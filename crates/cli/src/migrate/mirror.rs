@@ -37,6 +37,11 @@ impl Mirror {
     /// Copies every key and lease, and then reads the keys a second time to check the copy.
     pub async fn copy(source: Remote) -> Result<Mirror> {
         let revision = source.revision().await?;
+        ensure!(
+            revision <= Revision::HIGHEST_ASKED,
+            "its revision, {}, is too high to go on from",
+            revision.0
+        );
         let watch = source.watch(Revision(revision.0 + 1)).await?;
         let (store, put_on, deleted_from) = Default::default();
         let mut mirror =

@@ -117,6 +117,13 @@ fn a_damaged_backup_and_a_directory_in_use_are_refused() {
     fail(&mut restore(&file, &source[0].data_dir, &run_dir), "not empty");
     source[0].inspect().unwrap();
 
+    // Each is in range alone, and their sum is not.
+    fail(
+        &mut restore(&file, &target, &format!("--bump-revision {}", (1_u64 << 58) - 1)),
+        "nothing was changed",
+    );
+    assert!(!target.exists());
+
     let whole = std::fs::read(&file).unwrap();
     let mut flipped = whole.clone();
     flipped[40] ^= 1;

@@ -361,7 +361,7 @@ pub fn compaction_for_a_watch_from(story: &Story, start_revision: i64) -> Result
 }
 
 /// One step of a recover that is never finished.
-fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<RecoverReply>> {
+pub fn take_step(story: &Story, nodes: &[usize], step: &RecoverStep) -> Result<Vec<RecoverReply>> {
     let ask = |&node: &usize| {
         let request = ureq::post(format!("{}/admin/recover", story[node].endpoint()));
         let answer = request.content_type("application/json").send(serde_json::to_string(step)?)?;

@@ -1,9 +1,11 @@
 //! The revision never falls, even after a second `caulk recover` whose disks have forgotten the first.
 
-use crate::forced_recovery::{accept_loss, compaction_for_a_watch_from, lost, read, recover, wait_for_state};
+use crate::forced_recovery::{
+    accept_loss, compaction_for_a_watch_from, lost, read, recover, take_step, wait_for_state,
+};
 use crate::story::Story;
 use anyhow::{Context, Result, ensure};
-use caulk_node::State;
+use caulk_node::{Plan, RecoverError, RecoverStep, State};
 
 /// Makes some writes, and returns the revision that a client has then seen.
 fn use_some_revisions(story: &Story, nodes: &[usize]) -> Result<i64> {
@@ -72,4 +74,20 @@ fn an_operators_minimum_is_obeyed_and_remembered() -> Result<()> {
     story.flip(&all, &early)?;
     story.start(&all)?;
     expect_a_recovery_above(story, seen)
+}
+
+/// As a time in nanoseconds is.
+#[test]
+fn a_minimum_that_the_store_cannot_hold_is_refused() -> Result<()> {
+    let (story, _) = lost()?;
+    let (all, minimum) = (story.all(), 1_800_000_000_000_000_000_u64);
+    let (succeeded, printed) = recover(&story, &["--accept-loss", "--min-revision", &minimum.to_string()])?;
+    ensure!(!succeeded && printed.contains("is not in"), "{printed}");
+
+    // The members do not rely on the command for that.
+    let plan = Plan::new(&take_step(&story, &all, &RecoverStep::Ask)?, 1)?.above(minimum);
+    take_step(&story, &all, &plan.fence())?;
+    let refusal = take_step(&story, &all, &RecoverStep::Apply(plan.recovery.forced_recovery)).err();
+    ensure!(matches!(refusal.context("it was applied")?.downcast()?, RecoverError::RevisionTooHigh(_)));
+    expect_a_recovery_above(story, 0)
 }

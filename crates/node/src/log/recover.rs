@@ -14,8 +14,7 @@ use caulk_storage::{ClusterId, Unsupported};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Leaves room to count on in an `i64`, whatever an operator asks for.
-const MAX_REVISION: u64 = 1 << 62;
+const MAX_REVISION: u64 = Revision::HIGHEST_START.0.cast_unsigned();
 
 /// The history that a node is in. Each forced recovery begins a new one, and until the first it is the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,6 +144,9 @@ pub enum RecoverError {
     /// A program does not support the version that the cluster is at.
     #[error("{0}")]
     Unsupported(String),
+    /// The store could not count on from there.
+    #[error("the revision {0} is too high to go on from")]
+    RevisionTooHigh(u64),
     /// A member cannot use its disk.
     #[error("the disk is failing: {0}")]
     Disk(String),
@@ -340,6 +342,9 @@ impl Replica {
                 let searching = open.consensus.search_by(context.now(), manifest);
                 open.flush(context).map(|()| searching)
             }),
+            RecoverStep::Apply(recovery) if recovery.first_revision > MAX_REVISION => {
+                return Err(RecoverError::RevisionTooHigh(recovery.first_revision));
+            }
             RecoverStep::Apply(recovery) => self.with_open(|open, context| {
                 let applied_it = open.consensus.apply_forced_recovery(context.now(), recovery);
                 open.flush(context).map(|()| applied_it)
