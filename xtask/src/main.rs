@@ -1,6 +1,7 @@
 //! The project's chores: `cargo xtask --help`.
 
 mod alerts;
+mod audit;
 mod dist;
 mod notices;
 mod package;
@@ -23,6 +24,12 @@ enum Task {
         #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
         args: Vec<String>,
     },
+    /// Check the promises from outside, on real processes that fail under load. See audit/README.md
+    Audit {
+        /// quick, full, ci, self-test, list, or the names of scenarios
+        #[arg(default_value = "quick")]
+        words: Vec<String>,
+    },
     /// Check formatting, clippy's lints, the core crates' rustdoc, and our dependencies' licences and duplicates
     Lint,
     /// Put known bugs into a copy of the tree, one at a time, and see that the simulator or a named test catches each
@@ -42,6 +49,7 @@ enum Task {
 fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { args } => test(&args),
+        Task::Audit { words } => audit::run(&words),
         Task::Lint => lint(),
         Task::PlantedBugs(args) => planted::hunt_all(&args),
         Task::NextVersion => build_next_version(&target_dir().join("release")),

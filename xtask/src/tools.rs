@@ -31,6 +31,27 @@ pub fn python_packages() -> Result<PathBuf> {
     Ok(bin)
 }
 
+/// What the audit needs to give each node a network and mounts of its own, to drop its packets, and to make its certificate.
+pub fn namespaces() -> Result<()> {
+    let programs = [
+        ("ip", "iproute2"),
+        ("mount", "mount"),
+        ("nft", "nftables"),
+        ("openssl", "openssl"),
+        ("setpriv", "util-linux"),
+    ];
+    let is_missing =
+        |name: &str| !std::env::split_paths(&path_with_sbin()).any(|dir| dir.join(name).exists());
+    let missing: Vec<_> =
+        programs.into_iter().filter_map(|(name, package)| is_missing(name).then_some(package)).collect();
+    if missing.is_empty() { Ok(()) } else { debian_packages(&missing) }
+}
+
+/// Debian leaves `nft` out of an ordinary user's path.
+pub fn path_with_sbin() -> String {
+    std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin"
+}
+
 /// Builds cargo-deny under `target/`, unless that version is there. Unoptimised, it takes two minutes of CPU.
 pub fn cargo_deny() -> Result<PathBuf> {
     let home = target_dir().join("cargo-deny");

@@ -4,8 +4,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const README_WORDS: usize = 800;
-const FOLDERS: [&str; 8] = [
+const FOLDERS: &[&str] = &[
     "",
+    "audit",
     "crates/model",
     "deploy",
     "docs/internals",
