@@ -7,6 +7,7 @@ use caulk_server::admin::{GivenUp, Inquiry};
 use caulk_server::dial::DialArgs;
 use caulk_server::units::{format_size, parse_duration};
 use std::io::{Write, stdout};
+use std::path::PathBuf;
 use std::time::Duration;
 
 /// Without `--all-keys`.
@@ -26,6 +27,12 @@ pub struct Recover {
     #[arg(long, value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=caulk_node::kv::Revision::HIGHEST_ASKED.0.cast_unsigned()))]
     min_revision: u64,
+    /// Stands in for an administrator's certificate, once authentication has been on
+    ///
+    /// Each node must find the same 16 bytes or more in the file `admin-secret` in its --run-dir, which only its own
+    /// user may be able to read
+    #[arg(long, value_name = "FILE")]
+    admin_secret_file: Option<PathBuf>,
     /// List every key that the given-up entries touched, and not just the first few
     #[arg(long)]
     all_keys: bool,
@@ -36,7 +43,12 @@ pub struct Recover {
 
 impl Recover {
     pub async fn run(self) -> Result<()> {
-        let opened = Inquiry::open(self.dial.dialer()?, &self.dial.endpoints).await;
+        let mut dialer = self.dial.dialer()?;
+        if let Some(file) = &self.admin_secret_file {
+            dialer = dialer
+                .showing(&std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?);
+        }
+        let opened = Inquiry::open(dialer, &self.dial.endpoints).await;
         let mut inquiry = opened.map_err(|error| anyhow!("{error:#}. Nothing was changed."))?;
         inquiry.plan = inquiry.plan.above(self.min_revision);
         for silence in &inquiry.silences {

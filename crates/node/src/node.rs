@@ -77,6 +77,11 @@ impl Node {
         self.replica.handle_recover(step, applied)
     }
 
+    /// Whether authentication has ever been on, as far as this node has seen or heard. It need not have loaded its state.
+    pub fn is_guarded(&self) -> bool {
+        self.replica.is_guarded()
+    }
+
     /// Takes the result of an [`Output::Job`].
     pub fn handle_done(&mut self, done: Done) {
         if let Some(done) = self.replica.handle_done(done) {

@@ -17,6 +17,8 @@ pub struct Stamp {
     pub supported: Versions,
     /// Its cluster's public id, unless it is blank.
     pub cluster: Option<u64>,
+    /// It knows that authentication has been on in that cluster.
+    pub is_guarded: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

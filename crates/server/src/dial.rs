@@ -78,19 +78,33 @@ impl DialArgs {
     pub fn dialer_offering(&self, protocols: &[&str]) -> Result<Dialer> {
         let DialArgs { cacert, cert, key, .. } = self.clone();
         let files = Files { certificate: cert, key, authorities: cacert, revoked: None };
-        Ok(Dialer { tls: Some(Arc::new(Tls::for_dialling(files, protocols)?)) })
+        Ok(Dialer { tls: Some(Arc::new(Tls::for_dialling(files, protocols)?)), secret: None })
     }
 }
 
 #[derive(Clone)]
 pub struct Dialer {
     tls: Option<Arc<Tls>>,
+    /// The value of [`SECRET_HEADER`].
+    secret: Option<String>,
+}
+
+/// Shows a node that the caller can write in its `--run-dir`.
+pub(crate) const SECRET_HEADER: &str = "caulk-admin-secret";
+
+pub(crate) fn secret_header(secret: &[u8]) -> String {
+    secret.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 impl Dialer {
     /// For `http` URLs only.
     pub fn plain() -> Dialer {
-        Dialer { tls: None }
+        Dialer { tls: None, secret: None }
+    }
+
+    /// Shows the administrator's `secret` with every request.
+    pub fn showing(self, secret: &[u8]) -> Dialer {
+        Dialer { secret: Some(secret_header(secret)), ..self }
     }
 
     pub async fn connect(&self, url: &Url) -> io::Result<Box<dyn Stream>> {
@@ -134,6 +148,8 @@ impl Dialer {
     ) -> io::Result<(StatusCode, Bytes)> {
         let request = Request::builder().method(method).uri(path).header(header::HOST, url.authority());
         let request = request.header(header::CONTENT_TYPE, "application/json");
+        let request =
+            self.secret.iter().fold(request, |request, secret| request.header(SECRET_HEADER, secret));
         let request = request.body(Full::new(body)).map_err(io::Error::other)?;
         net::within(timeout, async {
             let stream = TokioIo::new(self.connect(url).await?);

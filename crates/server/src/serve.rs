@@ -78,7 +78,9 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         naps: naps.clone(),
     };
 
-    let listener = Arc::new(Listener::new(&args, settings, limits, client_tls, handle));
+    let mut listener = Listener::new(&args, settings, limits, client_tls, handle);
+    listener.run_dir = Some(run_dir);
+    let listener = Arc::new(listener);
     let ports_and_routes = [(client_ports, Routes::Everything), (monitoring_ports, Routes::Monitoring)];
     let runtime = Arc::new(runtime(args.tuning.client_threads.into(), naps)?);
     for (ports, routes) in ports_and_routes {

@@ -29,6 +29,8 @@ pub struct StoredMemo {
     pub kept: MemoFile,
     /// A sync has failed. Only `acked_at_most` is left, and for every other purpose this counts as no memo.
     pub revoked: bool,
+    /// Authentication has been on. A node whose disk is gone must still know that.
+    pub is_guarded: bool,
 }
 
 impl StoredMemo {
@@ -52,6 +54,12 @@ impl StoredMemo {
         let Some(file) = file else { return Ok(()) };
         let kept = MemoFile { acked_at_most: file.acked_at_most(), ..MemoFile::default() };
         StoredMemo { kept, revoked: true, ..file }.store(memory)
+    }
+
+    /// Sets `is_guarded` in the memo that is stored, and changes nothing else.
+    pub fn guard(memory: &mut dyn Memory, node: &Owner, supported: Versions) -> io::Result<()> {
+        let stored = StoredMemo::load(memory, node, supported);
+        stored.map_or(Ok(()), |memo| StoredMemo { is_guarded: true, ..memo }.store(memory))
     }
 
     /// The most that the node may have acknowledged, whether it was proven or not.

@@ -10,6 +10,7 @@
 mod contact;
 mod founding;
 mod given_up;
+mod guard;
 mod interface;
 mod open;
 mod overheard;
@@ -36,7 +37,7 @@ use caulk_consensus::{
     self as consensus, AckBound, Configuration, Consensus, DirectoryId, EntryId, LeaderId, Link, Loss,
     Member, PerMember, Rng, Term, Time, Unchained, Version,
 };
-use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Refusal, Storage};
+use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Guard, Refusal, Storage};
 use founding::{Blank, Reservation};
 use overheard::Overheard;
 use roster::Roster;
@@ -81,6 +82,8 @@ struct Context {
     cluster: Option<u64>,
     /// The highest version that this node knows that cluster to be at. An open disk is at it too.
     version: Version,
+    /// What this node knows of authentication. An open disk says the same.
+    guard: Guard,
     /// The highest term so far. etcd's clients drop a node whose term falls, as it could when the disk is opened
     /// again.
     term: Term,
@@ -145,6 +148,7 @@ impl Replica {
         let (output, counters, loaded, term, era, commit) = Default::default();
         let context = Context {
             cluster: None,
+            guard: Guard::Never,
             version: config.versions.oldest,
             config,
             machine,
@@ -186,6 +190,7 @@ impl Replica {
         if !self.accept_stamp(from, &stamp) {
             return None;
         }
+        self.hear_of_guard(&stamp);
         let is_ours = stamp.cluster.is_some_and(|cluster| self.is_of(cluster));
         match Packet::decode(&packet)
             .filter(|packet| is_peer || matches!(packet, Packet::ForwardBatch { .. }))?
@@ -233,6 +238,7 @@ impl Replica {
         }
         self.with_open(Open::step);
         self.follow_committed_version();
+        self.save_guard();
         self.look_again();
         if self.context.roster.let_go(self.now()) {
             self.links.retain(self.context.roster.peers());
@@ -357,6 +363,9 @@ impl Replica {
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);
                 }
+                let is_new = matches!(occasion, Occasion::Founding(..));
+                let heard = if is_new { Guard::Never } else { self.context.guard.min(Guard::Once) };
+                self.context.guard = open.storage.guard().max(heard);
                 self.follow_disk(&open.storage);
                 self.life = Life::Open(open);
                 self.with_open(|open, context| open.storage.raise_version(context.version));
@@ -386,7 +395,8 @@ impl Context {
     }
 
     fn send(&mut self, to: Member, packet: Packet) {
-        let stamp = Stamp { version: self.version, supported: self.config.versions, cluster: self.cluster };
+        let (supported, is_guarded) = (self.config.versions, self.guard != Guard::Never);
+        let stamp = Stamp { version: self.version, supported, cluster: self.cluster, is_guarded };
         let bulk = matches!(&packet, Packet::Consensus(message) if message.is_bulk());
         self.output.push_back(Output::Send { to, message: Outgoing::new(stamp, packet), bulk });
     }

@@ -150,6 +150,12 @@ pub enum RecoverError {
     /// A member cannot use its disk.
     #[error("the disk is failing: {0}")]
     Disk(String),
+    /// Authentication has been on, and the caller has not shown that it is an administrator.
+    #[error(
+        "authentication is on, or has been, so this needs https and a certificate named in --admin-cert-allowed-cn, \
+         or else an --admin-secret-file that is the same as `admin-secret` in the node's --run-dir"
+    )]
+    Guarded,
 }
 
 /// What one run of `caulk recover` means to do. It is revised as the members report more.

@@ -3,7 +3,7 @@
 use crate::config::{Config, Machine};
 use caulk_consensus::{Chain, Checkpoint, EntryId, Index, Metadata, Stage, Version, Write};
 use caulk_kv::Store;
-use caulk_storage::{self as storage, ClusterId, Failure, Storage};
+use caulk_storage::{self as storage, ClusterId, Failure, Guard, Storage};
 
 /// Why a directory was not restored.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +43,9 @@ pub fn restore(
         Err(storage::OpenError::Disk(failure)) => return Err(failure.into()),
         Ok(None) | Err(_) => return Err(RestoreError::NotEmpty),
     };
+    if store.is_auth_enabled() {
+        storage.set_guard(Guard::Since(index), memory)?;
+    }
     let temporary = storage.temporary_name();
     storage.checkpoints().write(at, &temporary, chunks, &mut |_| {})?;
     let checkpoints = vec![Checkpoint { at, stage: Stage::Written }];

@@ -184,6 +184,9 @@ impl Service {
         if !(self.has_urgent_work(replica) && self.applier.defer(&self.config, replica)) {
             self.applier.step(&self.config, replica, &mut self.out, |entry| self.leader.take_effects(entry));
         }
+        if let Some(state) = self.applier.state() {
+            replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
+        }
         self.lend_watchers_if_busy(replica);
 
         let (mut handlers, mut cx) = self.enter(replica);

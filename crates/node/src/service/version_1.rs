@@ -50,7 +50,12 @@ fn only_batch(forwarder: &mut Forwarder) -> Bytes {
 
 #[test]
 fn packets_are_written_and_read_as_ever() {
-    let stamp = Stamp { version: Version::FIRST, supported: Versions::default(), cluster: Some(0x1234) };
+    let stamp = Stamp {
+        version: Version::FIRST,
+        supported: Versions::default(),
+        cluster: Some(0x1234),
+        is_guarded: false,
+    };
     let [asked, answered] =
         forward_batches().map(|forwarded| Packet::ForwardBatch { era: LEADER, forwarded });
     let packets = [

@@ -7,8 +7,9 @@ mod waiting;
 pub use init::init;
 pub use recover::{GivenUp, Inquiry};
 
-use crate::dial::Dialer;
+use crate::dial::{Dialer, SECRET_HEADER, secret_header};
 use crate::handle::Handle;
+use crate::host::RunDir;
 use crate::settings::Url;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use hyper::body::Incoming;
 use hyper::{Method, Request, Response, StatusCode, header};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
 use std::time::Duration;
 
 pub(crate) const PREFIX: &str = "/admin/";
@@ -27,6 +29,8 @@ const MAX_REQUEST_BYTES: usize = 64 << 20;
 /// A fenced member answers with the manifests of all its damaged checkpoints.
 const MAX_ANSWER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+const SECRET_FILE: &str = "admin-secret";
+const MIN_SECRET_BYTES: usize = 16;
 
 type Refusal = (StatusCode, String);
 
@@ -38,9 +42,18 @@ struct Forbidden(String);
 /// Whoever holds a connection may make these requests, or is told this.
 pub(crate) type AdminAccess = Result<(), &'static str>;
 
-/// For a connection that has [`AdminAccess`].
-pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>) -> Response<Bytes> {
-    let (status, body) = match route(handle, request).await {
+/// Whether the caller knows the secret that an operator has put in `run_dir`, where only the node's own user can.
+pub(crate) fn shows_secret<B>(request: &Request<B>, run_dir: &RunDir) -> bool {
+    let Some(shown) = request.headers().get(SECRET_HEADER) else { return false };
+    let secret = run_dir.secret(SECRET_FILE).filter(|secret| secret.len() >= MIN_SECRET_BYTES);
+    // Hashes are compared, so that the time taken says nothing.
+    secret.is_some_and(|secret| Sha256::digest(shown) == Sha256::digest(secret_header(&secret)))
+}
+
+/// For a connection that has [`AdminAccess`]. Once authentication has been on, the address that a caller comes from no
+/// longer makes it an administrator: it must be proven one, by its certificate or the secret.
+pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> Response<Bytes> {
+    let (status, body) = match route(handle, request, is_proven).await {
         Ok(json) => (StatusCode::OK, json),
         Err(refusal) => refusal,
     };
@@ -49,11 +62,11 @@ pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>) -> Respo
     response
 }
 
-async fn route(handle: &Handle, request: Request<Incoming>) -> Result<String, Refusal> {
+async fn route(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> Result<String, Refusal> {
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
         (&Method::POST, RECOVER) => {
-            let reply = handle.recover(decode(request).await?).await;
+            let reply = handle.recover(decode(request).await?, is_proven).await;
             Ok(encode(&reply.map(|reply| reply.at_time(recover::wall_clock()))))
         }
         _ => Err((StatusCode::NOT_FOUND, "no such route".into())),

@@ -71,7 +71,11 @@ impl Inquiry {
                     replies.push(reply);
                 }
                 // It is there, so what it holds must not be given up.
-                Err(error) if error.is::<Forbidden>() => return Err(error),
+                Err(error)
+                    if error.is::<Forbidden>() || error.downcast_ref() == Some(&RecoverError::Guarded) =>
+                {
+                    return Err(error);
+                }
                 Err(error) => silences.push(error),
             }
         }

@@ -8,6 +8,7 @@ use super::{Service, Settings, calls};
 use crate::admin::{self, AdminAccess};
 use crate::admission::{Allowance, ConnectionLimits, Pools, Resource, Slot, TimeSlicer};
 use crate::handle::Handle;
+use crate::host::RunDir;
 use crate::net::{self, Port, Stream};
 use crate::settings::ServeArgs;
 use crate::tls::Tls;
@@ -57,6 +58,8 @@ pub(crate) struct Listener {
     client_cert_auth: bool,
     /// Each connection's caller starts as a copy of this, and so shares its tokens and its hasher.
     anonymous: Caller,
+    /// Where an operator who has the machine can put a secret.
+    pub run_dir: Option<RunDir>,
     pub(super) deadlines: Deadlines,
     closing: watch::Sender<bool>,
 }
@@ -131,6 +134,7 @@ impl Listener {
             administrators: args.security.admin_cert_allowed_cn.clone(),
             client_cert_auth: args.security.client_cert_auth,
             anonymous: Caller::anonymous(&args.auth),
+            run_dir: None,
             deadlines: Deadlines::default(),
             closing: watch::Sender::new(false),
         }
@@ -226,7 +230,6 @@ impl Listener {
             let reason = "this needs an administrator's certificate, one named in --admin-cert-allowed-cn";
             is_administrator.then_some(()).ok_or(reason)
         } else if self.takes_certificates {
-            // Whether authentication is on cannot decide this: a node with no state loaded does not know.
             Err("this node checks certificates, so this needs https and one named in --admin-cert-allowed-cn")
         } else if self.allow_plain_text || net::is_loopback(from) {
             Ok(())
@@ -302,11 +305,14 @@ impl Listener {
             text(StatusCode::NOT_FOUND, "").map(|_| Body::default())
         } else if !path.starts_with(admin::PREFIX) {
             connection.service.call(request).await
-        } else if let Err(reason) = connection.admin_access.and_then(|()| connection.service.may_administer())
-        {
+        } else if let Err(reason) = connection.admin_access {
             self.reject(client, StatusCode::FORBIDDEN, reason)
         } else {
-            Box::pin(admin::answer(&self.handle, request)).await.map(|body| client.carry(body).into())
+            let is_proven = connection.service.has_administrators_certificate()
+                || self.run_dir.as_ref().is_some_and(|run_dir| admin::shows_secret(&request, run_dir));
+            Box::pin(admin::answer(&self.handle, request, is_proven))
+                .await
+                .map(|body| client.carry(body).into())
         }
     }
 

@@ -33,13 +33,8 @@ impl Service {
         Service::new(handle, Arc::new(settings), super::calls::all().into(), client, caller)
     }
 
-    /// Once there are users, the address that a client comes from no longer makes it the administrator.
-    pub(super) fn may_administer(&self) -> Result<(), &'static str> {
-        let Backend { handle, caller, .. } = &*self.0.backend;
-        if caller.has_administrators_certificate || !handle.header_info().auth_enabled {
-            return Ok(());
-        }
-        Err("authentication is on, so this needs https and a certificate named in --admin-cert-allowed-cn")
+    pub(super) fn has_administrators_certificate(&self) -> bool {
+        self.0.backend.caller.has_administrators_certificate
     }
 
     pub async fn call<B>(&self, request: Request<B>) -> Response<Body>

@@ -134,7 +134,8 @@ pub(crate) enum Input {
     WatchSent(StreamId, u64),
     WatchClosed(StreamId),
     Founding(Founding, oneshot::Sender<Result<Introduction, FoundingError>>),
-    Recover(RecoverStep, oneshot::Sender<Result<RecoverReply, RecoverError>>),
+    /// With whether the caller has shown that it is an administrator.
+    Recover(RecoverStep, bool, oneshot::Sender<Result<RecoverReply, RecoverError>>),
     Done(Done),
     /// Somebody waits for [`Handle::publish_status`].
     StatusWanted,
@@ -272,9 +273,13 @@ impl Handle {
         answer.await.unwrap_or(Err(FoundingError::NotReserved))
     }
 
-    pub(crate) async fn recover(&self, step: RecoverStep) -> Result<RecoverReply, RecoverError> {
+    pub(crate) async fn recover(
+        &self,
+        step: RecoverStep,
+        is_proven: bool,
+    ) -> Result<RecoverReply, RecoverError> {
         let (reply_to, answer) = oneshot::channel();
-        self.0.inbox.post(Input::Recover(step, reply_to));
+        self.0.inbox.post(Input::Recover(step, is_proven, reply_to));
         answer.await.unwrap_or(Err(RecoverError::NotFenced))
     }
 

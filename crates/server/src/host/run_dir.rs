@@ -9,7 +9,7 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -60,6 +60,13 @@ impl RunDir {
             run_dir: self.clone(),
             file: None,
         })
+    }
+
+    /// The bytes of a file that only this user can read.
+    pub fn secret(&self, name: &str) -> Option<Vec<u8>> {
+        let (file, mut bytes) = (PrivateDir::open(&self.path).ok()?.read(name).ok()?, Vec::new());
+        (file.metadata().ok()?.mode() & 0o077 == 0).then_some(())?;
+        file.take(1 << 16).read_to_end(&mut bytes).ok().map(|_| bytes)
     }
 
     /// Opens a file, making it, and the folder too, if need be.

@@ -186,7 +186,11 @@ impl Driver {
                 }
             }
             Input::Founding(founding, reply_to) => drop(reply_to.send(self.node.handle_founding(founding))),
-            Input::Recover(step, reply_to) => drop(reply_to.send(self.node.handle_recover(step))),
+            // Only here is it known: the request may have been sent before the node had opened its disk.
+            Input::Recover(_, false, reply_to) if self.node.is_guarded() => {
+                drop(reply_to.send(Err(caulk_node::RecoverError::Guarded)))
+            }
+            Input::Recover(step, _, reply_to) => drop(reply_to.send(self.node.handle_recover(step))),
             Input::Done(done) => self.node.handle_done(done),
             Input::TransferLeadership => self.node.transfer_leadership(),
             // The stream has ended.

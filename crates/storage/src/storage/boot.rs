@@ -6,6 +6,7 @@
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::{Failure, sync_names};
+use crate::guard::Guard;
 use crate::identify::{self, NO_DIRECTORY, Refusal};
 use crate::memo::StoredMemo;
 use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
@@ -116,8 +117,10 @@ impl Storage {
         }
         let (newest, moved) = (newest(&copies), has_moved(&files, &copies, memory));
         let metadata = newest.map(|copy| &copy.stored.metadata);
+        let is_guarded = memo.as_ref().is_some_and(|memo| memo.is_guarded);
         let memo = memo.map(|memo| memo.compared_with(segments.directory, &copies, newest));
         let mut storage = Storage::new(segments.clone(), memory, settings, seed, &files, &copies, moved);
+        storage.memo_file.is_guarded |= is_guarded;
         // If the memo shows that these are not the files of the last run, the next one must go on showing that.
         let is_another_run =
             memo.as_ref().is_some_and(|it| it.is_same_directory && !it.is_revoked && !it.is_same_run);
@@ -193,6 +196,7 @@ impl Storage {
             metadata: metadata::Writer::new(stored, copies, moved, settings.may_lie),
             checkpoints: Checkpoints::new(disk, cluster),
             marked: version::marked(files),
+            guard: Guard::marked(files),
             memo_file: StoredMemo {
                 version: Version::FIRST,
                 cluster,
@@ -203,6 +207,7 @@ impl Storage {
                 written: Default::default(),
                 kept: Default::default(),
                 revoked: false,
+                is_guarded: Guard::marked(files) != Guard::Never,
             },
             retired: names.filter(|name| name.starts_with(TEMPORARY)).collect(),
             bytes_set_aside: 0,

@@ -9,6 +9,7 @@ pub use boot::{Boot, Fallback, OpenError};
 use crate::aside::{self, Reason};
 use crate::checkpoint::{self, Checkpoints};
 use crate::failure::Failure;
+use crate::guard::Guard;
 use crate::memo::StoredMemo;
 use crate::metadata;
 use crate::spare::Spare;
@@ -68,6 +69,8 @@ pub struct Storage {
     memo_file: StoredMemo,
     /// The version that the directory's marker names.
     marked: Version,
+    /// What its other marker says.
+    guard: Guard,
     /// Consensus no longer needs the log before this offset.
     deletable_to: Offset,
     /// Files that are out of use. Removing them is slow, and is left to another thread.
@@ -103,6 +106,23 @@ impl Storage {
         if self.version() < version {
             self.memo_file.version = version;
             self.metadata.raise_version(&*disk, version)?;
+        }
+        Ok(())
+    }
+
+    /// What the directory, or failing that the memo, says of authentication.
+    pub fn guard(&self) -> Guard {
+        self.guard.max(if self.memo_file.is_guarded { Guard::Once } else { Guard::Never })
+    }
+
+    /// Records `guard` in both, unless it is there already. Nothing goes back to [`Guard::Never`].
+    pub fn set_guard(&mut self, guard: Guard, memory: &mut dyn Memory) -> Result<(), Failure> {
+        if guard != self.guard && guard != Guard::Never {
+            if !std::mem::replace(&mut self.memo_file.is_guarded, true) {
+                StoredMemo::guard(memory, &self.settings.owner, self.settings.versions)?;
+            }
+            guard.mark(&*self.log.segments.disk, self.guard)?;
+            self.guard = guard;
         }
         Ok(())
     }

@@ -1,0 +1,66 @@
+//! `caulk recover` in plain text, on a cluster that has users and cannot load the state that says so.
+
+use crate::{endpoints, fails, post, succeeds};
+use anyhow::{Result, ensure};
+use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY};
+use caulk_node::State;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+
+const REFUSAL: &str = "authentication is on, or has been";
+
+fn turn_authentication_on(cluster: &Cluster, nodes: &[usize]) -> Result<()> {
+    let url = cluster[cluster.wait_for_leader()?].endpoint();
+    post(&url, "/v3/auth/user/add", r#"{"name": "root", "password": "secret"}"#)?;
+    post(&url, "/v3/auth/role/add", r#"{"name": "root"}"#)?;
+    post(&url, "/v3/auth/user/grant", r#"{"user": "root", "role": "root"}"#)?;
+    post(&url, "/v3/auth/enable", "{}")?;
+    cluster.wait_for(nodes, "authentication", PROMISED_RECOVERY, |status| status.auth_enabled).map(drop)
+}
+
+/// Returns the flag that shows it.
+fn share_secret(cluster: &Cluster, nodes: &[usize]) -> Result<String> {
+    let file = |node: usize| cluster[node].run_dir.join("admin-secret");
+    for &node in nodes {
+        fs::File::options().write(true).create_new(true).mode(0o600).open(file(node))?.write_all(&[7; 32])?;
+    }
+    Ok(format!("--admin-secret-file {}", file(nodes[0]).display()))
+}
+
+#[test]
+fn a_node_without_its_state_does_not_take_authentication_for_off() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let (all, [kept, wiped]) = (cluster.all(), [0, 1]);
+    turn_authentication_on(&cluster, &all)?;
+    cluster.power_loss(&all)?;
+    cluster[wiped].wipe()?;
+    cluster.start(&[kept])?;
+    cluster.wait_for(&[kept], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
+    fails(&format!("recover --endpoints {}", cluster[kept].endpoint()), REFUSAL)?;
+
+    // It could otherwise be given a history, and pass that on to the others.
+    cluster.start(&[wiped])?;
+    cluster.wait_for(&[wiped], "joining", PROMISED_RECOVERY, |status| status.state != State::Blank)?;
+    fails(&format!("recover --endpoints {}", cluster[wiped].endpoint()), REFUSAL)?;
+
+    let recover = format!("recover --accept-loss {}", endpoints(&cluster));
+    let (secret, guess) = (share_secret(&cluster, &[kept, wiped])?, cluster.dir().join("guess"));
+    fs::write(&guess, [8; 32])?;
+    fails(&format!("{recover} --admin-secret-file {}", guess.display()), REFUSAL)?;
+    succeeds(&format!("{recover} {secret}"))?;
+    ensure!(cluster[kept].status()?.auth_enabled);
+    Ok(())
+}
+
+#[test]
+fn the_memo_of_an_empty_directory_knows_of_authentication() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let all = cluster.all();
+    turn_authentication_on(&cluster, &all)?;
+    cluster.crash(&all);
+    cluster[0].wipe()?;
+    cluster.start(&[0])?;
+    cluster.wait_for(&[0], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
+    fails(&format!("recover --endpoints {}", cluster[0].endpoint()), REFUSAL).map(drop)
+}
