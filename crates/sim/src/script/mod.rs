@@ -9,6 +9,7 @@ mod args;
 mod calls;
 mod findings;
 mod harm;
+mod open_bugs;
 mod story;
 mod upgrades;
 
