@@ -1,6 +1,6 @@
 //! The settings that the protocol depends on. Who the members are is not among them: that is in the log.
 
-use crate::{Introduction, Member};
+use crate::{Introduction, Member, Outage};
 use std::time::Duration;
 
 /// One node's settings.
@@ -14,6 +14,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// W: how far back a disk may silently forget. What has been on a disk for this long is *aged*.
     pub fsync_window: Duration,
+    /// Decides which commits wait until they have aged (R13). Nothing else depends on it.
+    pub survives: Outage,
     /// No node's records rule out a quorum (R5), so a recovery needs a majority of witnesses or everyone.
     pub strict_recovery: bool,
     /// Raft's. A busy leader is suspected after one and a half of these.

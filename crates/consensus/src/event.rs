@@ -163,9 +163,6 @@ pub enum Event {
     Back(Member),
     /// This node follows the log as a learner: it is no voter, or its directory is not the one on record (R12).
     Learning,
-    /// These three held permits to commit alone, and have all lost power since. Nothing shows whether their disks dropped
-    /// their last commits. Rack labels would have prevented that (R13).
-    MayHaveLostWrites(Members),
     /// A forced recovery has taken effect on this node (R10).
     EnteredEra {
         /// The last entry that it kept of the old history.

@@ -165,14 +165,10 @@ impl HardStateWriter {
         self.records.owe_exactly(self.promised_at_most(end));
     }
 
-    /// Keeps permits for the `standing` trios that `me` is in. If a quorum that needs no permits holds the entry `wide` of
-    /// this term, and that covers all that is owed, the other permits are dropped.
-    pub fn review_permits(&mut self, me: Member, standing: &[Members], wide: Option<Index>, now: Time) {
-        self.is_unsaved |=
-            self.records.keep_standing(standing.iter().copied().filter(|trio| trio.contains(me)), now);
-        if let Some(index) = wide {
-            self.is_unsaved |= self.records.release(TermIndex { term: self.term, index }, standing, now);
-        }
+    /// A quorum that needs no permits holds the entry `wide` of this term. If that covers all that is owed, the permits are
+    /// dropped.
+    pub fn release_permits(&mut self, wide: Index, now: Time) {
+        self.is_unsaved |= self.records.release(TermIndex { term: self.term, index: wide }, now);
     }
 
     /// See [`RecordKeeper::follow_attendance`]. The log ends at `end`.

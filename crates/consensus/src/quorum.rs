@@ -6,13 +6,61 @@
 //! that no disk can take it back, that they might. That record is a *permit*, and the three are a *trio*.
 //!
 //! Fewer than five voters use plain majorities.
+//!
+//! A quorum makes sure that the others learn of a commit, but not that it survives. So an entry that one outage could take
+//! from all who hold it is committed only once it has aged.
 
 use crate::{Configuration, DirectoryId, Member, Members};
 use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 /// R13: how long a trio inside one rack waits for the other two before it asks for permits.
 pub const RACK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// R13: the worst power cut that every commit must survive, on disks that all drop their last writes in it. This is
+/// `--survive-power-loss-of`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outage {
+    /// Of any three machines, or of one labelled rack.
+    #[default]
+    Three,
+    /// Of every machine.
+    All,
+    /// Of one labelled rack. Where the labels say nothing, of any three machines.
+    Rack,
+}
+
+impl fmt::Display for Outage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Outage::Three => "three",
+            Outage::All => "all",
+            Outage::Rack => "rack",
+        })
+    }
+}
+
+impl FromStr for Outage {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Outage, Self::Err> {
+        let mut outages = [Outage::Three, Outage::All, Outage::Rack].into_iter();
+        outages.find(|outage| outage.to_string() == word).ok_or("it must be three, all or rack")
+    }
+}
+
+/// Why an entry must age before it is committed: how one [`Outage`] could take every copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exposure {
+    /// Fewer than four voters hold it, and there are others.
+    FewDisks,
+    /// Those who hold it are all in one labelled rack, and others are not.
+    OneRack,
+    /// [`Outage::All`].
+    EveryDisk,
+}
 
 /// The conditions that come with a vote or an acknowledgement. They are never mixed with another reply's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +79,6 @@ pub struct Voters {
     directories: Vec<(Member, DirectoryId)>,
     /// The voters of each labelled rack, unless one rack has them all. Then nothing can be done about its outage.
     racks: Vec<Members>,
-    standing: Vec<Members>,
 }
 
 impl Voters {
@@ -41,7 +88,7 @@ impl Voters {
         let in_rack = |rack| {
             infos().filter(|info| info.rack.as_ref() == Some(rack)).map(|info| info.member()).collect()
         };
-        let mut voters = Voters {
+        Voters {
             all,
             directories: infos().filter_map(|info| Some((info.member(), info.directory?))).collect(),
             racks: infos()
@@ -49,14 +96,7 @@ impl Voters {
                 .map(in_rack)
                 .filter(|&rack| rack != all)
                 .collect(),
-            standing: Vec::new(),
-        };
-        if voters.has_trios() {
-            let stands =
-                |&trio: &Members| voters.share_a_rack(all.except(trio)) && !voters.share_a_rack(trio);
-            voters.standing = all.subsets(3).filter(stands).collect();
         }
-        voters
     }
 
     pub fn all(&self) -> Members {
@@ -86,10 +126,18 @@ impl Voters {
         self.racks.iter().any(|rack| rack.contains_all(members))
     }
 
-    /// R13: the trios that hold their permits in advance, because one rack's outage could leave just them. The two
-    /// voters outside such a trio share a rack, and its own three do not.
-    pub fn standing(&self) -> &[Members] {
-        &self.standing
+    /// R13: how `outage` could take an entry that has not aged from all its `holders`, if it could. One to three voters
+    /// cannot do better than to have it on every disk.
+    pub fn exposure(&self, holders: Members, outage: Outage) -> Option<Exposure> {
+        let is_labelled = |holder| self.racks.iter().any(|rack| rack.contains(holder));
+        let labelled = holders.filter(is_labelled);
+        match outage {
+            Outage::All => Some(Exposure::EveryDisk),
+            // A member without a label may be in any rack.
+            Outage::Rack if !labelled.is_empty() && !self.share_a_rack(labelled) => None,
+            _ if holders.len() < self.all.len().min(4) => Some(Exposure::FewDisks),
+            _ => self.share_a_rack(holders).then_some(Exposure::OneRack),
+        }
     }
 
     /// The smallest quorums among `willing`, given the conditions that came with each one's reply. Those that need no

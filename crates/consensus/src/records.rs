@@ -15,9 +15,6 @@ pub struct Records {
     /// The node could not read which permits it gave, so it must assume that it gave them all.
     has_every_permit: bool,
     permits: Vec<Members>,
-    /// Those of them that a boot may use at once (R13). A permit is listed here only after it has aged in every copy of the
-    /// metadata, and is dropped only W after it was taken off again. So a copy that lists it proves that no copy lacks it.
-    aged: Vec<Members>,
     absence: Absence,
     /// Records say nothing about the past. Whatever the node promised while they forbade less is at or below this.
     promised_at_most: TermIndex,
@@ -50,7 +47,7 @@ impl Records {
             (Absence::Unsettled(old), Absence::Away(member)) => old == member,
             (old, new) => old == new,
         };
-        has_permits && has_absence && self.aged.iter().all(|trio| new.aged.contains(trio))
+        has_permits && has_absence
     }
 
     /// Whether the node may have been counted in this trio without a fourth.
@@ -84,8 +81,6 @@ impl Records {
 struct Ageing(Option<Time>);
 
 impl Ageing {
-    const DONE: Ageing = Ageing(Some(Time::ZERO));
-
     fn is_done(self, now: Time) -> bool {
         self.0.is_some_and(|at| at <= now)
     }
@@ -95,10 +90,6 @@ impl Ageing {
 struct Permit {
     trio: Members,
     recorded: Ageing,
-    /// It is in [`Records::aged`].
-    is_listed: bool,
-    /// Since it may last have been in there.
-    unlisted: Ageing,
 }
 
 /// The records in memory, with how far each has aged. A method that returns true has changed what must be saved.
@@ -116,14 +107,8 @@ pub struct RecordKeeper {
 
 impl RecordKeeper {
     /// What a boot finds may be only in the disk's cache, so it ages afresh.
-    pub fn new(
-        Records { has_every_permit, permits, aged, absence, promised_at_most }: Records,
-    ) -> RecordKeeper {
-        let found = |trio| {
-            let is_listed = aged.contains(&trio);
-            let recorded = if is_listed { Ageing::DONE } else { Ageing::default() };
-            Permit { trio, recorded, is_listed, unlisted: Ageing::default() }
-        };
+    pub fn new(Records { has_every_permit, permits, absence, promised_at_most }: Records) -> RecordKeeper {
+        let found = |trio| Permit { trio, recorded: Ageing::default() };
         RecordKeeper {
             every_permit: has_every_permit.then(Ageing::default),
             permits: permits.into_iter().map(found).collect(),
@@ -138,7 +123,6 @@ impl RecordKeeper {
         Records {
             has_every_permit: self.every_permit.is_some(),
             permits: self.permits.iter().map(|permit| permit.trio).collect(),
-            aged: self.permits.iter().filter(|permit| permit.is_listed).map(|permit| permit.trio).collect(),
             absence: self.absence.0,
             promised_at_most: self.promised_at_most,
         }
@@ -146,7 +130,7 @@ impl RecordKeeper {
 
     /// All of it is on disk, and will be beyond the reach of a power loss at `aged_at`.
     pub fn on_synced(&mut self, aged_at: Time) {
-        let permits = self.permits.iter_mut().flat_map(|permit| [&mut permit.recorded, &mut permit.unlisted]);
+        let permits = self.permits.iter_mut().map(|permit| &mut permit.recorded);
         for ageing in
             permits.chain(&mut self.every_permit).chain([&mut self.absence.1, &mut self.before_drop.1])
         {
@@ -189,23 +173,9 @@ impl RecordKeeper {
         let is_new = self.find(trio).is_none();
         if is_new {
             let recorded = self.every_permit.unwrap_or_default();
-            self.permits.push(Permit { trio, recorded, is_listed: false, unlisted: Ageing::DONE });
+            self.permits.push(Permit { trio, recorded });
         }
         is_new && self.every_permit.is_none()
-    }
-
-    /// R13: keeps a permit for each of the `standing` trios, and lists just those as aged, once they are.
-    #[must_use]
-    pub fn keep_standing(&mut self, standing: impl Iterator<Item = Members> + Clone, now: Time) -> bool {
-        let mut has_changed = false;
-        standing.clone().for_each(|trio| has_changed |= self.record_permit(trio));
-        for permit in &mut self.permits {
-            let is_listed = permit.recorded.is_done(now) && standing.clone().any(|trio| trio == permit.trio);
-            if std::mem::replace(&mut permit.is_listed, is_listed) != is_listed {
-                (permit.unlisted, has_changed) = (Ageing::default(), true);
-            }
-        }
-        has_changed
     }
 
     pub fn owe(&mut self, promise: TermIndex) {
@@ -217,14 +187,10 @@ impl RecordKeeper {
     }
 
     /// A quorum that needs no permits holds `wide`. If that covers all that was promised under a permit, then no trio hides
-    /// anything, and every permit that is not `standing` is dropped.
+    /// anything, and every permit is dropped.
     #[must_use]
-    pub fn release(&mut self, wide: TermIndex, standing: &[Members], now: Time) -> bool {
-        let stays = |permit: &Permit| {
-            standing.contains(&permit.trio) || permit.is_listed || !permit.unlisted.is_done(now)
-        };
-        let is_released =
-            wide >= self.owed && (self.every_permit.is_some() || !self.permits.iter().all(stays));
+    pub fn release(&mut self, wide: TermIndex, now: Time) -> bool {
+        let is_released = wide >= self.owed && (self.every_permit.is_some() || !self.permits.is_empty());
         if is_released {
             let (mut before, (earlier, drop)) = (self.to_saved(), &self.before_drop);
             if !drop.is_done(now) {
@@ -232,7 +198,7 @@ impl RecordKeeper {
                 before.permits.extend(earlier.permits.iter().filter(|&&trio| self.find(trio).is_none()));
             }
             self.before_drop = (before, Ageing::default());
-            self.permits.retain(stays);
+            self.permits.clear();
             (self.every_permit, self.promised_at_most) = (None, self.promised_at_most.max(wide));
         }
         is_released

@@ -1,6 +1,6 @@
 //! What a node is told at start: its settings, and the machine that it runs on.
 
-use caulk_consensus::{DirectoryId, Introduction, Member, Time, Versions};
+use caulk_consensus::{DirectoryId, Introduction, Member, Outage, Time, Versions};
 use caulk_storage::{Disk, Effort, Memory, Owner};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub struct Config {
     pub versions: Versions,
     /// W: how far back a disk may silently forget.
     pub fsync_window: Duration,
+    /// `--survive-power-loss-of`: it decides which commits wait until they have aged.
+    pub survives: Outage,
     /// `--strict-recovery`: no node's records rule out a quorum, so a recovery needs more of the members.
     pub strict_recovery: bool,
     /// Raft's.
@@ -92,6 +94,7 @@ impl Config {
             rack: None,
             versions: Versions::SUPPORTED,
             fsync_window: Duration::from_secs(2),
+            survives: Outage::Three,
             strict_recovery: false,
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),

@@ -27,7 +27,7 @@ impl World {
         let returning = self.rng.subset(rack, count);
         self.start_all(returning)?;
         // Three that may have run alone must wait for the absent member, as ever.
-        if !is_normal || self.setup.is_standing(rack) {
+        if !is_normal {
             return self.run_for(self.patience());
         }
         self.tally.add("checks that an outage ends with one member away", 1);

@@ -123,6 +123,7 @@ impl World {
     pub fn may_restore(&self, member: NodeId) -> bool {
         self[member].backup.is_some()
             && !self.setup.trusts_disks()
+            && !self.setup.survives_all()
             && !self.oracle.could_fork_from_a_copy(member, self[member].backed_up_to)
     }
 

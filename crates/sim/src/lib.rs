@@ -43,7 +43,8 @@
 //! - No node has a record, in its metadata or its memo, of having written that far.
 //! - Fewer than a majority got that far on disks that have dropped nothing since. A majority would have to refuse.
 //!
-//! Entries that only this one committed go with it. `--climate rack` excuses no lost write at all.
+//! Entries that only this one committed go with it. `--climate rack` excuses no lost write at all, and nor does
+//! any climate in the seeds that draw `--survive-power-loss-of all`.
 //!
 //! **Refusing though every commit is intact** is excused only if an entry that was never committed is gone and the disks
 //! still point to it, if a majority cannot tell where their logs ended, or if half the voters are on directories that were
@@ -147,6 +148,10 @@ fn play(seed: u64, climate: Climate, detail: Detail, operator: fn(&mut World) ->
                 stop.excusing_no_lost_write(is_damage)
             }),
         };
+        let result = match result {
+            Err(stop) if world.setup.survives_all() => Err(stop.excusing_no_lost_write(true)),
+            result => result,
+        };
         if result.as_ref().is_err_and(Stop::is_due_refusal) {
             world.settle_upgrade()?;
             operator(&mut world)?;
@@ -193,6 +198,7 @@ impl World {
         tally.merge(&self.clients.tally);
         tally.merge(&self.oracle.tally);
         tally.add("steps", self.steps);
+        tally.add("seeds that must survive a power loss of all", self.setup.survives_all().into());
         tally.add("simulated seconds", self.now.as_secs());
         tally.add(
             match (self.setup.size(), self.setup.trusts_disks(), self.setup.config.strict_recovery) {

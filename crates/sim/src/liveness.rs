@@ -126,9 +126,8 @@ impl World {
         })?;
         note!(self, Story, "== rack outage of {rack:?}");
         let is_catching_up = !everyone.except(rack).except(self.serving()).is_empty();
-        let may_hold_permit = self.those(|status| {
-            status.permits.iter().any(|held| NodeSet::named(held) == rack) || self.setup.is_standing(rack)
-        });
+        let may_hold_permit =
+            self.those(|status| status.permits.iter().any(|held| NodeSet::named(held) == rack));
         self.tally.add("checks that two survivors and one more resume", 1);
         for member in rack.iter() {
             self.cut_power_sparing_metadata(member)?;

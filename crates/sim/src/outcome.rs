@@ -104,7 +104,11 @@ impl Stop {
             Stop::Excused(excuse) => !excuse.is_refusal(),
             _ => matches!(self, Stop::CorrectRefusal(_)) && !may_be_reported,
         };
-        if lost_a_write { Stop::Violation(format!("one rack's outage cost a commit ({self})")) } else { self }
+        if lost_a_write {
+            Stop::Violation(format!("an outage that it must survive cost a commit ({self})"))
+        } else {
+            self
+        }
     }
 
     /// For a run whose faults can lose nothing.

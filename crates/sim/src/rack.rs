@@ -1,9 +1,8 @@
 //! `--climate rack`: the outage that caulk is built for, and no other fault.
 //!
 //! The nodes of one rack lose power together, forget up to a window of fsyncs, and suffer any damage. They return in any
-//! order, and may be struck again while they recover. Without labels the rack is any three of five, and the other two stay
-//! in reach. With labels it is a labelled rack, whose switch may die up to 15 s before its power. In a quarter of the
-//! seeds with labels, the members are being changed meanwhile.
+//! order, and may be struck again while they recover. The rack is a labelled one, or any three members whatever their
+//! labels. Its switch may die up to 15 s before its power. In a quarter of the seeds, the members are being changed meanwhile.
 //!
 //! In this climate no lost write is excused. Nor may one be reported, unless a rack that was cut off has gone on alone
 //! and then lost every copy to damage.
@@ -13,22 +12,24 @@ use super::fault_kinds::Kill;
 use super::outcome::Check;
 use super::trace::note;
 use super::world::World;
-use crate::nodes::{NodeId, NodeSet};
+use crate::nodes::{MAX_NODES, NodeSet};
+use caulk_node::Outage;
 use std::time::Duration;
 
 impl World {
     /// Each outage strikes a cluster that has got over the one before, so each may have other victims.
     pub fn suffer_rack_outages(&mut self, outages: u32) -> Check {
-        if !self.setup.racks.is_empty() && self.rng.percent(25) {
-            self.change_members_under_faults(World::suffer_outage_during_change)?;
+        if self.rng.percent(25) {
+            // It is always the same rack, so that no outage meets a cluster that another has weakened.
+            let rack = self.draw_rack(NodeSet::all(MAX_NODES - 1));
+            self.may_lose_to_damage = true;
+            self.change_members_under_faults(|world| world.rack_fails_repeatedly(rack))?;
             return self.everyone_ends_whole();
         }
-        // A log that is never trimmed would grow until a wiped node needs 30 s just to make its tiny segments.
-        let is_trimmed = self.setup.config.retain_bytes < 1 << 20;
-        for _ in 0..if is_trimmed { outages } else { outages.min(3) } {
+        for _ in 0..outages {
             self.await_normal_operation()?;
             self.may_lose_to_damage = false;
-            let rack = self.draw_rack();
+            let rack = self.draw_rack(self.setup.everyone());
             if rack.len() == 3 && self.rng.percent(25) {
                 self.two_survivors_and_one_more_resume(rack)?;
             } else {
@@ -40,26 +41,25 @@ impl World {
         self.audit()
     }
 
-    fn draw_rack(&mut self) -> NodeSet {
-        match self.rng.one_of(self.setup.everyone()) {
-            Some(node) if !self.setup.racks.is_empty() => self.setup.rack_mates(node),
-            _ => self.rng.subset(self.setup.everyone(), 3),
+    /// Only `--survive-power-loss-of rack` may take the labels at their word.
+    fn draw_rack(&mut self, machines: NodeSet) -> NodeSet {
+        let labelled = machines.filter(|node| self.setup.rack_of(node).is_some());
+        match self.rng.one_of(labelled) {
+            Some(node) if self.setup.config.survives == Outage::Rack || self.rng.bool() => {
+                machines.filter(|other| self.setup.rack_of(other) == self.setup.rack_of(node))
+            }
+            _ => self.rng.subset(machines, 3),
         }
     }
 
-    /// It is always the first rack, so that no outage meets a cluster that another has weakened.
-    fn suffer_outage_during_change(&mut self) -> Check {
-        let rack = self.setup.rack_mates(NodeId::new(0));
-        if self.may_have_every_voter(rack) {
-            return Ok(());
-        }
-        self.may_lose_to_damage = true;
-        self.rack_fails_repeatedly(rack)
-    }
-
-    /// Nothing can be done for voters that are all in one rack, so it loses no power once some log has had such a set.
-    fn may_have_every_voter(&self, rack: NodeSet) -> bool {
-        self.oracle.voter_sets().iter().any(|voters| voters.except(rack).is_empty())
+    /// Those of `rack` that take part. If they are all the voters that some log has had, one of those keeps its power,
+    /// because only `--survive-power-loss-of all` survives the loss of every disk's last writes.
+    fn victims_in(&self, rack: NodeSet) -> NodeSet {
+        let sets = self.oracle.voter_sets().iter().filter(|_| !self.setup.survives_all());
+        sets.fold(rack.filter(|node| self.setup.everyone().contains(node)), |victims, voters| {
+            let spared = voters.iter().next().filter(|_| voters.except(victims).is_empty());
+            spared.map_or(victims, |spared| victims.without(spared))
+        })
     }
 
     /// The rack is cut off, in silence, and has a while to go on by itself.
@@ -76,22 +76,19 @@ impl World {
     fn rack_fails_repeatedly(&mut self, rack: NodeSet) -> Check {
         // Damage may include the return of an old copy of the disk. That forgets more than a window, so it is left out
         // where the rack may commit alone.
-        let switch_dies = !self.setup.racks.is_empty() && self.rng.bool();
-        for member in rack.iter() {
+        let switch_dies = self.rng.bool();
+        for member in self.victims_in(rack).iter() {
             let is_alone = switch_dies || self.is_changing_members;
             self.back_up(member);
             self[member].backup.take_if(|_| is_alone);
         }
         if switch_dies {
-            self.cut_switch_of(rack)?;
+            self.cut_switch_of(self.victims_in(rack))?;
         }
         for _ in 0..self.rng.pick(&[1, 1, 2, 4]) {
             self.work()?;
             // A change goes on while the switch is dead, and between two outages.
-            if self.may_have_every_voter(rack) {
-                self.network.heal();
-                break;
-            }
+            let rack = self.victims_in(rack);
             self.cut_power_of(rack)?;
             self.network.heal();
             self.damage_disks(rack, self.setup.hazards.rot, self.setup.hazards.wipe);

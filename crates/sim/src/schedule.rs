@@ -393,7 +393,10 @@ impl World {
             0 => Duration::ZERO,
             1..=3 => self.rng.up_to(window),
             // A block-level restore of an older image, which only strict recovery is meant to withstand.
-            4 if self.setup.config.strict_recovery && self.setup.size() == 5 => {
+            4 if self.setup.config.strict_recovery
+                && self.setup.size() == 5
+                && !self.setup.survives_all() =>
+            {
                 return Kill::PowerLoss { forget: self.rng.up_to(window * 10), remains: Remains::Nothing };
             }
             _ => window,

@@ -6,7 +6,7 @@
 use super::dice::{Dice, millis};
 use crate::disk::Rng;
 use crate::nodes::{NodeId, NodeSet};
-use caulk_node::{Config, VerifyOnStart, Version, Versions};
+use caulk_node::{Config, Outage, VerifyOnStart, Version, Versions};
 use std::time::Duration;
 
 pub const BLOCK_BYTES: u64 = 512;
@@ -111,11 +111,15 @@ impl Setup {
             // So that segments are soon recycled.
             (config.segment_bytes, config.retain_bytes, config.replay_bytes) = (4 << 10, 4 << 10, 0);
         }
-        let racks = draw_racks(climate, rng);
-        if !racks.is_empty() {
-            // While only one rack answers, a write takes a whole fsync window.
-            config.request_timeout += config.fsync_window * 2;
-        }
+        let racks = match draw_racks(climate, rng) {
+            // Every quorum then commits at once, so the rules of recovery get no help from ageing.
+            racks if racks.is_empty() && config.survives == Outage::Rack && rng.percent(80) => {
+                "abcdefgh".into()
+            }
+            racks => racks,
+        };
+        // While only three answer, a write takes a whole fsync window.
+        config.request_timeout += config.fsync_window * 3;
         let beat = config.heartbeat_interval;
         let timing = Timing {
             message: rng.pick(&[millis(1), millis(1), millis(4), beat / 4]),
@@ -197,11 +201,9 @@ impl Setup {
         self.members.filter(|other| self.rack_of(node).is_some() && self.rack_of(other) == self.rack_of(node))
     }
 
-    /// Whether these three hold their permits in advance: the other two share a rack, and they do not.
-    pub fn is_standing(&self, trio: NodeSet) -> bool {
-        let share_a_rack =
-            |nodes: NodeSet| nodes.iter().any(|node| nodes.except(self.rack_mates(node)).is_empty());
-        share_a_rack(self.members.except(trio)) && !share_a_rack(trio)
+    /// No lost write is excused. So no disk forgets more than W, which is all that the setting can withstand.
+    pub fn survives_all(&self) -> bool {
+        self.config.survives == Outage::All
     }
 
     /// The cluster has been told that a disk which looks whole is whole.
@@ -239,6 +241,7 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
     let config = Config {
         fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]).max(is_rack.into()) / 2,
         strict_recovery: rng.percent(10) && !is_rack,
+        survives: rng.pick(&[&[Outage::Three; 5][..], &[Outage::Rack, Outage::Rack, Outage::All]].concat()),
         heartbeat_interval: election_timeout / rng.pick(&[4, 5, 10]),
         election_timeout,
         request_timeout: election_timeout * rng.pick(&[2, 7]),
@@ -263,7 +266,7 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
 /// The last three letters are for nodes that may be added.
 fn draw_racks(climate: Climate, rng: &mut Rng) -> String {
     let layouts: &[&str] = match climate {
-        Climate::Rack => &["", "", "aaabcabc", "aaabcabc", "aabbccab", "aaabbabc"],
+        Climate::Rack => &["", "", "aaabcabc", "aaabcabc", "aabbccab", "aaabbabc", "aa-b--ab"],
         _ => &["", "", "", "", "", "aaabcabc", "aabbccab", "abaabcab", "aaaabbba", "aa-b--ab"],
     };
     rng.pick(layouts).into()

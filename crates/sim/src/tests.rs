@@ -47,6 +47,7 @@ fn fixed_seeds_keep_the_promises_and_reach_every_kind_of_fault() {
         "power losses that undid a sync",
         "rack outages just after the rack had run alone",
         "runs that ended with other voters",
+        "seeds that must survive a power loss of all",
         "seeds with five members and no fsync window",
         "seeds with five members and strict recovery",
         "seeds with one member",

@@ -178,8 +178,9 @@ impl Context {
     /// R3: the leader asks for `trio`, and a quorum that needs no permits holds its entry `wide`. Once it asks for none,
     /// the permits can be dropped.
     pub fn review_permits(&mut self, trio: Option<Members>, wide: Option<Index>) {
-        let standing = self.log.voters().standing();
-        self.hard.review_permits(self.config.me, standing, wide.filter(|_| trio.is_none()), self.now);
+        if let (None, Some(wide)) = (trio, wide) {
+            self.hard.release_permits(wide, self.now);
+        }
     }
 
     /// The log up to its commit. It must be anchored.

@@ -19,8 +19,8 @@ use crate::repair::{self, Repair};
 use crate::retention::Retention;
 use crate::source::Source;
 use crate::{
-    Batch, Condition, EntryId, Event, LeaderId, Log, Member, Members, Message, RoleName, Task, Term, Time,
-    Write,
+    Batch, Condition, EntryId, Event, Exposure, LeaderId, Log, Member, Members, Message, RoleName, Task,
+    Term, Time, Write,
 };
 use recovery::Search;
 use std::time::Duration;
@@ -200,6 +200,11 @@ impl Consensus {
         self.health.leader().is_some_and(|leader| leader.takes_writes(&self.cx))
     }
 
+    /// If this node leads, and a write would have to age before it is committed, why.
+    pub fn exposure(&self) -> Option<Exposure> {
+        self.health.leader()?.exposure(&self.cx)
+    }
+
     /// Whether this node leads, and too few disks have room.
     pub fn is_full(&self) -> bool {
         self.health.leader().is_some_and(|leader| leader.is_full(&self.cx))
@@ -264,7 +269,7 @@ impl Consensus {
     }
 
     /// The permits that could hold up this node's recovery if it lost power now. One that was dropped counts until the
-    /// disk can no longer forget the drop. Standing permits are left out.
+    /// disk can no longer forget the drop.
     pub fn permits(&self) -> Vec<Members> {
         let Context { config, hard, now, .. } = &self.cx;
         let trios = self
@@ -273,11 +278,7 @@ impl Consensus {
             .all()
             .subsets(3)
             .filter(|trio| self.cx.voters().has_trios() && trio.contains(config.me));
-        trios
-            .filter(|&trio| {
-                hard.records().may_show_permit(trio, *now) && !self.cx.voters().standing().contains(&trio)
-            })
-            .collect()
+        trios.filter(|&trio| hard.records().may_show_permit(trio, *now)).collect()
     }
 
     /// The member that this node has on record as away, so that a recovery can do without it (R3).

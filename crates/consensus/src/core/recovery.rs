@@ -282,9 +282,6 @@ impl Consensus {
         self.cx.hard.spend_vote();
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });
-        if let Some(trio) = target.exposed_trio.filter(|_| !self.cx.config.fsync_window.is_zero()) {
-            self.cx.out.tell(Event::MayHaveLostWrites(trio));
-        }
         if self.adopt(target.chain, target.trim, &target.configurations) {
             target.commits.into_iter().for_each(|commit| self.cx.learn_commit(commit));
             let witnesses = if let Grounds::Witnesses(witnesses) = target.grounds {

@@ -65,8 +65,6 @@ pub struct Target {
     /// without one it offers its checkpoints to nobody.
     pub checkpoint: Option<EntryId>,
     pub configurations: Configurations,
-    /// See [`Event::MayHaveLostWrites`].
-    pub exposed_trio: Option<Members>,
 }
 
 impl Recovery {
@@ -257,20 +255,8 @@ impl Recovery {
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, now);
         let (trim, configurations) = (survey::highest_trim(&answers), survey::configurations(&answers));
         let commits = answers.values().flatten().map(|answer| answer.commit).collect();
-        let in_force = configurations.at_end_of(&chain).filter(|_| grounds == Grounds::Everyone);
-        let exposed_trio = in_force.and_then(|logged| survey::exposed_trio(&logged.configuration, &answers));
         let answered =
             answers.iter().filter(|(_, answer)| answer.is_some()).map(|(member, _)| member).collect();
-        Target {
-            chain,
-            grounds,
-            answered,
-            highest_term,
-            trim,
-            commits,
-            checkpoint,
-            configurations,
-            exposed_trio,
-        }
+        Target { chain, grounds, answered, highest_term, trim, commits, checkpoint, configurations }
     }
 }

@@ -279,17 +279,6 @@ pub fn highest_trim(answers: &Answers) -> EntryId {
     if proposed.end > known.end && may_be_forgotten && !is_reached() { proposed } else { known }
 }
 
-/// Three voters with no rack labels that all hold a permit to commit alone, and none of which is serving.
-pub fn exposed_trio(configuration: &Configuration, answers: &Answers) -> Option<Members> {
-    let is_exposed = |trio: Members, member| {
-        let holds_permit =
-            |answer: &Answer| !answer.records.has_every_permit() && answer.records.has_permit(trio);
-        answers[member].as_ref().is_some_and(|answer| answer.serving.is_none() && holds_permit(answer))
-            && configuration.get(member).is_some_and(|info| info.rack.is_none())
-    };
-    configuration.voters().subsets(3).find(|&trio| trio.iter().all(|member| is_exposed(trio, member)))
-}
-
 /// A node that lacks the manifest cannot tell which chunks it has. With a target it fetches the manifest, and if that does
 /// not help, the next survey knows.
 fn may_be_completed<'a>(held: impl Iterator<Item = &'a Checkpoint> + Clone, at: EntryId) -> bool {

@@ -172,9 +172,6 @@ impl Campaign {
         if self.granted.len() + 1 >= cx.voters().majority() {
             self.ask_at = self.ask_at.min(cx.now + cx.retry_interval() / 2);
         }
-        if let Some(at) = self.standing_trio_at(cx).filter(|_| self.trio != Some(self.willing(cx))) {
-            self.ask_at = self.ask_at.min(at);
-        }
         self.count_votes(cx)
     }
 
@@ -211,12 +208,6 @@ impl Campaign {
         Attendance { trio: self.trio, silent: cx.fellow_voters().except(self.heard), away: None }
     }
 
-    /// R13: if those who are willing are a standing trio, and the other two are silent, when to stop waiting for those.
-    fn standing_trio_at(&self, cx: &Context) -> Option<Time> {
-        let stands = self.ballot == Ballot::PreVote && cx.voters().standing().contains(&self.willing(cx));
-        (stands && self.denied.is_empty()).then_some(self.began_at + cx.config.heartbeat_interval / 4)
-    }
-
     /// R3: asks for permits if just three are willing. A permit can hold up its holder's next recovery, so a fourth node
     /// first gets time to reply, and one that has a better log gets time to win.
     fn consider_trio(&mut self, cx: &Context) {
@@ -229,19 +220,18 @@ impl Campaign {
         let soonest = self.permits_from.max(self.began_at + cx.config.heartbeat_interval);
         // One that is in reach and still cannot recover may be waiting for a leader to admit it. It could vouch for nobody.
         let is_stuck = |peer| cx.peers.has_surveyed_since(peer, three_since + cx.patience());
-        let ask_at = match self.standing_trio_at(cx) {
-            Some(at) => at,
+        let ask_at = match () {
             // R13: the rack's switch may have died, and its power may be next. The wait is to spare it new permits, so a
             // trio that has them already, and has only lost its leader, does not wait again.
-            None if cx.voters().share_a_rack(willing)
+            () if cx.voters().share_a_rack(willing)
                 && !cx.hard.records().has_given(willing)
                 && !others.iter().all(|peer| cx.peers.has_closed(peer) || is_stuck(peer)) =>
             {
                 three_since + RACK_PATIENCE
             }
-            None if !self.denied.is_empty() => self.began_at + cx.patience(),
-            None if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
-            None => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
+            () if !self.denied.is_empty() => self.began_at + cx.patience(),
+            () if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
+            () => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
         };
         if ask_at <= cx.now {
             self.trio = Some(willing);

@@ -26,6 +26,7 @@ fn config() -> Config {
         me: n(1),
         seeds: Vec::new(),
         fsync_window: Duration::from_secs(2),
+        survives: Default::default(),
         strict_recovery: false,
         heartbeat_interval: Duration::from_millis(100),
         election_timeout: Duration::from_secs(1),

@@ -1,9 +1,9 @@
-//! R3 and R13: which replies make a quorum, and which trios stand.
+//! R3 and R13: which replies make a quorum, and which commits must age.
 
 use super::{config, founders, members, n, node};
 use crate::context::LocalLag;
 use crate::quorum::{Conditions, Voters};
-use crate::{Config, Configuration, Introduction, Member, Members, Time};
+use crate::{Config, Configuration, Exposure, Introduction, Member, Outage, Time};
 
 fn is_quorum(size: usize, willing: &[usize], conditions: impl Fn(Member) -> Conditions + Copy) -> bool {
     Voters::of(&founders(size)).quorums(members(willing), conditions).next().is_some()
@@ -53,25 +53,42 @@ fn smaller_clusters_use_plain_majorities() {
 }
 
 #[test]
-fn the_trios_that_one_racks_outage_can_leave_stand() {
-    let stand = |racks, trios: &[&[usize]]| {
-        let (voters, trios) =
-            (in_racks(racks), Vec::<Members>::from_iter(trios.iter().map(|trio| members(trio))));
-        voters.standing().len() == trios.len() && trios.iter().all(|trio| voters.standing().contains(trio))
-    };
-    assert!(stand("aaabc", &[&[1, 4, 5], &[2, 4, 5], &[3, 4, 5]]));
-    assert!(stand("aabbc", &[&[1, 2, 5], &[3, 4, 5]]));
-    assert!(stand("aaabb", &[&[1, 4, 5], &[2, 4, 5], &[3, 4, 5]]));
-    assert!(stand("abcde", &[]) && stand("aaaaa", &[]) && stand("     ", &[]));
+fn by_default_an_entry_must_age_unless_four_hold_it_or_every_voter() {
+    let exposure = |racks, holders: &[usize]| in_racks(racks).exposure(members(holders), Outage::Three);
+    for racks in ["     ", "aaaaa", "aabbc", "abcde", "aaa  ", "    ", "abcd"] {
+        assert_eq!(exposure(racks, &[2, 3, 4]), Some(Exposure::FewDisks));
+        assert_eq!(exposure(racks, &[1, 2, 3, 4]), None);
+    }
+    assert_eq!(exposure("abc", &[1, 3]), Some(Exposure::FewDisks));
+    assert_eq!([exposure("aaa", &[1, 2, 3]), exposure("  ", &[1, 2]), exposure(" ", &[1])], [None; 3]);
 }
 
 #[test]
-fn a_quorum_is_exposed_inside_one_rack_unless_every_voter_is_in_it() {
-    let is_exposed = |racks| in_racks(racks).share_a_rack(members(&[1, 2, 3]));
-    assert_eq!(
-        ["aaabc", "aaa  ", "aabbc", "aaaaa", "     "].map(is_exposed),
-        [true, true, false, false, false]
-    );
+fn four_in_one_rack_must_age_it_too() {
+    for outage in [Outage::Three, Outage::Rack] {
+        let exposure = |holders: &[usize]| in_racks("aaaab").exposure(members(holders), outage);
+        assert_eq!([exposure(&[1, 2, 3, 4]), exposure(&[1, 2, 3, 5])], [Some(Exposure::OneRack), None]);
+    }
+}
+
+#[test]
+fn where_only_a_rack_fails_two_labels_are_enough_and_a_missing_one_is_no_label() {
+    let is_exposed = |racks| in_racks(racks).exposure(members(&[1, 2, 3]), Outage::Rack).is_some();
+    assert_eq!(["aabbc", "a b  "].map(is_exposed), [false; 2]);
+    assert_eq!(["aaabc", "aa bb", "   ab", "aaaaa", "     "].map(is_exposed), [true; 5]);
+}
+
+#[test]
+fn where_all_may_fail_every_entry_must_age() {
+    for (racks, holders) in [("abcde", &[1, 2, 3, 4, 5][..]), (" ", &[1])] {
+        assert_eq!(in_racks(racks).exposure(members(holders), Outage::All), Some(Exposure::EveryDisk));
+    }
+}
+
+#[test]
+fn three_share_a_rack_unless_every_voter_is_in_it() {
+    let share = |racks| in_racks(racks).share_a_rack(members(&[1, 2, 3]));
+    assert_eq!(["aaabc", "aaa  ", "aabbc", "aaaaa", "     "].map(share), [true, true, false, false, false]);
 }
 
 #[test]

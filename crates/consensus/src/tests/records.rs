@@ -1,9 +1,8 @@
-//! R3 and R13: how long a permit or an away record binds, and when it may be used.
+//! R3: how long a permit or an away record binds, and when it may be used.
 
 use super::{e, members, n};
 use crate::records::RecordKeeper;
 use crate::{EntryId, Members, Records, Time};
-use std::iter::{empty, once};
 
 fn at(seconds: u64) -> Time {
     Time::from_secs(seconds)
@@ -34,7 +33,7 @@ fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
     keeper.on_synced(at(5));
     assert!(!keeper.is_aged(trio, at(1)) && keeper.is_aged(trio, at(2)));
 
-    assert!(keeper.release(e(1).term_index(), &[], at(5)));
+    assert!(keeper.release(e(1).term_index(), at(5)));
     assert!(keeper.record_permit(trio));
     assert!(!keeper.is_aged(trio, Time::MAX));
 }
@@ -43,41 +42,26 @@ fn a_permit_ages_from_its_sync_and_afresh_after_it_was_dropped() {
 fn permits_are_kept_until_four_nodes_hold_all_that_is_owed_and_then_rule_out_only_what_comes_later() {
     let (mut keeper, trio) = (RecordKeeper::new(Records::unreadable()), members(&[1, 2, 3]));
     keeper.owe(e(5).term_index());
-    assert!(!keeper.release(e(4).term_index(), &[], at(0)));
-    assert!(keeper.release(e(5).term_index(), &[], at(0)));
+    assert!(!keeper.release(e(4).term_index(), at(0)));
+    assert!(keeper.release(e(5).term_index(), at(0)));
     assert_eq!([4, 5].map(|target| keeper.to_saved().rule_out(trio, e(target).term_index())), [false, true]);
 }
 
 #[test]
 fn a_dropped_permit_may_come_back_until_the_drop_has_aged() {
     let (mut keeper, trio) = (RecordKeeper::new(Records::unreadable()), members(&[1, 2, 3]));
-    assert!(keeper.release(e(1).term_index(), &[], at(0)));
+    assert!(keeper.release(e(1).term_index(), at(0)));
     assert!(keeper.may_show_permit(trio, Time::MAX));
     keeper.on_synced(at(2));
     assert_eq!([1, 2].map(|now| keeper.may_show_permit(trio, at(now))), [true, false]);
 }
 
 #[test]
-fn a_boot_uses_a_standing_permit_at_once_only_if_it_had_aged() {
-    let (mut keeper, trio) = (RecordKeeper::new(Records::default()), members(&[1, 4, 5]));
-    let is_usable_at_boot = |keeper: &RecordKeeper| RecordKeeper::new(keeper.to_saved()).is_aged(trio, at(0));
-    assert!(keeper.keep_standing(once(trio), at(0)));
-    keeper.on_synced(at(2));
-    assert!(!keeper.keep_standing(once(trio), at(1)) && !is_usable_at_boot(&keeper));
-    assert!(keeper.keep_standing(once(trio), at(2)) && is_usable_at_boot(&keeper));
-    assert!(!keeper.release(e(1).term_index(), &[trio], at(9)));
-}
-
-#[test]
-fn a_permit_that_no_longer_stands_is_dropped_only_when_no_copy_can_call_it_aged() {
+fn a_permit_that_a_boot_finds_ages_afresh() {
     let (mut keeper, trio) = (RecordKeeper::new(permit_for(&[1, 4, 5])), members(&[1, 4, 5]));
-    keeper.on_synced(at(0));
-    assert!(keeper.keep_standing(once(trio), at(0)));
-    let listed = keeper.to_saved();
-    assert!(keeper.keep_standing(empty(), at(1)));
-    assert!(!listed.may_stand_for(&keeper.to_saved()));
-    keeper.on_synced(at(3));
-    assert_eq!([2, 3].map(|now| keeper.release(e(1).term_index(), &[], at(now))), [false, true]);
+    assert!(!keeper.is_aged(trio, Time::MAX));
+    keeper.on_synced(at(2));
+    assert_eq!([1, 2].map(|now| keeper.is_aged(trio, at(now))), [false, true]);
 }
 
 #[test]

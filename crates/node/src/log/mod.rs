@@ -420,6 +420,7 @@ impl Context {
             me: config.me(),
             seeds: config.seeds().cloned().collect(),
             fsync_window: config.fsync_window,
+            survives: config.survives,
             strict_recovery: config.strict_recovery,
             heartbeat_interval: config.heartbeat_interval,
             election_timeout: config.election_timeout,

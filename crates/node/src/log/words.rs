@@ -80,11 +80,6 @@ pub fn words(roster: &Roster, event: Event) -> Option<(Level, String)> {
         ),
         Event::Back(member) => (Info, format!("records that {} is back", roster.name(member))),
         Event::Learning => (Info, LEARNING.into()),
-        Event::MayHaveLostWrites(trio) => {
-            let text = "may have committed alone, and have all lost power since. If their disks dropped their last \
-                        syncs, those writes are gone unnoticed. Labels from --rack prevent this";
-            (Warning, format!("{} {text}", list(trio)))
-        }
         Event::EnteredEra { kept } => (
             Warning,
             format!("a forced recovery was applied: the history is kept up to entry {}", kept.index.0),

@@ -9,7 +9,7 @@ use crate::handle::Handle;
 use crate::net::Stream;
 use crate::settings::{Roster, Url};
 use crate::tls::{Credentials, Tls};
-use caulk_node::Versions;
+use caulk_node::{Outage, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -40,6 +40,7 @@ struct Hello {
     cluster: u64,
     token: u128,
     fsync_window: Duration,
+    survives: Outage,
     /// The caller's name and advertised address.
     name: String,
     address: String,
@@ -182,6 +183,7 @@ impl Handshaker {
             cluster: self.handle.header_info().cluster_id,
             token: xxh3_128(roster.token.as_bytes()),
             fsync_window: roster.fsync_window,
+            survives: roster.survives,
             name: roster.name.clone(),
             address: roster.address.to_string(),
             to,
@@ -206,6 +208,11 @@ impl Handshaker {
             format!(
                 "the caller's --fsync-window is {:?}, and {me}'s is {:?}",
                 theirs.fsync_window, ours.fsync_window
+            )
+        } else if theirs.survives != ours.survives {
+            format!(
+                "the caller's --survive-power-loss-of is {}, and {me}'s is {}",
+                theirs.survives, ours.survives
             )
         } else if theirs.to != ours.address {
             format!(
@@ -264,6 +271,16 @@ mod tests {
         assert!(check(8, 9).unwrap_err().contains("the caller supports versions 8 to 9"));
     }
 
+    #[test]
+    fn peers_must_agree_on_the_outage_to_survive() {
+        let roster = parse("--name a --survive-power-loss-of all").roster().unwrap();
+        let ours = Handshaker::new(roster.clone(), Handle::new(&roster), None, Vec::new());
+        let hello = |survives| Hello { survives, ..ours.hello(roster.address.to_string(), Lane::Prompt) };
+        assert_eq!(ours.check_settings(&hello(Outage::All)), Ok(()));
+        let refusal = ours.check_settings(&hello(Outage::Three)).unwrap_err();
+        assert_eq!(refusal, "the caller's --survive-power-loss-of is three, and a's is all");
+    }
+
     /// With the frames around them, which all messages have.
     #[tokio::test]
     async fn a_handshake_of_version_1_is_written_as_ever() {
@@ -272,6 +289,7 @@ mod tests {
             cluster: 0x1234,
             token: xxh3_128(b"etcd-cluster"),
             fsync_window: Duration::from_secs(2),
+            survives: Outage::Three,
             name: "a".into(),
             address: "http://a:2380".into(),
             to: "http://b:2380".into(),

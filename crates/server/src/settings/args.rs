@@ -95,6 +95,10 @@ pub struct StorageArgs {
     /// How far back a disk may silently forget; 0 declares the disks honest. The same on every member
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "2s")]
     pub fsync_window: Duration,
+    /// Who may lose power together, and drop their last writes: any `three` machines, `all` of them, or one labelled
+    /// `rack`. A write that is on no other disk takes --fsync-window. The same on every member
+    #[arg(long, value_name = "WHO", default_value = "three")]
+    pub survive_power_loss_of: caulk_node::Outage,
     /// Recover only with the help of three serving members, or of all five
     #[arg(long)]
     pub strict_recovery: bool,

@@ -38,6 +38,7 @@ pub(crate) struct Roster {
     pub routes: Vec<(Url, Url)>,
     pub token: String,
     pub fsync_window: Duration,
+    pub survives: caulk_node::Outage,
     pub init_if_blank: bool,
 }
 
@@ -75,6 +76,7 @@ impl ServeArgs {
         Ok(Config {
             rack: self.rack.clone(),
             fsync_window: storage.fsync_window,
+            survives: storage.survive_power_loss_of,
             strict_recovery: storage.strict_recovery,
             heartbeat_interval: tuning.heartbeat_interval,
             election_timeout: tuning.election_timeout,
@@ -132,6 +134,7 @@ impl ServeArgs {
             routes: addresses.peer_route.clone(),
             token: addresses.initial_cluster_token.clone(),
             fsync_window: self.storage.fsync_window,
+            survives: self.storage.survive_power_loss_of,
             init_if_blank: addresses.init_if_blank
                 && addresses.initial_cluster_state.as_deref() != Some("existing"),
             members,

@@ -6,11 +6,16 @@ use super::Observation;
 use crate::nodes::{NodeId, NodeSet, PerNode};
 use crate::outcome::{Check, require};
 use crate::setup::Setup;
-use caulk_consensus::{EntryId, TermIndex};
+use caulk_consensus::{EntryId, Index, LeaderId, Outage, TermIndex};
 use caulk_node::{Damage, Status};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Default)]
-pub struct Duties(PerNode<Duty>);
+pub struct Duties(PerNode<Duty>, FirstSeen);
+
+/// When each entry was first seen at the end of a log.
+type FirstSeen = BTreeMap<(LeaderId, Index), Duration>;
 
 #[derive(Default)]
 struct Duty {
@@ -96,7 +101,6 @@ impl Duties {
         if let Some(entry) = new_commit
             && let trio = self.as_far_as(setup, entry)
             && (trio.len(), setup.everyone().len()) == (3, 5)
-            && !setup.is_standing(trio)
         {
             for helper in trio.filter(|helper| self.0[helper].steady_above < entry.term_index()).iter() {
                 self.0[helper].debt = Some((entry, trio));
@@ -107,6 +111,31 @@ impl Duties {
             self.as_far_as(setup, entry) != trio
                 || status.permits.iter().any(|held| NodeSet::named(held) == trio),
             "{member:?} has dropped its permit for {trio:?}, who alone hold the committed {entry:?}"
+        );
+        Ok(())
+    }
+
+    /// R13: an entry that one outage could take from all who may hold it is committed no sooner than W after it was
+    /// written. Call it after `check_permits`.
+    pub fn check_ageing(&mut self, setup: &Setup, seen: &Observation, new_commit: Option<EntryId>) -> Check {
+        self.1.entry((seen.end.leader_id, seen.end.index)).or_insert(seen.time);
+        let Some(entry) = new_commit.filter(|_| setup.size() > 1) else { return Ok(()) };
+        let holders = self.as_far_as(setup, entry);
+        let labels = || holders.iter().filter_map(|holder| setup.rack_of(holder));
+        let spans_racks = labels().min() != labels().max();
+        let is_in_one_rack = holders != setup.everyone()
+            && holders.iter().any(|holder| holders.except(setup.rack_mates(holder)).is_empty());
+        let must_age = match setup.config.survives {
+            Outage::All => true,
+            Outage::Rack if spans_racks => false,
+            Outage::Rack | Outage::Three => holders.len() < setup.size().min(4) || is_in_one_rack,
+        };
+        let ends = self.1.range((entry.leader_id, entry.index)..=(entry.leader_id, Index(u64::MAX)));
+        let age = ends.map(|(_, &at)| seen.time.saturating_sub(at)).max().unwrap_or_default();
+        // A clock may be a tenth fast.
+        require!(
+            !must_age || age >= setup.config.fsync_window * 4 / 5,
+            "{entry:?} is committed after {age:?}, and only {holders:?} hold it"
         );
         Ok(())
     }

@@ -10,7 +10,7 @@
 //! - `checks`: what must hold after each step.
 //! - `directories`: which disks count for their members.
 //! - `former_voters`: which sets of voters cannot know that they have been replaced.
-//! - `duties`: that permits are kept, and that a failed sync leaves its node unproven.
+//! - `duties`: that permits are kept, that commits age when they must, and that a failed sync leaves its node unproven.
 //! - `forced_recovery`: what `caulk recover` should keep.
 //! - `raw_disk`, `format`: how it reads a disk, and the little that it must know about the bytes.
 //! - `aim`: where a fault should strike.
@@ -404,6 +404,7 @@ impl Oracle {
         }
         let new_commit = new_commit.filter(|_| self.voter_sets == [self.setup.everyone()]);
         self.duties.check_permits(&self.setup, member, seen, status, new_commit)?;
+        self.duties.check_ageing(&self.setup, seen, new_commit.filter(|_| status.role == Role::Leader))?;
         self.duties.check_vote(member, seen, status)?;
         let may_be_lone = self.voter_sets.iter().any(|voters| voters.len() == 1);
         self.duties.check_memo(may_be_lone || self.setup.trusts_disks(), member, seen, status)?;

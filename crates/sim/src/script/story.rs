@@ -34,6 +34,7 @@ impl Story {
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
         }
+        config.survives = args.get("survives").map_or(Ok(config.survives), str::parse)?;
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
         config.background_batch_commands =
             args.number("aside")?.map_or(config.background_batch_commands, |count: u64| count as usize);

@@ -18,12 +18,8 @@ impl Leader {
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let trio = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
 
-        // If two are absent, a record of one is enough, for any four that lack a member of the trio include both. A standing
-        // trio makes none: it has lost a rack, which should count again as soon as it is back.
-        let goes_on = match trio {
-            None => cx.voters().has_trios() && silent.len() == 1,
-            Some(trio) => silent.len() == 2 && !cx.voters().standing().contains(&trio),
-        };
+        // If two are absent, a record of one is enough, for any four that lack a member of the trio include both.
+        let goes_on = cx.voters().has_trios() && silent.len() == if trio.is_some() { 2 } else { 1 };
         let absent = silent.filter(|_| goes_on);
         let known = self.absentee.filter(|&(member, _)| absent.contains(member));
         self.absentee = known.or(absent.iter().next().map(|member| (member, now)));
@@ -68,7 +64,6 @@ impl Leader {
     }
 
     /// A permit can hold up a later recovery, so a trio is asked for late, and is given up as soon as four can commit.
-    /// Only a standing trio costs nothing, because its permits are there anyway.
     fn choose_trio(&self, cx: &Context) -> Option<Members> {
         let (me, now, alive) = (cx.config.me, cx.now, self.alive(cx));
         let within = |lag| alive.filter(|peer| self.followers[peer].lags_less_than(lag, now)).with(me);
@@ -83,7 +78,6 @@ impl Leader {
         };
         let wanted = match self.attendance.trio {
             _ if four_can_commit(steady(prompt(near))) => return None,
-            _ if cx.voters().standing().contains(&prompt(keeping_up)) => return Some(prompt(keeping_up)),
             Some(trio) if keeping_up.contains_all(trio) => return Some(trio),
             _ if steady(keeping_up).len() == 3 => steady(keeping_up),
             _ if keeping_up.len() > 3 => return None,

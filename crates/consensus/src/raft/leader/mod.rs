@@ -22,6 +22,8 @@ use transfer::Transfer;
 
 /// How much may be uncommitted, in I/O units.
 const BACKLOG_UNITS: u64 = 8;
+/// The same while commits wait to age (R13). All the writes of the last W are uncommitted then, and of 3 W after an election.
+const AGEING_BACKLOG_UNITS: u64 = 32;
 
 pub struct Leader {
     /// Its term is the node's.
@@ -162,7 +164,8 @@ impl Leader {
     fn backlog_limit(&self, cx: &Context) -> u64 {
         let prompt = cx.fellow_voters().filter(|peer| !self.followers[peer].is_stalled());
         let can_commit = prompt.len() + 1 >= cx.voters().majority();
-        if can_commit { BACKLOG_UNITS * cx.config.io_unit_bytes } else { cx.config.io_unit_bytes / 2 }
+        let units = if self.exposure(cx).is_some() { AGEING_BACKLOG_UNITS } else { BACKLOG_UNITS };
+        if can_commit { units * cx.config.io_unit_bytes } else { cx.config.io_unit_bytes / 2 }
     }
 
     pub fn propose(&mut self, batch: Batch, cx: &mut Context) {

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::context::Context;
 use crate::message::Ack;
-use crate::{EntryId, MAX_VOTERS, Member, Members};
+use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members};
 
 impl Leader {
     /// Raft's read index: starts to confirm that this node still leads. It has once `confirmed` reaches the result.
@@ -47,6 +47,13 @@ impl Leader {
         cx.log.commit().leader_id == self.id && quorums.next().is_some()
     }
 
+    /// Why a write would have to age before it is committed, if it would, with the followers that keep up now.
+    pub fn exposure(&self, cx: &Context) -> Option<Exposure> {
+        let keeps_up = |peer| self.followers[peer].lags_less_than(cx.patience(), cx.now);
+        let holders = self.alive(cx).filter(keeps_up).with(cx.config.me);
+        cx.voters().exposure(holders, cx.config.survives).filter(|_| !cx.config.fsync_window.is_zero())
+    }
+
     /// Whether too few disks have room.
     pub fn is_full(&self, cx: &Context) -> bool {
         let alive = self.alive(cx);
@@ -87,11 +94,13 @@ impl Leader {
             if entry.leader_id != self.id || Some(entry.index) <= wide {
                 continue;
             }
-            // R13: the members of one rack could lose power together, and all forget what has not aged.
-            let is_safe = |quorum: &Members| {
-                !voters.share_a_rack(*quorum) || quorum.iter().all(|voter| promise(voter).1.end >= entry.end)
-            };
             let holders = voters.all().filter(|voter| promise(voter).0.end >= entry.end);
+            // R13: the holders could lose power together, and all forget what has not aged. One that is on record as away
+            // still has a copy, which a recovery that has no witness in the quorum finds.
+            let is_exposed = voters.exposure(holders, cx.config.survives).is_some();
+            let is_safe = |quorum: &Members| {
+                !is_exposed || quorum.iter().all(|voter| promise(voter).1.end >= entry.end)
+            };
             if let Some(quorum) = voters.quorums(holders, |voter| promise(voter).2).find(is_safe) {
                 commit = std::cmp::max_by_key(commit, entry, |entry| entry.end);
                 wide = wide.max(Some(entry.index).filter(|_| quorum.len() == voters.wide_quorum()));
