@@ -33,6 +33,12 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether the disks are declared to forget nothing silently. With strict recovery, a W of zero only means that nothing
+    /// waits to age.
+    pub(crate) fn trusts_disks(&self) -> bool {
+        self.fsync_window.is_zero() && !self.strict_recovery
+    }
+
     pub(crate) fn chunk_bytes(&self) -> u64 {
         self.io_unit_bytes / u64::from(self.io_unit_chunks)
     }

@@ -122,7 +122,7 @@ impl Config {
             segment_bytes: self.segment_bytes,
             recyclable_bytes: self.recyclable_bytes(),
             io_unit_bytes: self.io_unit_bytes,
-            may_lie: !self.fsync_window.is_zero(),
+            may_lie: !self.fsync_window.is_zero() || self.strict_recovery,
             effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
         }
     }

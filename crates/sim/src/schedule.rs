@@ -397,7 +397,8 @@ impl World {
                 && self.setup.size() == 5
                 && !self.setup.survives_all() =>
             {
-                return Kill::PowerLoss { forget: self.rng.up_to(window * 10), remains: Remains::Nothing };
+                let age = if window.is_zero() { self.setup.config.election_timeout } else { window } * 10;
+                return Kill::PowerLoss { forget: self.rng.up_to(age), remains: Remains::Nothing };
             }
             _ => window,
         };

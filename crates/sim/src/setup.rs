@@ -208,7 +208,7 @@ impl Setup {
 
     /// The cluster has been told that a disk which looks whole is whole.
     pub fn trusts_disks(&self) -> bool {
-        self.config.fsync_window.is_zero() || self.size() == 1
+        self.config.fsync_window.is_zero() && !self.config.strict_recovery || self.size() == 1
     }
 }
 
@@ -217,7 +217,7 @@ pub fn address(member: NodeId) -> String {
 }
 
 fn trusts_disks(config: &Config) -> bool {
-    config.fsync_window.is_zero() || config.initial_cluster.len() == 1
+    config.fsync_window.is_zero() && !config.strict_recovery || config.initial_cluster.len() == 1
 }
 
 fn small_config(size: usize) -> Config {

@@ -15,7 +15,7 @@ use crate::{
 /// | `StillRecovering` | of this run, unproven | readable | unproven | the metadata's |
 /// | `NoMetadata` | any | unreadable | unproven | forbid nothing |
 /// | `NotTheLastRun` | of another run, or the files are copies | readable | unproven | forbid nothing |
-/// | `HonestDisk` | none | readable, W = 0, and the log is whole | proven | the metadata's |
+/// | `HonestDisk` | none | readable, W = 0 with no strict recovery, and the log is whole | proven | the metadata's |
 /// | `LostPower` | none | readable | unproven | the metadata's |
 ///
 /// A memo of another directory counts as none. Whether *this* directory counts for its member is not decided here, but by
@@ -156,7 +156,7 @@ fn evidence(
 ) -> Evidence {
     // Where a disk may drop a write, an unfinished one does not prove that nothing after it was acknowledged. A lone voter
     // has nobody to tell it the difference, and would refuse after an honest power loss.
-    let trusts_gaps = config.fsync_window.is_zero() || is_lone;
+    let trusts_gaps = config.trusts_disks() || is_lone;
     let scanned = if trusts_gaps { found.tail } else { found.tail.max(found.corrupt) };
 
     // A half-refilled log looks longer than anything that this node acknowledged. The memo has the true bound, but only for
@@ -181,7 +181,7 @@ fn evidence(
     let (acked_at_most, bound_to_save) = match found.metadata {
         Some(_) => (bound, beyond_the_log),
         // With W = 0 the peers do not give a node its term back, so one that has lost it could have promised anything.
-        None if config.fsync_window.is_zero() && !is_lone && remembered_end.is_none() => {
+        None if config.trusts_disks() && !is_lone && remembered_end.is_none() => {
             (AckBound::OPEN_ENDED, AckBound::OPEN_ENDED)
         }
         None => (bound, bound),
@@ -209,5 +209,5 @@ fn honest_memo(config: &Config, found: &Found, metadata: &Metadata, bound: AckBo
         && chain.contains(metadata.synced_to.end())
         && AckBound::of(chain.end()) >= bound;
     let memo = Memo { hard_state, chain, configurations, trim };
-    (config.fsync_window.is_zero() && is_whole && accounts_for(&memo, found)).then_some(memo)
+    (config.trusts_disks() && is_whole && accounts_for(&memo, found)).then_some(memo)
 }
