@@ -223,7 +223,7 @@ impl Consensus {
         let is_learner = !self.is_proven() && !self.recovery.as_ref().is_some_and(Recovery::has_target);
         let may_take =
             |entry: &EntryId| history.chain.contains(*entry) && (!is_learner || log.chain().contains(*entry));
-        let checkpoint = self.repair.choose_checkpoint(offer, log).filter(may_take);
+        let checkpoint = self.repair.choose_checkpoint(offer, may_take, log);
         let trim = Some(history.trim).filter(|trim| trim.end > log.trim().end).filter(may_take);
         if checkpoint.is_none() && trim.is_none() || self.cx.is_halted() {
             return;

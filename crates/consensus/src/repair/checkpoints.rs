@@ -95,13 +95,17 @@ impl Repair {
         }
     }
 
-    /// The newest checkpoint on offer, if this node needs another.
-    pub fn choose_checkpoint(&self, offer: &Offer, log: &Log) -> Option<EntryId> {
+    /// The newest checkpoint on offer that this node `may_take`, if it needs another.
+    pub fn choose_checkpoint(
+        &self,
+        offer: &Offer,
+        may_take: impl Fn(&EntryId) -> bool,
+        log: &Log,
+    ) -> Option<EntryId> {
         // No checkpoint of its own will do once the log between that and the peer's is gone.
         let is_cut_off = offer.history.chain.start().end > log.end().end;
-        let is_new = |&at: &EntryId| {
-            log.stage(at).is_none() && at.end >= log.chain().start().end && offer.history.chain.contains(at)
-        };
+        let is_new =
+            |&at: &EntryId| log.stage(at).is_none() && at.end >= log.chain().start().end && may_take(&at);
         offer.checkpoints.iter().copied().rfind(is_new).filter(|_| is_cut_off || self.lacks_a_base(log))
     }
 
