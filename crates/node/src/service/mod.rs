@@ -195,7 +195,7 @@ impl Service {
         handlers.leader.step(&mut cx);
         handlers.deliver_own_messages(&mut cx);
         handlers.calls.serve_reads(&mut cx);
-        handlers.watches.step(handlers.calls.has_caught_up(&cx), &mut cx);
+        handlers.watches.step(handlers.calls, &mut cx);
         cx.views.forget_unused(cx.applier.state().map_or(0, |state| state.store.bytes()), cx.out, cx.now);
 
         self.forwarder.flush(self.config.io_unit_bytes, |to, batch| replica.send_forward_batch(to, batch));

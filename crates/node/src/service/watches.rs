@@ -1,6 +1,7 @@
 //! Connects the store's watchers to this node: when a watch request may be acted on, how watchers catch up from
 //! the log, and when a stream is closed so that its client tries another node.
 
+use super::calls::Calls;
 use super::history::{History, Versions};
 use super::lent_watchers::LendableWatchers;
 use super::{Context, Finished};
@@ -18,6 +19,8 @@ const IO_UNITS_PER_STREAM: u64 = 4;
 /// The node's thread shows watchers at most one change at a time for this many bytes of an I/O unit: 8,192 as a rule.
 const IO_UNIT_BYTES_PER_CHANGE: u64 = 128;
 const MAX_DEFERRED: usize = 1 << 16;
+/// How often, within a request's timeout, a node whose state stands still asks whether it is current.
+const ASKS_PER_TIMEOUT: u32 = 8;
 const KEEP_VERSIONS: Duration = Duration::from_secs(3);
 
 pub(super) struct Watches {
@@ -33,8 +36,10 @@ pub(super) struct Watches {
     /// The catch-up from this revision has been failing since then.
     failing: Option<(Revision, Time)>,
     retry_at: Time,
-    /// The state has stood at this entry since then, though it is known to be behind.
+    /// The state has stood at this entry since then, and no leader has said that it is current.
     stuck: Option<(Index, Time)>,
+    /// When a leader was last asked that.
+    asked_at: Time,
     /// Since when this node has followed a leader without its state loaded.
     loading_since: Option<Time>,
     progress_at: Option<Time>,
@@ -62,6 +67,7 @@ impl Watches {
             failing: None,
             retry_at: Time::ZERO,
             stuck: None,
+            asked_at: Time::ZERO,
             loading_since: None,
             progress_at: None,
             wake: Time::MAX,
@@ -124,8 +130,8 @@ impl Watches {
         }
     }
 
-    /// Until the node `has_caught_up`, its permissions may be of any age, so it acts on no request.
-    pub fn step(&mut self, has_caught_up: bool, cx: &mut Context) {
+    /// Until the node has caught up, its permissions may be of any age, so it acts on no request.
+    pub fn step(&mut self, calls: &mut Calls, cx: &mut Context) {
         if let Some(unused) = self.versions.take_if(|(_, until)| cx.now >= *until) {
             cx.out.discard(unused);
         }
@@ -140,6 +146,7 @@ impl Watches {
         if cx.replica.is_lost() {
             return self.close_all(Error::Lost, cx);
         }
+        let has_caught_up = calls.has_caught_up(cx);
         if let Some(watchers) = self.watchers.here()
             && let Some(state) =
                 cx.visible_state().filter(|state| state.store.revision() >= watchers.revision())
@@ -163,12 +170,15 @@ impl Watches {
                 self.wake = Time::ZERO;
             }
         }
-        self.close_if_stuck(has_caught_up, cx);
+        self.close_if_stuck(calls, cx);
     }
 
     /// Streams do better on another node than on one that has stopped following the log, or is still loading its
     /// state: on a busy machine that takes minutes.
-    fn close_if_stuck(&mut self, has_caught_up: bool, cx: &mut Context) {
+    ///
+    /// A node that is cut off, or whose disk is full, learns of no commit, and so looks to itself like a member of an idle
+    /// cluster. Only a leader can tell them apart. So while the state stands still, the node asks for a read index.
+    fn close_if_stuck(&mut self, calls: &mut Calls, cx: &mut Context) {
         if self.loading_since.is_some_and(|since| cx.now >= since + cx.config.election_timeout * 2) {
             return self.close_all(Error::TimedOut, cx);
         }
@@ -176,17 +186,20 @@ impl Watches {
         let at = state.map_or(Index(0), |state| state.at.index);
         let current = at >= cx.replica.commit().index
             && state.is_some_and(|state| state.store.revision() >= cx.out.shown);
-        if has_caught_up && current && cx.applier.is_loaded() && cx.replica.reader().is_some() {
-            self.stuck = None;
-            return;
-        }
+        let can_serve =
+            calls.has_caught_up(cx) && current && cx.applier.is_loaded() && cx.replica.reader().is_some();
         let since = self.stuck.filter(|&(was, _)| was == at).map_or(cx.now, |(_, since)| since);
+        let since = calls.last_known_current(at).filter(|_| can_serve).map_or(since, |when| when.max(since));
         self.stuck = Some((at, since));
         if cx.now >= since + cx.config.request_timeout {
-            self.close_all(Error::TimedOut, cx);
-        } else {
-            self.wake = self.wake.min(since + cx.config.request_timeout);
+            return self.close_all(Error::TimedOut, cx);
         }
+        let pause = cx.config.request_timeout / ASKS_PER_TIMEOUT;
+        if cx.now >= since.max(self.asked_at) + pause {
+            self.asked_at = cx.now;
+            calls.ask_whether_current();
+        }
+        self.wake = self.wake.min(since.max(self.asked_at) + pause).min(since + cx.config.request_timeout);
     }
 
     fn start_catch_up(&mut self, cx: &mut Context) {

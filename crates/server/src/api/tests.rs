@@ -200,6 +200,15 @@ async fn a_loss_raises_an_alarm_that_cannot_be_disarmed_and_mere_damage_raises_n
 }
 
 #[tokio::test]
+async fn a_removed_member_refuses_serializable_reads() {
+    let service = port(Settings::default());
+    service.0.backend.handle.publish_status(caulk_node::Status { removed: true, ..Default::default() });
+    let read = framed(pb::RangeRequest { key: "k".into(), serializable: true, ..Default::default() });
+    let answer = futures_util::FutureExt::now_or_never(refusal(&service, grpc("KV/Range", read)));
+    assert_eq!(answer, Some((Code::Unavailable, "etcdserver: no leader".to_owned())));
+}
+
+#[tokio::test]
 async fn the_node_is_told_when_a_client_stops_waiting() {
     let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
     let service = Service::alone(handle.clone(), Settings::default());

@@ -190,7 +190,9 @@ impl Handle {
 
     /// Dropping the future does not withdraw the request. Finishing it within [`abandoned`] may.
     pub async fn request(&self, credential: Credential, request: Request) -> Result<Reply, Error> {
-        if self.is_stuck() {
+        // A removed member's state will never change again, and nor will the users in it.
+        let may_be_stale = matches!(request, Request::Kv { serializable: true, .. });
+        if self.is_stuck() || may_be_stale && self.0.published.lock().status.removed {
             return Err(Error::NoLeader);
         }
         let shed = |error: &Error| {

@@ -11,7 +11,7 @@ use crate::peer::{Event, Handshaker, Links};
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
-use caulk_node::{Clock, Config, Level, Machine, Node, Output, RequestId, StreamId, Time};
+use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId, Time};
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::ops::ControlFlow;
@@ -160,6 +160,13 @@ impl Driver {
         if advice != self.advice.as_deref() {
             advice.inspect(|advice| tracing::warn!("{}. {advice}", status.detail));
             self.advice = advice.map(String::from);
+        }
+        // Only a peer's refusal may have told it. The node itself would take a request's timeout to give them up.
+        if status.removed {
+            for (stream, watcher) in self.watchers.drain() {
+                self.node.handle_watch_closed(stream);
+                self.deliveries.push(Delivery::Watch(watcher, Err(Error::NoLeader), 0));
+            }
         }
         self.handle.publish_status(status);
         self.status_due = Instant::now() + STATUS_EVERY;

@@ -8,8 +8,8 @@ use crate::nodes::{NodeId, NodeSet};
 use crate::process::Input;
 use bytes::Bytes;
 use caulk_consensus::Change;
-use caulk_node::kv::{Command, Keys, Op, Outcome, Put, Range};
-use caulk_node::{Reply, Request, RequestId};
+use caulk_node::kv::{Command, Keys, Op, Outcome, Put, Range, Watch, WatchRequest};
+use caulk_node::{Reply, Request, RequestId, StreamId};
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -131,6 +131,14 @@ impl Story {
             self.world.run_for(millis(100))?;
         }
         Ok(())
+    }
+
+    /// Opens a watch on each node. Nobody reads it, or opens it again once it has ended.
+    pub fn watch(&mut self, nodes: NodeSet) {
+        for member in nodes.iter() {
+            let watch = Watch { keys: Keys { key: "watched".into(), end: Bytes::new() }, ..Watch::default() };
+            self.world.submit(member, Input::Watch(StreamId(u64::MAX), WatchRequest::Create(watch)));
+        }
     }
 
     /// With `serializable`, the node may answer from an old state.

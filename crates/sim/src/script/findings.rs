@@ -103,6 +103,10 @@ impl Story {
         )
     }
 
+    pub fn watching(&self) -> String {
+        format!("{:?} have a watch", self.world.those(|status| status.watches > 0))
+    }
+
     /// What `caulk inspect` would find.
     pub fn inspect(&self, member: NodeId) -> String {
         match self.world.oracle.damage(member).as_slice() {

@@ -59,6 +59,8 @@ impl Story {
             "put" => return self.put(args, nodes),
             "put-together" => self.put_together(args, nodes)?,
             "get" => return self.get(args, nodes),
+            "watch" => self.watch(nodes),
+            "watching" => return Ok(self.watching()),
             "status" => return Ok(self.status()),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),

@@ -39,6 +39,10 @@ pub(super) struct Reads {
     asked_at: Option<Time>,
     /// The first read index that this node was given. It asks for that unprompted.
     first_index: Option<Index>,
+    /// The last one, and when it came.
+    last_index: Option<(Index, Time)>,
+    /// The watches want one, though no read does.
+    is_wanted: bool,
     /// Requests up to this one were about a history that a forced recovery has replaced.
     void_seq: u64,
     applying: Vec<u64>,
@@ -90,6 +94,16 @@ impl Calls {
         cx.applier.state().zip(self.reads.first_index).is_some_and(|(state, first)| state.at.index >= first)
     }
 
+    /// When a leader last said that nothing was committed beyond `at`.
+    pub fn last_known_current(&self, at: Index) -> Option<Time> {
+        self.reads.last_index.filter(|&(index, _)| index <= at).map(|(_, when)| when)
+    }
+
+    /// The answer shows in [`Calls::last_known_current`].
+    pub fn ask_whether_current(&mut self) {
+        (self.reads.is_wanted, self.reads.due) = (true, true);
+    }
+
     pub(super) fn route_read(&mut self, number: u64, leading: bool, cx: &mut Context) {
         let call = &self.calls[&number];
         let state = cx.visible_state().filter(|_| !call.failed_here);
@@ -127,10 +141,11 @@ impl Calls {
         self.reads.due = false;
         let awaited =
             self.reads.asked_at.is_some_and(|asked_at| cx.now < asked_at + cx.config.heartbeat_interval);
-        let wanted = !self.reads.asking.is_empty() || self.reads.first_index.is_none();
+        let wanted =
+            !self.reads.asking.is_empty() || self.reads.is_wanted || self.reads.first_index.is_none();
         if let Some(leader) = self.reachable_leader(cx).filter(|_| wanted && !awaited) {
             self.reads.last_seq += 1;
-            self.reads.asked_at = Some(cx.now);
+            (self.reads.asked_at, self.reads.is_wanted) = (Some(cx.now), false);
             cx.forwarder.ask(leader, self.reads.last_seq, 0, ForwardRequest::ReadIndex);
         }
     }
@@ -138,6 +153,7 @@ impl Calls {
     pub(super) fn handle_read_index(&mut self, read_seq: u64, index: Index, cx: &mut Context) {
         if read_seq > self.reads.void_seq {
             self.reads.first_index.get_or_insert(index);
+            self.reads.last_index = Some((index, cx.now));
         }
         while let Some((_, number)) = self.reads.asking.pop_front_if(|(first, _)| *first <= read_seq) {
             if self.calls.get(&number).is_some_and(|call| call.stage == Stage::AwaitingReadIndex) {
