@@ -3,13 +3,18 @@
 use super::services::election;
 use super::{Service, Settings};
 use crate::Handle;
+use crate::admission::Resource;
 use crate::handle::{Input, ReplySender, Watcher};
-use crate::proto::{v3electionpb::CampaignRequest, v3lockpb::LockRequest};
+use crate::proto::{
+    v3electionpb::{CampaignRequest, LeaderRequest},
+    v3lockpb::LockRequest,
+};
 use bytes::Bytes;
 use caulk_node::kv::{
     Command, Delete, ExecContext, Keys, LeaseId, Op, Store, WatchId, WatchNews, WatchResponse,
 };
 use caulk_node::{Error, Reply, Request};
+use futures_util::StreamExt;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tokio::task::JoinHandle;
@@ -157,4 +162,32 @@ async fn a_client_that_gives_up_its_retry_too_leaves_the_queue() {
         cluster.settle(node).await;
         assert_eq!(cluster.store.key_count(), keys_left);
     }
+}
+
+#[tokio::test]
+async fn the_watches_of_waiters_and_observers_count_against_their_sources_share() {
+    let mut cluster = Cluster::new(false);
+    cluster.hold(HOLDER).await;
+    let backend = cluster.nodes[SLOW].0.0.backend.clone();
+    let _share = backend.account.charge(Resource::WatchBytes, 128 << 20);
+    let waiter = cluster.call(SLOW, RETRIER);
+    let mut observer = Box::pin(election::observe(backend, LeaderRequest { name: "q".into() }));
+    let observed = tokio::spawn(async move { observer.next().await.unwrap() });
+    cluster.settle(SLOW).await;
+    assert_eq!(observed.await.unwrap().unwrap_err().message(), "etcdserver: too many requests");
+    assert!(waiter.is_finished() && cluster.store.key_count() == 1);
+}
+
+#[tokio::test]
+async fn a_call_that_was_given_up_is_charged_until_it_has_been_cleaned_up_after() {
+    let mut cluster = Cluster::new(false);
+    let backend = cluster.nodes[SLOW].0.0.backend.clone();
+    let _nearly_all = backend.account.charge(Resource::RequestBytes, (128 << 20) - 1000);
+    let call = cluster.call(SLOW, RETRIER);
+    cluster.serve(SLOW, 0, false).await;
+    call.abort();
+    cluster.serve(SLOW, 0, false).await;
+    assert!(!backend.account.has_room(Resource::RequestBytes, 1));
+    cluster.settle(SLOW).await;
+    assert!(backend.account.has_room(Resource::RequestBytes, 1));
 }

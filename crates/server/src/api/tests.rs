@@ -219,3 +219,21 @@ async fn the_node_is_told_when_a_client_stops_waiting() {
     handle.0.inbox.collect(&mut inputs);
     assert!(matches!(&inputs[..], [Input::Request(asked, ..), Input::Abandoned(gone)] if asked == gone));
 }
+
+#[tokio::test]
+async fn a_stream_is_charged_for_its_request_until_it_ends() {
+    let service = port(Settings::default());
+    let request = framed(crate::proto::health::HealthCheckRequest { service: "x".repeat(1 << 20) });
+    let mut open = Vec::new();
+    while open.len() < 200 {
+        let head = Request::post("/grpc.health.v1.Health/Watch").header("content-type", "application/grpc");
+        let mut stream = service.call(head.body(Full::from(request.clone())).unwrap()).await.into_body();
+        if stream.frame().await.unwrap().unwrap().is_trailers() {
+            break;
+        }
+        open.push(stream);
+    }
+    assert!((120..=128).contains(&open.len()), "{} streams keep 1 MiB each", open.len());
+    drop(open);
+    assert_eq!(refusal(&service, grpc("Maintenance/Downgrade", put(1 << 20))).await.0, Code::Unimplemented);
+}

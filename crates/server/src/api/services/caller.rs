@@ -6,11 +6,15 @@
 use super::passwords::Hasher;
 use super::tokens::{self, TokenUse, TokensInUse};
 use super::{Answer, Backend, errors};
+use crate::admission::{Claim, Resource};
 use crate::settings::AuthArgs;
 use caulk_node::kv::{self, AuthQuery, Command, Credential, Name, Watch, WatchRequest};
 use caulk_node::{Error, Request};
 use http::{HeaderMap, HeaderName};
 use std::sync::Arc;
+
+/// What a watch takes up in the node, apart from its keys. Most of it is a node of the index's B-tree.
+const WATCH_BYTES: usize = 1536;
 
 /// Where etcd looks for a token, in order. The last is how its JSON gateway passes on the first.
 static TOKEN_HEADERS: [HeaderName; 3] = [
@@ -89,11 +93,15 @@ impl Backend {
         if self.handle.header_info().auth_enabled { self.require_administrator().await } else { Ok(()) }
     }
 
-    /// The request by which this caller creates `watch`.
+    /// The request by which this caller creates `watch`, and the claim to keep for as long as that lasts. `None` if
+    /// its source has no room for it.
     ///
     /// The node checks a watch against its own state, which may be too old to know a token or role from a moment
     /// ago. So a read goes first: one that is denied waits for the state to be current.
-    pub(super) async fn create_watch(&self, watch: Watch) -> Answer<WatchRequest> {
+    pub(super) async fn create_watch(&self, mut watch: Watch) -> Answer<Option<(WatchRequest, Claim)>> {
+        let bytes = WATCH_BYTES + watch.keys.key.len() + watch.keys.end.len();
+        let Some(claim) = self.account.claim(Resource::WatchBytes, bytes) else { return Ok(None) };
+        watch.keys = watch.keys.detached();
         let credential = self.caller.credential.clone();
         if matches!(credential, Credential::Token(_)) || self.handle.header_info().auth_enabled {
             let command = Command::AuthQuery(AuthQuery::RequireRead(watch.keys.clone()));
@@ -102,6 +110,6 @@ impl Backend {
                 Err(error) => return Err(errors::status(error)),
             }
         }
-        Ok(WatchRequest::Create(Watch { credential, ..watch }))
+        Ok(Some((WatchRequest::Create(Watch { credential, ..watch }), claim)))
     }
 }

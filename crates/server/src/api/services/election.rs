@@ -2,9 +2,8 @@
 
 use super::kv::key_value;
 use super::queue::{Changes, Place, Queue, one};
-use super::{Answer, Backend};
+use super::{Answer, Backend, Kept};
 use crate::proto::{v3electionpb as pb, v3lockpb};
-use bytes::Bytes;
 use caulk_node::kv::{Command, Delete, KeyValue, LeaseId, Op, Revision};
 use futures_util::stream::{self, Stream};
 use std::sync::Arc;
@@ -62,7 +61,7 @@ struct Observer {
     backend: Arc<Backend>,
     queue: Queue,
     /// The key at the front.
-    leader: Option<Bytes>,
+    leader: Option<Kept>,
     /// `None` when the front has to be looked up afresh.
     changes: Option<Changes>,
 }
@@ -73,16 +72,16 @@ impl Observer {
             let Some(changes) = &mut self.changes else {
                 let (front, revision) = self.queue.front().await?;
                 self.changes = Some(self.queue.changes_after(revision).await?);
-                self.leader = front.as_ref().map(|front| front.key.clone());
+                self.leader = front.as_ref().map(|front| self.backend.keep(&front.key));
                 match front {
                     Some(front) => return Ok(announce(&self.backend, front, revision)),
                     None => continue,
                 }
             };
             match changes.next().await? {
-                Some(event) if self.leader.as_ref().is_some_and(|leader| *leader != event.kv.key) => {}
+                Some(event) if self.leader.as_ref().is_some_and(|leader| leader.bytes != event.kv.key) => {}
                 Some(event) if !event.deleted => {
-                    self.leader = Some(event.kv.key.clone());
+                    self.leader = Some(self.backend.keep(&event.kv.key));
                     return Ok(announce(&self.backend, event.kv.clone(), event.kv.mod_revision));
                 }
                 _ => self.changes = None,

@@ -22,8 +22,9 @@ pub mod watch;
 pub use caller::{Caller, ClientCertificate};
 
 use crate::Handle;
-use crate::admission::Account;
+use crate::admission::{Account, Claim, Resource};
 use crate::proto::etcdserverpb::ResponseHeader;
+use bytes::Bytes;
 use caulk_node::kv::{Command, Response, Revision};
 use caulk_node::{Reply, Request};
 use std::sync::Arc;
@@ -48,7 +49,19 @@ pub struct Backend {
     pub caller: Caller,
 }
 
+/// Bytes from the store that a stream keeps between its messages.
+struct Kept {
+    bytes: Bytes,
+    _claim: Claim,
+}
+
 impl Backend {
+    /// A copy, for the original may share its memory with a value.
+    fn keep(&self, bytes: &[u8]) -> Kept {
+        let _claim = self.account.charge(Resource::RequestBytes, bytes.len());
+        Kept { bytes: Bytes::copy_from_slice(bytes), _claim }
+    }
+
     fn header(&self, revision: Revision) -> Option<ResponseHeader> {
         let header_info = self.handle.header_info();
         Some(ResponseHeader {

@@ -10,7 +10,9 @@
 use super::watch::receive;
 use super::{Answer, Backend, errors, mismatch};
 use crate::WatchReceiver;
+use crate::admission::{Claim, Resource};
 use bytes::Bytes;
+use caulk_node::Error;
 use caulk_node::kv::{
     Command, Compare, Delete, Event, KeyValue, Keys, LeaseId, Op, Operand, Outcome, Put, Range, Relation,
     Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews,
@@ -23,10 +25,15 @@ use tonic::Status;
 /// For a client that brings no lease.
 const DEFAULT_TTL_SECONDS: i64 = 60;
 
-#[derive(Clone)]
+/// What a call keeps apart from its name and value, and how many copies of the name: its own, a key, and the two ends of a range.
+const CALL_BYTES: usize = 2 << 10;
+const NAME_COPIES: usize = 4;
+
 pub struct Queue {
     backend: Arc<Backend>,
     name: Bytes,
+    /// A call that is given up goes on for a while, after the claim on its request has ended.
+    _claim: Claim,
 }
 
 /// One client's key, with the revision that created it. A key that was deleted and made again is another place.
@@ -40,7 +47,9 @@ type Caller = oneshot::Sender<Answer<(Place, Revision)>>;
 
 impl Queue {
     pub fn new(backend: &Arc<Backend>, name: Bytes) -> Queue {
-        Queue { backend: backend.clone(), name }
+        let _claim = backend.account.charge(Resource::RequestBytes, CALL_BYTES + NAME_COPIES * name.len());
+        // Or it would keep all of its request alive.
+        Queue { backend: backend.clone(), name: Bytes::copy_from_slice(&name), _claim }
     }
 
     /// Joins the queue, and returns at its front with the revision at which that was seen.
@@ -48,7 +57,10 @@ impl Queue {
     /// The waiting is a task of its own, so that a client that gives up is taken out of the queue.
     pub async fn reach_front(self, lease: LeaseId, value: Option<Bytes>) -> Answer<(Place, Revision)> {
         let (mut caller, answer) = oneshot::channel();
-        tokio::spawn(async move {
+        let (account, value) = (self.backend.account.clone(), value.as_deref().map(Bytes::copy_from_slice));
+        let claim = account.charge(Resource::RequestBytes, value.as_ref().map_or(0, Bytes::len));
+        account.slicer.spawn(async move {
+            let _claim = claim;
             let result = self.join_and_wait(lease, value, &mut caller).await;
             drop(caller.send(result));
         });
@@ -208,14 +220,17 @@ impl Place {
 pub struct Changes {
     receiver: WatchReceiver,
     events: VecDeque<Arc<Event>>,
+    _claim: Claim,
 }
 
 impl Changes {
     async fn after(backend: &Backend, keys: Keys, revision: Revision) -> Answer<Changes> {
         let (sender, receiver) = backend.handle.watch();
         let watch = Watch { keys, start: Revision(revision.0 + 1), ..Watch::default() };
-        sender.send(backend.create_watch(watch).await?).await;
-        Ok(Changes { receiver, events: VecDeque::new() })
+        let (request, _claim) =
+            backend.create_watch(watch).await?.ok_or_else(|| errors::status(Error::Overloaded))?;
+        sender.send(request).await;
+        Ok(Changes { receiver, events: VecDeque::new(), _claim })
     }
 
     /// `None` if a compaction has overtaken the watch, so that the caller must look again.

@@ -4,7 +4,7 @@
 //! answered. The keys are read a page at a time, all at the revision of the first page, and the next page is read only
 //! once the client has taken the last, so a stream holds no more than a page.
 
-use super::{Answer, Backend, kv};
+use super::{Answer, Backend, Kept, kv};
 use crate::proto::etcdserverpb::range_request::{SortOrder, SortTarget};
 use crate::proto::etcdserverpb::{RangeRequest, RangeResponse, RangeStreamResponse, ResponseHeader};
 use futures_util::{Stream, stream};
@@ -23,7 +23,7 @@ pub fn range_stream(
     request: RangeRequest,
 ) -> impl Stream<Item = Answer<RangeStreamResponse>> {
     let wanted = usize::try_from(request.limit).ok().filter(|&limit| limit > 0).unwrap_or(usize::MAX);
-    let pager = Pager { backend, request, wanted, page_keys: FIRST_PAGE_KEYS, totals: None };
+    let pager = Pager { backend, request, wanted, page_keys: FIRST_PAGE_KEYS, totals: None, _next: None };
     stream::try_unfold(Some(pager), |pager| async {
         let Some(mut pager) = pager else { return Ok(None) };
         let page = pager.next().await?;
@@ -41,6 +41,8 @@ struct Pager {
     page_keys: usize,
     /// The header and the count of the first page, which are those of the whole.
     totals: Option<(ResponseHeader, i64)>,
+    /// The key that the next page begins with.
+    _next: Option<Kept>,
 }
 
 impl Pager {
@@ -71,7 +73,8 @@ impl Pager {
         let Some(last) = kvs.last().filter(|_| more && self.wanted > 0) else {
             return Ok(RangeResponse { header: Some(header), kvs, more, count });
         };
-        self.request.key = [&last.key[..], &[0]].concat().into();
+        let next = self.backend.keep(&[&last.key[..], &[0]].concat());
+        (self.request.key, self._next) = (next.bytes.clone(), Some(next));
         Ok(RangeResponse { kvs, ..Default::default() })
     }
 

@@ -5,7 +5,7 @@
 
 use super::kv::key_value;
 use super::{Answer, Backend, errors};
-use crate::admission::{Claim, Resource};
+use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
 use crate::proto::mvccpb::{self, event::EventType};
@@ -19,8 +19,6 @@ use tonic::Code;
 
 /// No more requests are read while this many creates wait for their answers.
 const MAX_CREATING: usize = 1024;
-/// What a watch takes up in the node, apart from its keys. Most of it is a node of the index's B-tree.
-const WATCH_BYTES: usize = 1536;
 /// A message with more events than this is converted on another thread, since the node shares this one.
 const MAX_INLINE_EVENTS: usize = 16_384;
 /// The id in a response that is about no watch in particular.
@@ -95,13 +93,11 @@ impl Session {
     async fn forward(&mut self, request: pb::WatchRequest) -> Answer<()> {
         let request = match request.request_union {
             Some(RequestUnion::CreateRequest(create)) => {
-                let bytes = WATCH_BYTES + create.key.len() + create.range_end.len();
-                let Some(_claim) = self.backend.account.claim(Resource::WatchBytes, bytes) else {
-                    self.creating.push_back(None);
-                    return Ok(());
-                };
-                self.creating.push_back(Some(Admitted { wants_fragments: create.fragment, _claim }));
-                self.backend.create_watch(watch_of(create)).await?
+                let wants_fragments = create.fragment;
+                let (request, claim) = self.backend.create_watch(watch_of(create)).await?.unzip();
+                self.creating.push_back(claim.map(|_claim| Admitted { wants_fragments, _claim }));
+                let Some(request) = request else { return Ok(()) };
+                request
             }
             Some(RequestUnion::CancelRequest(cancel)) => WatchRequest::Cancel(WatchId(cancel.watch_id)),
             Some(RequestUnion::ProgressRequest(_)) => WatchRequest::Progress,

@@ -1,12 +1,12 @@
 //! A call: its names, its function with the message types hidden, and its counters.
 
-use super::client::Client;
+use super::client::{Client, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
 use crate::api::services::{Answer, Backend};
 use bytes::{BufMut, Bytes};
 use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
-use futures_util::stream::{self, BoxStream, Stream, StreamExt};
+use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -79,11 +79,17 @@ impl Call {
         S: Stream<Item = Answer<A>> + Send + 'static,
     {
         let function = Function::Stream(Box::new(move |backend, requests| {
-            let start = move |request: Answer<Bytes>| match request.and_then(decode) {
-                Ok(request) => function(backend.clone(), request).map(|response| encode(response?)).boxed(),
-                Err(error) => stream::once(future::err(error)).boxed(),
+            let start = move |request: Answer<Bytes>| {
+                let request = request?;
+                // The function may keep its request for as long as the stream lasts.
+                let claim = backend.account.claim(Resource::RequestBytes, request.len());
+                let claim = claim.ok_or_else(too_many_requests)?;
+                Answer::Ok(function(backend.clone(), decode(request)?).map(move |response| {
+                    let _kept = &claim;
+                    encode(response?)
+                }))
             };
-            requests.take(1).flat_map(start).boxed()
+            requests.take(1).map(start).try_flatten().boxed()
         }));
         Call::new(name, paths, function)
     }
