@@ -235,6 +235,13 @@ pub enum FoundingError {
     /// Its disk failed, with this error.
     #[error("the disk failed: {0}")]
     Disk(String),
+    /// The member at this address, which is not in `--initial-cluster`, has called it in the name of a cluster.
+    #[error(
+        "a cluster already has a member at this node's address: {0} has called it. To rejoin that cluster, give this \
+         node its present --initial-cluster. To found another, stop that one and restart this node, or use another \
+         --initial-cluster-token"
+    )]
+    Called(String),
 }
 
 /// What the node asks its driver to do.

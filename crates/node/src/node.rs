@@ -3,7 +3,7 @@
 use crate::api::{Founding, FoundingError, Output, Request, RequestId, StreamId};
 use crate::config::{Config, Machine};
 use crate::job::{Done, Pace};
-use crate::log::{RecoverError, RecoverReply, RecoverStep, Replica};
+use crate::log::{Caller, RecoverError, RecoverReply, RecoverStep, Replica};
 use crate::service::Service;
 use crate::status::{Headline, Status};
 use bytes::Bytes;
@@ -38,6 +38,11 @@ impl Node {
     pub fn handle_link(&mut self, peer: Member, link: Link) {
         self.replica.handle_link(peer, link);
         self.service.handle_link(peer, link == Link::Up, &mut self.replica);
+    }
+
+    /// Tells of a call to the peer port, whether or not it was admitted.
+    pub fn handle_caller(&mut self, caller: Caller) {
+        self.replica.handle_caller(caller);
     }
 
     /// Takes a client's request. It gets exactly one [`Output::Reply`].

@@ -13,6 +13,7 @@ mod scrubbing;
 mod starting;
 mod tls;
 mod two_histories;
+mod unknown_callers;
 mod unread;
 
 use anyhow::{Context, Result, ensure};

@@ -256,6 +256,35 @@ fn a_stranger_with_a_valid_certificate_cannot_take_a_members_address() -> Result
     a_stranger_gets_nothing(true)
 }
 
+/// n1 is blank, and lists nobody else. Two machines with certificates from its authority say that it is their member.
+fn a_blank_node_is_called_by_a_cluster(flags: &str) -> Result<Secured> {
+    let mut secured = Secured::start_all("")?;
+    let root = secured.client("root")?;
+    succeeds(&format!("init {root}"))?;
+    drop(secured.running.remove(0));
+    secured.cluster.power_loss(&[0])?;
+    secured.cluster[0].wipe()?;
+    secured.cluster[0].peers.retain(|name, _| name == "n1");
+    secured.start(0, None, flags)?;
+    Ok(secured)
+}
+
+#[test]
+fn a_certificate_alone_does_not_draw_a_blank_node_into_a_cluster() -> Result<()> {
+    let secured = a_blank_node_is_called_by_a_cluster("--init-if-blank")?;
+    wait_for_words(&secured.cluster[0].log, "start n1 with the --initial-cluster")?;
+    std::thread::sleep(Duration::from_secs(10));
+    let log = fs::read_to_string(&secured.cluster[0].log)?;
+    ensure!(!log.contains("is up") && !log.contains("founding cluster"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn a_blank_node_joins_callers_whose_names_it_was_told_to_allow() -> Result<()> {
+    let secured = a_blank_node_is_called_by_a_cluster("--peer-cert-allowed-cn=n2,n3")?;
+    wait_for_words(&secured.cluster[0].log, "joining it").map(drop)
+}
+
 #[test]
 fn the_monitoring_port_offers_nothing_else() -> Result<()> {
     let mut secured = Secured::new()?;

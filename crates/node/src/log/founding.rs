@@ -23,6 +23,8 @@ pub struct Blank {
     /// Whether the peers have been asked again since one of them first named a cluster.
     has_asked_again: bool,
     pub ask_at: Time,
+    /// The addresses of those who became peers by calling.
+    pub callers: Vec<String>,
 }
 
 /// The first phase of `caulk init` has reached this node.
@@ -38,6 +40,10 @@ impl Blank {
     /// If some peer knows of a cluster, the ones that have not said.
     pub fn waiting_for(&self, peers: Members) -> Option<Members> {
         self.named().next().map(|_| peers.filter(|peer| self.answers[peer].is_none()))
+    }
+
+    pub fn has_heard_of_a_cluster(&self) -> bool {
+        self.named().next().is_some()
     }
 
     /// A peer has come within reach. It too must have its chance to differ.
@@ -66,6 +72,12 @@ impl Replica {
     pub fn handle_founding(&mut self, founding: Founding) -> Result<Introduction, FoundingError> {
         if let Life::Failed { error, .. } = &self.life {
             return Err(FoundingError::Disk(error.clone()));
+        }
+        // Whoever founds asks the members in `--initial-cluster`, but those may be only a part of a cluster that has grown.
+        if let Some(caller) = &self.door.last_caller
+            && self.consensus().is_none_or(|consensus| consensus.is_pristine())
+        {
+            return Err(FoundingError::Called(caller.address.clone()));
         }
         match founding {
             Founding::Reserve(cluster) => self.reserve(cluster)?,
@@ -141,12 +153,13 @@ impl Replica {
             );
             let its_members = peers.iter().filter(|&peer| blank.answers[peer] == Some(Some(cluster)));
             let version = its_members.map(|peer| blank.versions[peer]).max().unwrap_or_default();
+            let is_of_it = |address: &&String| blank.answers[Member::at(address)] == Some(Some(cluster));
+            self.context.sponsors = blank.callers.iter().filter(is_of_it).cloned().collect();
             self.context.notice(Level::Warning, text);
             _ = self.open_disk(Occasion::Wiped(cluster, version));
         } else if blank.ask_at <= now {
             blank.ask_at = now + config.heartbeat_interval * 2;
-            let has_heard = blank.named().next().is_some();
-            blank.has_asked_again = has_heard;
+            blank.has_asked_again = blank.has_heard_of_a_cluster();
             peers.iter().for_each(|peer| self.context.send(peer, Packet::Hello));
         }
     }

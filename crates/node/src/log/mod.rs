@@ -8,6 +8,7 @@
 //! all that it knew, and opens the disk again as it would after a crash.
 
 mod contact;
+mod door;
 mod founding;
 mod given_up;
 mod guard;
@@ -23,6 +24,7 @@ mod version;
 mod words;
 mod work;
 
+pub use door::Caller;
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
 pub use restore::{RestoreError, restore};
@@ -38,6 +40,7 @@ use caulk_consensus::{
     Member, PerMember, Rng, Term, Time, Unchained, Version,
 };
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Guard, Refusal, Storage};
+use door::Door;
 use founding::{Blank, Reservation};
 use overheard::Overheard;
 use roster::Roster;
@@ -56,6 +59,7 @@ pub struct Replica {
     context: Context,
     life: Life,
     reserved: Option<Reservation>,
+    door: Door,
     /// The last news of the connection to each peer. Consensus is told again whenever it is
     /// booted.
     links: PerMember<Option<Link>>,
@@ -74,6 +78,8 @@ struct Context {
     config: Config,
     machine: Machine,
     roster: Roster,
+    /// The callers through whom this node joined its cluster. They count as if they were in `--initial-cluster`.
+    sponsors: Vec<String>,
     rng: Rng,
     output: VecDeque<Output>,
     counters: Counters,
@@ -153,6 +159,7 @@ impl Replica {
             config,
             machine,
             roster,
+            sponsors: Vec::new(),
             rng,
             output,
             counters,
@@ -162,11 +169,12 @@ impl Replica {
             commit,
             followed: None,
         };
-        let life = Life::Blank(Blank::default());
+        let (life, door) = (Life::Blank(Blank::default()), Door::new(context.now()));
         let mut replica = Replica {
             context,
             life,
             reserved: None,
+            door,
             links: PerMember::default(),
             lost: None,
             known_bound: None,
@@ -418,7 +426,7 @@ impl Context {
         consensus::Config {
             own: config.introduction(directory),
             me: config.me(),
-            seeds: config.seeds().cloned().collect(),
+            seeds: config.seeds().chain(&self.sponsors).cloned().collect(),
             fsync_window: config.fsync_window,
             survives: config.survives,
             strict_recovery: config.strict_recovery,

@@ -1,7 +1,7 @@
 //! Puts the replica into words: its part of `/status`, and a line in the operator's log for each decision.
 
 use super::words::{LEARNING, report_loss, waiting, with_next_step, words};
-use super::{Context, Life, Open, Replica};
+use super::{Caller, Context, Life, Open, Replica};
 use crate::api::Level;
 use crate::status::{ChangeStep, Damage, Headline, MemberKind, MemberStatus, Role, State, Status};
 use caulk_consensus::{
@@ -56,6 +56,15 @@ impl Replica {
                 None => {
                     status.state = State::Blank;
                     status.detail = "no data, and no member in reach knows of a cluster".into();
+                    if let Some(Caller { address, is_credible }) = &self.door.last_caller {
+                        status.detail = format!("no data, but {address} takes it for a member of a cluster");
+                        let advice = format!(
+                            "If {address} is of {0}'s cluster, start {0} with the --initial-cluster that \
+                             `etcdctl member list` shows there.",
+                            config.name
+                        );
+                        status.misplaced = Some(advice).filter(|_| !is_credible);
+                    }
                 }
             },
         }

@@ -75,6 +75,16 @@ impl Roster {
         true
     }
 
+    /// Until consensus says who the peers are. Returns whether it is new, and there was room.
+    pub fn add_peer(&mut self, member: Member, address: &str) -> bool {
+        let is_added = member != self.me && !self.is_peer(member) && self.peers.len() + 1 < MAX_PEERS;
+        if is_added {
+            self.peers.push((member, address.into()));
+            self.peers.sort();
+        }
+        is_added
+    }
+
     pub fn set_configuration(&mut self, configuration: &Arc<Configuration>) {
         if self.configuration.as_ref().is_some_and(|known| Arc::ptr_eq(known, configuration)) {
             return;

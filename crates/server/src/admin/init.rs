@@ -3,6 +3,7 @@
 use super::waiting::{Retry, wait_for_writes};
 use super::{FOUNDING, ask};
 use crate::dial::Dialer;
+use crate::peer::LISTENING;
 use crate::settings::Url;
 use anyhow::{Context, Result, anyhow, ensure};
 use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction, State, Status};
@@ -107,7 +108,7 @@ impl Founder<'_> {
 
     async fn ask(&self, (url, member): &(&Url, Status), founding: &Founding) -> Result<Introduction> {
         let answer: Result<Introduction, FoundingError> =
-            ask(self.dialer, url, FOUNDING, founding, self.timeout).await?;
+            ask(self.dialer, url, FOUNDING, founding, self.timeout + LISTENING).await?;
         answer.map_err(|error| refusal(member, error))
     }
 }

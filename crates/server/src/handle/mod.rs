@@ -64,6 +64,7 @@ pub(crate) struct Shared {
     client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
     published: Mutex<Published>,
     status_renewed: Notify,
+    pub has_listened: tokio::sync::watch::Sender<bool>,
     me: Member,
     room: Arc<Semaphore>,
     watch_room: Arc<Semaphore>,
@@ -180,6 +181,7 @@ impl Handle {
                 opened: false,
             }),
             status_renewed: Notify::new(),
+            has_listened: Default::default(),
             me,
             room: Arc::new(Semaphore::new(MAX_WAITING)),
             watch_room: Arc::new(Semaphore::new(MAX_WATCH_REQUESTS)),
@@ -269,7 +271,13 @@ impl Handle {
         &self.0.refusals
     }
 
+    /// Returns once any cluster that has a member at this node's address, and can reach it, has called.
+    pub(crate) async fn has_listened(&self) {
+        let _ = self.0.has_listened.subscribe().wait_for(|&has_listened| has_listened).await;
+    }
+
     pub(crate) async fn found(&self, founding: Founding) -> Result<Introduction, FoundingError> {
+        self.has_listened().await;
         let (reply_to, answer) = oneshot::channel();
         self.0.inbox.post(Input::Founding(founding, reply_to));
         answer.await.unwrap_or(Err(FoundingError::NotReserved))

@@ -33,6 +33,7 @@ pub(super) async fn found_if_blank(links: Rc<Links>) {
     if !roster.init_if_blank || roster.address != roster.members[0].1 {
         return;
     }
+    links.handle.has_listened().await;
     let (mut cluster, mut reported) = (ClusterId(rand::random()), String::new());
     while links.handle.status().await.commit_index == 0 {
         match round(&links, cluster).await {
@@ -75,6 +76,10 @@ async fn ask_all(
         match answer {
             Ok(Some(Ok(introduction))) => introductions.push(introduction),
             Ok(Some(Err(FoundingError::AlreadyFounded))) => return Err(Setback::AlreadyFounded),
+            Ok(Some(Err(error @ FoundingError::Called(_)))) => {
+                tracing::warn!("--init-if-blank founds nothing: {name}: {error}");
+                return Err(Setback::AlreadyFounded);
+            }
             Ok(Some(Err(FoundingError::Interrupted(earlier)))) => {
                 setback = Some(Setback::Interrupted(earlier))
             }

@@ -61,6 +61,12 @@ pub(super) struct Caller {
     pub process: u64,
 }
 
+/// A caller has a certificate for `address` and this node's token, and is of a cluster.
+pub(super) struct Claim {
+    pub address: Url,
+    pub has_our_settings: bool,
+}
+
 /// Why a caller is turned away. Both ends log it. Later variants say more about where the caller stands.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Refusal {
@@ -137,12 +143,13 @@ impl Handshaker {
     }
 
     /// `admit` is given the name and address of a caller that has passed every other check. Returns `None` if the caller
-    /// was turned away, and told why.
+    /// was turned away, and told why. `hear` is told of its claim either way.
     pub(super) async fn answer<Peer>(
         &self,
         stream: TcpStream,
         from: SocketAddr,
         admit: impl Fn(&str, &str) -> Result<Peer, Refusal>,
+        hear: impl Fn(Claim),
     ) -> io::Result<Option<(Box<dyn Stream>, Peer, Caller)>> {
         let (mut stream, shown) = match &self.tls {
             Some(tls) => tls.accept(stream).await?,
@@ -150,6 +157,7 @@ impl Handshaker {
         };
         let hello: Hello = receive(&mut stream).await?;
         let verdict = (self.check_certificate(&hello, &shown).map_err(Refusal::Certificate))
+            .inspect(|()| self.claim_of(&hello).into_iter().for_each(&hear))
             .and_then(|()| self.check_settings(&hello).map_err(Refusal::Settings))
             .and_then(|()| admit(&hello.name, &hello.address));
         match verdict {
@@ -166,6 +174,19 @@ impl Handshaker {
                 send(&mut stream, &Err::<Welcome, _>(refusal)).await.map(|()| None)
             }
         }
+    }
+
+    fn claim_of(&self, hello: &Hello) -> Option<Claim> {
+        let address: Url = hello.address.parse().ok().filter(|url: &Url| url.to_string() == hello.address)?;
+        let names_a_cluster = hello.cluster != 0 && hello.token == xxh3_128(self.roster.token.as_bytes());
+        let is_an_address = hello.address.len() <= 255 && !hello.address.contains(char::is_control);
+        (names_a_cluster && is_an_address)
+            .then(|| Claim { address, has_our_settings: self.check_settings(hello).is_ok() })
+    }
+
+    /// Whether the operator has said which certificates are members', or else lets anybody pose as one.
+    pub(super) fn trusts_its_callers(&self) -> bool {
+        !self.allowed_names.is_empty() || self.tls.as_ref().is_none_or(|tls| tls.lists_hosts())
     }
 
     /// Decodes and checks a handshake's messages, and does no more.

@@ -56,7 +56,8 @@ async fn serve(
 ) -> io::Result<()> {
     net::tune(&stream, TIMEOUT)?;
     links.naps.end_at(&stream)?;
-    let handshake = links.handshaker.answer(stream, from, |name, address| links.admit(name, address));
+    let admit = |name: &str, address: &str| links.admit(name, address);
+    let handshake = links.handshaker.answer(stream, from, admit, |claim| links.hear_claim(claim));
     let Some(answered) = as_stranger.until_evicted(net::within(TIMEOUT, handshake)).await else {
         return Ok(());
     };

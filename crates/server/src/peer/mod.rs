@@ -2,10 +2,12 @@
 //!
 //! A node dials each peer and only sends on that connection; it hears the peer on the one that the peer dials. So no
 //! rule is needed for who calls whom, and messages go only to an address that the cluster has on record. The node says
-//! who its peers are, and that changes as members come and go. Nobody else is dialled or admitted.
+//! who its peers are, and that changes as members come and go. Nobody else is dialled or admitted, but the node
+//! is told who else has called (`door`).
 //!
 //! All of it runs on the node's own thread, so a message is read and handled within one wake-up.
 
+mod door;
 mod founding;
 pub(crate) mod frame;
 mod handshake;
@@ -16,6 +18,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use door::LISTENING;
 pub(crate) use handshake::Handshaker;
 
 use crate::admission::ConnectionLimits;
@@ -25,7 +28,7 @@ use crate::host::Naps;
 use crate::net::Port;
 use crate::settings::Url;
 use bytes::Bytes;
-use caulk_node::{Configuration, Link, Member, Outgoing, State, Status};
+use caulk_node::{Caller, Configuration, Link, Member, Outgoing, State, Status};
 use handshake::{Lane, Refusal};
 use state::Peer;
 use std::cell::RefCell;
@@ -44,6 +47,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) enum Event {
     Message(Member, Bytes),
     Link(Member, Link),
+    Caller(Caller),
 }
 
 pub(crate) struct Links {
@@ -68,6 +72,7 @@ impl Links {
         let (handle, (events, peers, configuration)) = (handshaker.handle.clone(), Default::default());
         let links = Rc::new(Links { events, handshaker, handle, naps, peers, configuration });
         inbound::listen(&links, ports, limits);
+        spawn_local(door::listen(links.clone()));
         spawn_local(founding::found_if_blank(links.clone()));
         links
     }

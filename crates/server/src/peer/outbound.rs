@@ -45,7 +45,9 @@ pub(super) async fn maintain(links: &Links, peer: &Peer, lane: Lane) {
         if lane == Lane::Prompt {
             links.review(peer, Some(&error));
         }
-        let _ = tokio::time::timeout(pause, outbound.hurry.notified()).await;
+        // An attempt that went unanswered has paused already. A blank node listens only so long before it may be founded.
+        let rest = pause.saturating_sub(began.elapsed()).max(FIRST_PAUSE);
+        let _ = tokio::time::timeout(rest, outbound.hurry.notified()).await;
         pause = (2 * pause).min(LONGEST_PAUSE);
     }
 }

@@ -123,6 +123,7 @@ impl Driver {
             match event {
                 Event::Message(from, message) => self.node.handle_message(from, message),
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
+                Event::Caller(caller) => self.node.handle_caller(caller),
             }
         }
         let arrived = Monotonic.now();

@@ -169,6 +169,11 @@ impl Tls {
         Err(io::Error::new(io::ErrorKind::InvalidData, reason))
     }
 
+    /// Whether only certificates for certain hosts are accepted.
+    pub fn lists_hosts(&self) -> bool {
+        !self.allowed_hosts.is_empty()
+    }
+
     fn unless_revoked(&self, stream: Box<dyn Stream>, shown: &Credentials) -> io::Result<Box<dyn Stream>> {
         let loaded = self.loaded.lock().clone();
         let (Some(revocations), [.., Some(authorities)]) = (&self.revocations, &loaded.contents) else {

@@ -1,0 +1,29 @@
+//! The links' part in meeting a caller that the node does not know (R11). The node decides; this listens.
+
+use super::handshake::Claim;
+use super::{Event, Links};
+use caulk_node::Caller;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// A node founds nothing until it has listened for this long. Members call an absent one every second, and every two
+/// while their attempts go unanswered.
+pub(crate) const LISTENING: Duration = Duration::from_secs(3);
+
+/// The time is counted in steps, so that little of it passes while this thread is not running, and hears nobody.
+pub(super) async fn listen(links: Rc<Links>) {
+    const STEPS: u32 = 15;
+    for _ in 0..STEPS {
+        tokio::time::sleep(LISTENING / STEPS).await;
+    }
+    links.handle.0.has_listened.send_replace(true);
+}
+
+impl Links {
+    pub(super) fn hear_claim(&self, Claim { address, has_our_settings }: Claim) {
+        if self.handshaker.roster.members.iter().all(|(_, listed)| *listed != address) {
+            let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
+            self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
+        }
+    }
+}
