@@ -7,7 +7,7 @@ use caulk_node::{ClusterId, Configuration, Founding, FoundingError, Introduction
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 
 fn blank_cluster() -> Result<Cluster> {
@@ -47,6 +47,33 @@ fn an_interrupted_init_can_be_run_again() -> Result<()> {
         cluster.wait_until_serving(&cluster.all())?;
     }
     Ok(())
+}
+
+/// A relay holds back the last member's reservation, while a rival takes over the first member's.
+#[test]
+fn an_init_that_another_has_overtaken_founds_nobody() -> Result<()> {
+    let cluster = blank_cluster()?;
+    let (relay, mut urls) = (TcpListener::bind("127.0.0.1:0")?, cluster.endpoints());
+    urls[4] = format!("http://{}", relay.local_addr()?);
+    let (first, last) = (urls[0].clone(), cluster[4].client_address);
+    std::thread::spawn(move || -> Result<()> {
+        for (count, near) in relay.incoming().enumerate() {
+            // The connection before this one asked for the status.
+            if count == 1 {
+                post(&first, "/admin/founding", &serde_json::to_string(&Founding::Reserve(ClusterId(7)))?)?;
+            }
+            let (near, far) = (near?, TcpStream::connect(last)?);
+            for (mut from, mut to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+        Ok(())
+    });
+    fails(&format!("init --endpoints {}", urls.join(",")), "another init")?;
+    for node in cluster.all() {
+        ensure!(cluster[node].status()?.state == State::Blank, "the rival could give n1 another id");
+    }
+    succeeds(&format!("init {}", endpoints(&cluster))).map(drop)
 }
 
 #[test]

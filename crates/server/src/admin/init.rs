@@ -32,6 +32,9 @@ pub async fn init(dialer: &Dialer, endpoints: &[Url], timeout: Duration) -> Resu
         reserved = founder.reserve(cluster).await;
     }
     let found = Founding::Found { cluster, configuration: reserved? };
+    // Of several runs at once, only the one that founds this member goes on. So no two members get different ids.
+    let first = founder.members.iter().min_by_key(|(_, status)| &status.name).expect("there is a member");
+    founder.ask(first, &found).await?;
     let results = join_all(founder.members.iter().map(|member| founder.ask(member, &found))).await;
     results.into_iter().collect::<Result<Vec<_>>>().context("the founding is unfinished; run init again")?;
     wait_for_writes(dialer, endpoints, timeout).await.with_context(|| {

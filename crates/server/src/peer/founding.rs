@@ -61,7 +61,10 @@ async fn round(links: &Links, cluster: ClusterId) -> Result<(), Setback> {
     let own = ask_all(links, me, &Founding::Reserve(cluster)).await?;
     let configuration = Configuration::founding(&[own, others].concat());
     let configuration = configuration.map_err(|error| Setback::Waiting(error.to_string()))?;
-    ask_all(links, &[peers, me].concat(), &Founding::Found { cluster, configuration }).await.map(drop)
+    // As in `caulk init`, which may be running too, the first member is founded alone.
+    let found = Founding::Found { cluster, configuration };
+    ask_all(links, me, &found).await?;
+    ask_all(links, peers, &found).await.map(drop)
 }
 
 async fn ask_all(
