@@ -5,7 +5,10 @@ use crate::{Running, command, fails, outcome, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY, poll, program};
 use caulk_lab::disk::damage::Files;
+use caulk_lab::usage::Usage;
+use socket2::{Domain, Socket, Type};
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 const SECRET: &str = "a-secret-for-members-only";
@@ -283,6 +286,33 @@ fn a_certificate_alone_does_not_draw_a_blank_node_into_a_cluster() -> Result<()>
 fn a_blank_node_joins_callers_whose_names_it_was_told_to_allow() -> Result<()> {
     let secured = a_blank_node_is_called_by_a_cluster("--peer-cert-allowed-cn=n2,n3")?;
     wait_for_words(&secured.cluster[0].log, "joining it").map(drop)
+}
+
+/// If all were read at once, they would take about 300 MB.
+#[test]
+fn a_strangers_unfinished_handshakes_take_little_memory_and_keep_nobody_out() -> Result<()> {
+    caulk_server::process::raise_file_limit();
+    let mut secured = Secured::new()?;
+    secured.start(0, None, "")?;
+    secured.wait_until_blank()?;
+    let peak = || Usage::of(secured.running[0].0.id()).map(|usage| usage.peak_memory_bytes);
+    let (before, hello) = (peak()?, [&b"\x01\x00\xff\xf0"[..], &[0; 65_000]].concat());
+    let record = |part: &[u8]| [b"\x16\x03\x01", &(part.len() as u16).to_be_bytes()[..], part].concat();
+    let records = Vec::from_iter(hello.chunks(16 << 10).flat_map(record));
+    let stall = |_| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.bind(&SocketAddr::from((secured.cluster[2].client_address.ip(), 0)).into())?;
+        socket.connect(&secured.cluster[0].client_address.into())?;
+        socket.set_nonblocking(true)?;
+        _ = socket.send(&records);
+        Ok(socket)
+    };
+    let _stalled = (0..4000).map(stall).collect::<Result<Vec<_>>>()?;
+    secured.wait_until_blank()?;
+    std::thread::sleep(Duration::from_secs(2));
+    let grown = peak()?.saturating_sub(before);
+    ensure!(grown < 200_000_000, "it grew by {grown} bytes");
+    Ok(())
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub(crate) enum Resource {
     LargeAnswerBytes,
     /// Of streams' messages that have not been read.
     StreamedBytes,
+    /// TLS handshakes that have begun and not ended. Each may buffer a message of 64 KiB.
+    Handshakes,
     /// Passwords that wait to be hashed or verified.
     Passwords,
     /// Tokens that this node has been shown, and does not yet know to be valid.
@@ -54,12 +56,14 @@ impl Resource {
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes => 128 << 20,
+            Resource::Handshakes => 2048,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
         }
     }
 
     fn cause(self) -> OverloadCause {
         match self {
+            Resource::Handshakes => OverloadCause::Connections,
             Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
                 OverloadCause::Requests
             }

@@ -184,8 +184,15 @@ impl Listener {
         net::tune(&stream, TCP_TIMEOUT)?;
         let (stream, common_name): (Box<dyn Stream>, _) = match &tls {
             Some(tls) => {
-                let (stream, shown) =
-                    Box::pin(net::within(self.deadlines.greeting, tls.accept(stream))).await?;
+                let account = self.ports[routes as usize].pools.account(from.into());
+                let handshake = async {
+                    // A silent connection holds nothing. One that waits its turn leaves its bytes with the kernel.
+                    stream.readable().await?;
+                    account.wait_for_room(Resource::Handshakes).await;
+                    let _claim = account.charge(Resource::Handshakes, 1);
+                    tls.accept(stream).await
+                };
+                let (stream, shown) = Box::pin(net::within(self.deadlines.greeting, handshake)).await?;
                 (stream, shown.common_name().filter(|name| !name.is_empty()))
             }
             None => (Box::new(stream), None),
