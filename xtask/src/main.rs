@@ -2,6 +2,7 @@
 
 mod alerts;
 mod audit;
+mod bug_tests;
 mod dist;
 mod notices;
 mod package;
@@ -34,6 +35,8 @@ enum Task {
     Lint,
     /// Put known bugs into a copy of the tree, one at a time, and see that the simulator or a named test catches each
     PlantedBugs(planted::Args),
+    /// Stage the bugs of bug-tests/ on real processes, and see that the open ones still show
+    BugTests(bug_tests::Args),
     /// Build target/release/caulk-next, the second program of the test of upgrades
     NextVersion,
     /// Write the fixtures of the formats afresh. Never do that to a version that has been released
@@ -52,6 +55,7 @@ fn main() -> Result<()> {
         Task::Audit { words } => audit::run(&words),
         Task::Lint => lint(),
         Task::PlantedBugs(args) => planted::hunt_all(&args),
+        Task::BugTests(args) => bug_tests::run_all(&args),
         Task::NextVersion => build_next_version(&target_dir().join("release")),
         Task::Fixtures => write_fixtures(),
         Task::Alerts => alerts::check(),

@@ -102,9 +102,12 @@ fn debian_packages(packages: &[&str]) -> Result<()> {
         .with_context(|| format!("please install {}", packages.join(" and ")))
 }
 
+pub fn is_root() -> bool {
+    Command::new("id").arg("-u").output().is_ok_and(|output| output.stdout == b"0\n")
+}
+
 fn apt(args: &[&str]) -> Result<()> {
-    let is_root = Command::new("id").arg("-u").output()?.stdout == b"0\n";
-    let mut command = Command::new(if is_root { "env" } else { "sudo" });
+    let mut command = Command::new(if is_root() { "env" } else { "sudo" });
     command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get", "-qq"]).args(args);
     run(command)
 }

@@ -1,0 +1,157 @@
+//! Runs the programs in `bug-tests`, each of which stages one bug on real processes.
+//!
+//! Those in `open` are expected to show their bugs. Most depend on timing, so a surprise there is only reported. Those
+//! in `fixed` must pass.
+
+use crate::{cargo, root, run, target_dir, tools};
+use anyhow::{Context, Result, ensure};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// The exit status of `judge`, in `bug-tests/plumbing/machine.py`.
+const SHOWS_THE_BUG: i32 = 10;
+const TIME_LIMIT: Duration = Duration::from_secs(180);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Run only those with one of these in their names, such as `h04`
+    names: Vec<String>,
+    /// Fail, too, if a program in `open` does not show its bug
+    #[arg(long)]
+    strict: bool,
+    /// How many to run at once. The default is half the cores
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// A folder with the `caulk` and `caulk-lab` to test, in place of building them
+    #[arg(long)]
+    programs: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    ShowsTheBug,
+    Passes,
+    /// It did not get as far as its verdict, and so is no evidence either way.
+    Broke,
+}
+
+struct Test {
+    path: PathBuf,
+    name: String,
+    is_open: bool,
+}
+
+pub fn run_all(args: &Args) -> Result<()> {
+    let tests = list(&args.names)?;
+    ensure!(!tests.is_empty(), "no program has such a name");
+    let python = tools::python_packages()?.join("python");
+    tools::namespaces()?;
+    if !in_namespaces().arg("true").status()?.success() {
+        ensure!(!args.strict, "this machine allows no namespaces");
+        eprintln!("warning: this machine allows no namespaces, so NONE of bug-tests was run");
+        return Ok(());
+    }
+    if args.programs.is_none() {
+        run(cargo(["build", "--release", "--locked", "--workspace", "--all-targets"]))?;
+    }
+    let programs = args.programs.clone().unwrap_or(target_dir().join("release")).canonicalize()?;
+
+    let jobs = args.jobs.unwrap_or(thread::available_parallelism()?.get() / 2).clamp(1, 24);
+    let (queue, surprises) = (Mutex::new(tests.iter()), Mutex::new(Vec::new()));
+    let work = || -> Result<()> {
+        while let Some(test) = take(&queue) {
+            let outcome = test.run(&python, &programs)?;
+            surprises.lock().unwrap().extend(test.surprise(outcome).map(|surprise| (test, surprise)));
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let workers = Vec::from_iter((0..jobs).map(|_| scope.spawn(work)));
+        workers.into_iter().try_for_each(|worker| worker.join().unwrap())
+    })?;
+
+    let surprises = surprises.into_inner().unwrap();
+    println!("\n{} of {} did as expected", tests.len() - surprises.len(), tests.len());
+    for (test, surprise) in &surprises {
+        println!("{} {surprise}. Its logs are in {}", test.name, test.folder().display());
+    }
+    ensure!(surprises.iter().all(|(test, _)| test.is_open && !args.strict), "not all did as they must");
+    Ok(())
+}
+
+/// Holds the lock only for that long.
+fn take<T>(queue: &Mutex<impl Iterator<Item = T>>) -> Option<T> {
+    queue.lock().unwrap().next()
+}
+
+fn list(names: &[String]) -> Result<Vec<Test>> {
+    let mut tests = Vec::new();
+    for (folder, is_open) in [("bug-tests/open", true), ("bug-tests/fixed", false)] {
+        // Git keeps no empty folder.
+        for entry in fs::read_dir(root().join(folder)).into_iter().flatten() {
+            let path = entry?.path();
+            let name = path.file_stem().context("a file has a name")?.to_string_lossy().into_owned();
+            if names.is_empty() || names.iter().any(|part| name.contains(part)) {
+                tests.push(Test { path, name, is_open });
+            }
+        }
+    }
+    tests.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(tests)
+}
+
+/// What runs in these reaches no network, and takes its processes and mounts with it when it ends.
+fn in_namespaces() -> Command {
+    let mut command = Command::new("unshare");
+    if !tools::is_root() {
+        command.arg("--map-root-user");
+    }
+    command.args(["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]).stdin(Stdio::null());
+    command
+}
+
+impl Test {
+    fn folder(&self) -> PathBuf {
+        target_dir().join("bug-tests").join(&self.name)
+    }
+
+    fn run(&self, python: &Path, programs: &Path) -> Result<Outcome> {
+        let (folder, began) = (self.folder(), Instant::now());
+        if folder.exists() {
+            fs::remove_dir_all(&folder)?;
+        }
+        fs::create_dir_all(&folder)?;
+        let output = File::create(folder.join("output"))?;
+        let mut command = in_namespaces();
+        command.arg(python).args(["-B", "-u"]).arg(&self.path).stdout(output.try_clone()?).stderr(output);
+        command.env("PYTHONPATH", root().join("bug-tests")).env_remove("PYTHONOPTIMIZE");
+        let mut child = command.env("CAULK_TEST_BIN", programs).env("CAULK_TEST_DISK", &folder).spawn()?;
+        while child.try_wait()?.is_none() && began.elapsed() < TIME_LIMIT {
+            thread::sleep(Duration::from_millis(100));
+        }
+        child.kill()?;
+        let said = String::from_utf8_lossy(&fs::read(folder.join("output"))?).into_owned();
+        let last_line = said.lines().last().unwrap_or_default();
+        let (outcome, label, evidence) = match child.wait()?.code() {
+            Some(SHOWS_THE_BUG) => (Outcome::ShowsTheBug, "shows its bug", last_line),
+            Some(0) => (Outcome::Passes, "passes", last_line),
+            Some(_) => (Outcome::Broke, "broke", last_line),
+            None => (Outcome::Broke, "broke", "it ran out of time"),
+        };
+        println!("{} {label} ({} s): {evidence:.300}", self.name, began.elapsed().as_secs());
+        Ok(outcome)
+    }
+
+    fn surprise(&self, outcome: Outcome) -> Option<&'static str> {
+        match (outcome, self.is_open) {
+            (Outcome::ShowsTheBug, true) | (Outcome::Passes, false) => None,
+            (Outcome::Passes, true) => Some("PASSED. If its bug is fixed, take it out of bug-tests/open"),
+            (Outcome::ShowsTheBug, false) => Some("FAILED: its bug is back"),
+            (Outcome::Broke, _) => Some("BROKE before its verdict"),
+        }
+    }
+}
