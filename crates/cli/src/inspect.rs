@@ -22,8 +22,11 @@ impl Inspect {
         let path = self.data_dir.display();
         ensure!(self.data_dir.is_dir(), "there is no directory {path}");
         let disk = caulk_server::open_data_dir(&self.data_dir)?;
-        let found = storage::inspect(disk, caulk_node::Versions::SUPPORTED)
+        let mut found = storage::inspect(disk.clone(), caulk_node::Versions::SUPPORTED)
             .with_context(|| format!("cannot read {path}"))?;
+        if let Err(error) = caulk_server::check_restored(&*disk, &self.data_dir) {
+            found.damage.push(format!("{error:#}; empty the directory, and restore it again"));
+        }
         let mut out = io::stdout();
         if self.json {
             writeln!(out, "{}", serde_json::to_string(&found)?)?;

@@ -140,12 +140,11 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Finalize(finalize) => block_on(finalize.run())?,
         Command::Aside(aside) => return aside.run(),
         Command::Restore(args) => {
-            let restored = caulk_server::restore(&args)?;
-            let (id, contents) = (restored.cluster.public(), contents(&restored.store));
+            let store = caulk_server::restore(&args)?;
             let next = "Restore every member alike, then start them all. Do not run `caulk init`.";
+            writeln!(std::io::stdout(), "Restored {}.\n{next}", contents(&store))?;
             // Writers may be waiting, and the end of the process frees it faster.
-            std::mem::forget(restored);
-            writeln!(std::io::stdout(), "Restored {contents}, as cluster {id:x}.\n{next}")?;
+            std::mem::forget(store);
         }
         Command::Import(import) => block_on(import.run())?,
         Command::Export(export) => block_on(export.run())?,

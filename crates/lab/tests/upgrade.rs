@@ -228,6 +228,7 @@ fn has_entries_that_version_1_cannot_read(node: &Node) -> Result<bool> {
         io_unit_bytes: 1 << 20,
         recyclable_bytes: 0,
         may_lie: true,
+        is_unpacking: false,
         effort: Effort::Full,
     };
     let (disk, nothing) =

@@ -123,6 +123,7 @@ impl Config {
             recyclable_bytes: self.recyclable_bytes(),
             io_unit_bytes: self.io_unit_bytes,
             may_lie: !self.fsync_window.is_zero() || self.strict_recovery,
+            is_unpacking: false,
             effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
         }
     }

@@ -26,7 +26,9 @@ pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};
 pub use config::{Clock, Config, Machine, VerifyOnStart};
 pub use job::{Done, Job, Pace, Priority, Read};
-pub use log::{Caller, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, restore};
+pub use log::{
+    Beginning, Caller, Plan, Preview, RecoverError, RecoverReply, RecoverStep, RestoreError, restore,
+};
 pub use node::Node;
 pub use packet::{Outgoing, describe_message, message_checksum};
 pub use status::*;

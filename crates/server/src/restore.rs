@@ -1,16 +1,17 @@
-//! `caulk restore`: one member's data directory, for a new cluster that begins with a backup.
+//! `caulk restore`: puts a backup into one member's data directory. `restoring` has the rest, which its first start does.
 
 use crate::backup;
-use crate::host::{Monotonic, RunDir};
+use crate::restoring::Note;
 use crate::serve::open_data_dir;
 use crate::settings::{Url, parse_member};
 use anyhow::{Context, Result, ensure};
+use caulk_node::MAX_VOTERS;
 use caulk_node::kv::{Revision, Store};
-use caulk_node::{ClusterId, Machine};
-use sha2::{Digest, Sha256};
-use std::collections::BTreeSet;
-use std::path::PathBuf;
-use std::sync::Arc;
+use caulk_node::storage::{Disk, PACKED_BACKUP};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 
 /// etcdutl's flags.
 #[derive(Debug, clap::Args)]
@@ -23,14 +24,16 @@ pub struct RestoreArgs {
     /// The member that it is for [default: whichever is first started on it]
     #[arg(long, env = "CAULK_NAME")]
     name: Option<String>,
-    /// The new cluster's members. The same for every one of them
+    /// The new cluster's members. The same for every one of them [default: those of `caulk serve`]
     #[arg(long, env = "CAULK_INITIAL_CLUSTER", value_name = "NAME=URL")]
     #[arg(value_delimiter = ',', value_parser = parse_member)]
     initial_cluster: Vec<(String, Url)>,
-    /// The same for every member, and new each time that one backup is restored
+    /// The same for every member
     #[arg(long, env = "CAULK_INITIAL_CLUSTER_TOKEN", value_name = "TOKEN", default_value = "etcd-cluster")]
     initial_cluster_token: String,
-    /// Go on from this far above the backup's revision, so that no client sees it fall. The same for every member
+    /// Go on from more than this far above the backup's revision. The same for every member
+    ///
+    /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(i64).range(0..))]
     bump_revision: i64,
     /// Accepted for etcdutl's sake: a backup has no history, so all is compacted in any case
@@ -39,42 +42,58 @@ pub struct RestoreArgs {
     /// Accepted for etcdutl's sake: addresses are taken from `caulk serve`
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     initial_advertise_peer_urls: Vec<Url>,
-    /// As for `caulk serve`: what it remembers of an earlier node at --data-dir is deleted
+    /// Accepted, so that it can be given the flags of `caulk serve`
     #[arg(long, env = "CAULK_RUN_DIR", value_name = "DIR")]
     run_dir: Option<PathBuf>,
 }
 
-pub struct Restored {
-    pub cluster: ClusterId,
-    pub store: Store,
-}
-
-/// Nothing is written unless the whole backup verifies and loads.
-pub fn restore(args: &RestoreArgs) -> Result<Restored> {
-    let members: BTreeSet<&str> = args.initial_cluster.iter().map(|(name, _)| name.as_str()).collect();
-    if let Some(name) = args.name.as_deref() {
-        ensure!(members.is_empty() || members.contains(name), "--name {name} is not in --initial-cluster");
+/// Nothing is written unless the whole backup verifies and loads. Returns what it holds.
+pub fn restore(args: &RestoreArgs) -> Result<Store> {
+    // Of several addresses for one name, the first counts.
+    let named = args.initial_cluster.iter().rev().map(|(name, url)| (name.clone(), url.to_string()));
+    let members = BTreeMap::from_iter(named);
+    ensure!(members.len() <= MAX_VOTERS, "--initial-cluster may name at most {MAX_VOTERS} members");
+    if let Some(name) = &args.name {
+        ensure!(
+            members.is_empty() || members.contains_key(name),
+            "--name {name} is not in --initial-cluster"
+        );
     }
-    let backup::Backup { mut store, version, digest } = backup::load(&args.file)
+    let backup::Backup { store, digest, .. } = backup::load(&args.file)
         .with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
-    let bumped = Revision(store.revision().0.saturating_add(args.bump_revision));
+    let bump = args.bump_revision;
     ensure!(
-        args.bump_revision == 0 || bumped <= Revision::HIGHEST_ASKED,
-        "--bump-revision {} would take the revision above {}; nothing was changed",
-        args.bump_revision,
+        bump == 0 || store.revision().0.saturating_add(bump) <= Revision::HIGHEST_ASKED.0,
+        "--bump-revision {bump} would take the revision above {}; nothing was changed",
         Revision::HIGHEST_ASKED.0
     );
-    store.detach_from_log(bumped);
-
-    // Members that were restored differently must not take each other for peers.
-    let recipe = format!("{members:?} {:?} {}", args.initial_cluster_token, args.bump_revision);
-    let id = Sha256::new_with_prefix(digest).chain_update(recipe).finalize();
-    let cluster = ClusterId(u128::from_le_bytes(*id.first_chunk().expect("a digest is longer")));
 
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
     let disk = open_data_dir(&args.data_dir)?;
-    let memory = Box::new(RunDir::open(args.run_dir.as_deref())?.memory(&args.data_dir)?);
-    let machine = Machine { disk, memory, clock: Arc::new(Monotonic), seed: rand::random() };
-    caulk_node::restore(args.name.as_deref(), machine, cluster, version, &store)?;
-    Ok(Restored { cluster, store })
+    ensure!(disk.list()?.is_empty(), "the data directory is not empty; nothing was changed");
+    let (name, token) = (args.name.clone(), args.initial_cluster_token.clone());
+    let note = Note { name, members: members.into_iter().collect(), token, bump, digest, ..Note::default() };
+    // The backup comes first, so that a directory which is half done cannot pass for a blank one.
+    let write = || {
+        let mut copy = File::create_new(args.data_dir.join(PACKED_BACKUP))?;
+        io::copy(&mut File::open(&args.file)?, &mut copy)?;
+        copy.sync_all()?;
+        ensure!(
+            backup::read(File::open(args.data_dir.join(PACKED_BACKUP))?, drop)?.1 == note.digest,
+            "it has changed"
+        );
+        Ok(note.save(&*disk)?)
+    };
+    write().context("cannot copy the backup; empty the data directory and restore again")?;
+    Ok(store)
+}
+
+/// Verifies what `caulk restore` has left in a directory, unless it has been unpacked since.
+pub fn check_restored(disk: &dyn Disk, data_dir: &Path) -> Result<()> {
+    let packed = data_dir.join(PACKED_BACKUP);
+    if packed.exists() {
+        let note = Note::read(disk).context("the restore did not finish, or its note is damaged")?;
+        ensure!(backup::load(&packed)?.digest == note.digest, "the backup is not the one that was restored");
+    }
+    Ok(())
 }

@@ -11,12 +11,13 @@ use crate::host::process::{self, StopSignals};
 use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, RunDir};
 use crate::net::Port;
 use crate::peer::Handshaker;
+use crate::restoring::{Note, Restoring};
 use crate::runtime::driver::NodeThread;
 use crate::runtime::standby::StandbyThread;
 use crate::settings::{AutoCompaction, Roster, ServeArgs, Url};
 use crate::tls::Tls;
 use anyhow::{Context, Result, anyhow, ensure};
-use caulk_node::storage::{Directory, Disk};
+use caulk_node::storage::{Directory, Disk, PACKED_BACKUP};
 use caulk_node::{Machine, Role, Status};
 use std::path::Path;
 use std::sync::Arc;
@@ -32,17 +33,21 @@ const TASKS_PER_POLL: u32 = 256;
 /// Runs a node until SIGTERM or Ctrl-C. It reaches its data directory through what `wrap_disk` returns.
 ///
 /// It takes over the process: the logger, the signals, the umask, and what a panic does.
-pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
+pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
     take_over_process(&args)?;
     let limits = connection_limits(&args)?;
-    let (config, roster) = (args.config()?, args.roster()?);
-    let auto_compaction = AutoCompaction::of(&args.storage)?;
-    let [client_tls, peer_tls] = load_tls(&args)?;
-    check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let data_dir = args.data_dir();
     // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
     // the clearer.
     let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
+    let note = existing.as_deref().and_then(Note::read);
+    if let Some(note) = note.as_ref().filter(|_| data_dir.join(PACKED_BACKUP).exists()) {
+        note.impose(&mut args)?;
+    }
+    let (config, roster) = (args.config()?, args.roster()?);
+    let auto_compaction = AutoCompaction::of(&args.storage)?;
+    let [client_tls, peer_tls] = load_tls(&args)?;
+    check_schemes(&args, &roster, client_tls.is_some(), peer_tls.is_some())?;
     let bind = |urls: &[Url]| -> Result<Vec<Port>> {
         urls.iter().map(|url| Port::bind(url, args.security.allow_plain_text)).collect()
     };
@@ -61,6 +66,8 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };
+    let (disk, machine_id) = (machine.disk.clone(), machine.memory.machine());
+    let restoring = Arc::new(Restoring::new(config.clone(), disk, &data_dir, machine_id, note));
     log_start(&args, &roster);
     let all_tls = Vec::from_iter(client_tls.iter().chain(&peer_tls).cloned());
     let settings = api_settings(&args, all_tls.clone());
@@ -72,6 +79,7 @@ pub fn serve(args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn D
         machine,
         budget,
         handshaker,
+        restoring,
         ports,
         limits,
         handle: handle.clone(),

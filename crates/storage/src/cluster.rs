@@ -4,14 +4,14 @@
 //! disk can zero a block, or put one in the wrong place, and such a block must not pass for one that was never
 //! written.
 
-use caulk_consensus::{DirectoryId, Hash, Offset, Rng};
+use caulk_consensus::{Hash, Offset, Rng};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 /// Entries begin on multiples of this, and the fill is recognised in units of it.
 pub const WORD: usize = 8;
 
-/// Drawn at random when a cluster is founded.
+/// Drawn at random when a cluster is founded, or a restored one first starts.
 ///
 /// It seeds every checksum and the fill, and clients see only a digest of it. A client that knew it could store a
 /// value that looks like an entry, or like the fill, and so mislead a node that searches a damaged log.
@@ -22,12 +22,6 @@ impl ClusterId {
     /// The `cluster_id` of etcd's headers. Never zero.
     pub fn public(self) -> u64 {
         xxh3_64(&self.0.to_le_bytes()).max(1)
-    }
-
-    /// The id of the restored directory of the member at `address`. Members are restored apart, and must still agree on
-    /// each other's.
-    pub fn restored_directory(self, address: &str) -> DirectoryId {
-        DirectoryId(xxh3_64_with_seed(address.as_bytes(), self.seed(7)).max(1))
     }
 
     /// A hash that depends on the cluster and on `place`, so that bytes from anywhere else fail their check.

@@ -12,6 +12,9 @@ use crate::{ClusterId, Unsupported, segments};
 use caulk_consensus::DirectoryId;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What `caulk restore` leaves in a directory. While it is there, the other files may be half written.
+pub const PACKED_BACKUP: &str = "restore-backup";
+
 /// The directory is not this node's to use. Nothing in it has been changed.
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
@@ -21,6 +24,9 @@ pub enum Refusal {
         /// That member's name.
         owner: String,
     },
+    /// It has a [`PACKED_BACKUP`].
+    #[error("it holds a backup from `caulk restore`, which is unpacked only when the process starts")]
+    Packed,
     /// A program of another version wrote it.
     #[error(transparent)]
     Unsupported(#[from] Unsupported),
@@ -36,9 +42,9 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Whether damage could explain it. A node then stays up and reports it, where otherwise it exits.
+    /// Whether damage could explain it, or it may pass. A node then stays up and reports it, where otherwise it exits.
     pub fn may_be_damage(&self) -> bool {
-        matches!(self, Refusal::UnclearOwner { .. })
+        matches!(self, Refusal::UnclearOwner { .. } | Refusal::Packed)
     }
 }
 
@@ -77,7 +83,7 @@ pub fn owner(copies: &[Copy]) -> Owner {
     })
 }
 
-/// Stands in the names of a restored directory's segments, until its first start gives it an id.
+/// Stands for the id of a directory that is only looked at, and has none.
 pub const NO_DIRECTORY: DirectoryId = DirectoryId(0);
 
 /// The id that the directory already has, if it has one (R12). Copies of the metadata that are of another are dropped.

@@ -64,6 +64,10 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     if copies.len() < readable {
         report.damage.push("some of the metadata is another member's, or another cluster's".into());
     }
+    if scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
+        let notes = vec!["it holds a backup from `caulk restore`, which the next start unpacks".into()];
+        return Ok(Inspection { notes, ..Inspection::default() });
+    }
     let Some(cluster) = cluster else {
         report.damage = vec!["the directory holds no cluster's data".into()];
         return Ok(report);

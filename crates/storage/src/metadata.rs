@@ -23,7 +23,7 @@ const BUSY: usize = 3;
 /// Stands for no machine, so that a restart does not make a disk that has just been moved look at home (R6).
 const IN_TRANSIT: u64 = 0;
 
-/// The node that uses a directory. The default is nobody: a restored directory belongs to the first that runs on it.
+/// The node that uses a directory. The default is nobody, which admits any node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     /// Its `--name`.
@@ -47,7 +47,7 @@ impl Owner {
 pub struct MetadataFile {
     pub cluster: ClusterId,
     pub owner: Owner,
-    /// `None` in a restored directory that has not been started.
+    /// `None` only if it was opened by a caller that had no id to give it.
     pub directory: Option<DirectoryId>,
     /// Of the copies that can be read, the one with the highest counts.
     pub sequence: u64,

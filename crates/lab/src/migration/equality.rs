@@ -33,7 +33,8 @@ impl std::fmt::Display for Comparison {
 pub async fn compare(etcd: &Pool, caulk: &Pool) -> Result<Comparison> {
     let mut differences = Vec::new();
     let (theirs, ours) = tokio::try_join!(totals(etcd), totals(caulk))?;
-    if theirs != ours {
+    // The leases that end in etcd go on using revisions there, so caulk's must be far above.
+    if theirs.1 != ours.1 || ours.0 < theirs.0 + 1_000_000_000 {
         differences.push(format!("their revisions and counts of keys, {theirs:?} and {ours:?}"));
     }
     let (revision, keys) = theirs;

@@ -184,7 +184,7 @@ fn restore(cluster: &Cluster, file: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A lease's grant is a write that leaves the revision as it is, for the comparison.
+/// A lease's grant is a write that leaves the keys as they are, for the comparison.
 async fn first_write(caulk: &Pool) -> Result<()> {
     let (began, request) = (Instant::now(), pb::LeaseGrantRequest { ttl: 3600, id: equality::PROBE_LEASE });
     loop {

@@ -6,16 +6,17 @@ use caulk_lab::cluster::{Cluster, Options, poll, program};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::SystemTime;
 
 pub const EVERYTHING: &str = "get --from-key !";
 
-fn save(cluster: &Cluster) -> PathBuf {
+pub fn save(cluster: &Cluster) -> PathBuf {
     let file = cluster.dir().join("backup");
     succeed(&mut command(&cluster.endpoints()[..1], &format!("snapshot save {}", file.display())), "");
     file
 }
 
-fn restore(file: &Path, data_dir: &Path, flags: &str) -> Command {
+pub fn restore(file: &Path, data_dir: &Path, flags: &str) -> Command {
     let mut command = program("caulk").unwrap();
     command.arg("restore").arg(file).arg("--data-dir").arg(data_dir).args(flags.split_whitespace());
     command
@@ -44,14 +45,18 @@ pub fn populate(cluster: &Cluster) -> String {
     lease
 }
 
-fn revision(answer: &Value) -> i64 {
+pub fn revision(answer: &Value) -> i64 {
     answer["header"]["revision"].as_i64().unwrap()
 }
 
-fn expect_same(source: &Cluster, copy: &Cluster, bump: i64, lease: &str) {
+/// Returns the revision that the copy began at.
+fn expect_same(source: &Cluster, copy: &Cluster, lease: &str) -> i64 {
     let (theirs, ours) = (json(source, EVERYTHING), json(copy, EVERYTHING));
     assert_eq!(ours["kvs"], theirs["kvs"]);
-    assert_eq!(revision(&ours), revision(&theirs) + bump);
+    // It is the time at which the copy first started, which was after the source did.
+    let micros = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_micros() as i64;
+    let made = source[0].data_dir.parent().unwrap().metadata().unwrap().modified().unwrap();
+    assert!((micros(made)..micros(SystemTime::now())).contains(&revision(&ours)), "{ours}");
     assert_ne!(ours["header"]["cluster_id"], theirs["header"]["cluster_id"]);
     assert!(etcdctl(copy, "lease list").contains("found 2 leases"));
     assert!(etcdctl(copy, &format!("lease timetolive {lease}")).contains("granted with TTL(500s)"));
@@ -62,6 +67,7 @@ fn expect_same(source: &Cluster, copy: &Cluster, bump: i64, lease: &str) {
     assert_eq!(revision(&json(copy, "put a 3")), start + 1);
     etcdctl(copy, &format!("lease revoke {lease}"));
     assert_eq!(etcdctl(copy, "get held"), "");
+    start
 }
 
 #[test]
@@ -72,14 +78,14 @@ fn a_restored_cluster_has_the_keys_and_leases_and_lives_on() {
     let mut copy = restored(&save(&source), 5, |name| {
         format!("--name {name} --initial-cluster {members} --bump-revision 1000000 --mark-compacted")
     });
-    expect_same(&source, &copy, 1_000_000, &lease);
+    let start = expect_same(&source, &copy, &lease);
 
     // From the log on disk, since nothing is left in memory.
     let all = copy.all();
     copy.power_loss(&all).unwrap();
     copy.start(&all).unwrap();
     copy.wait_for_leader().unwrap();
-    assert_eq!(etcdctl(&copy, "get a --rev 1000006"), "a\n2\n");
+    assert_eq!(etcdctl(&copy, &format!("get a --rev {start}")), "a\n2\n");
 
     copy[0].power_loss().unwrap();
     copy[0].wipe().unwrap();
@@ -101,7 +107,7 @@ fn the_file_and_a_directory_are_enough() {
         let source = cluster();
         let lease = populate(&source);
         let mut copy = restored(&save(&source), nodes, |_| String::new());
-        expect_same(&source, &copy, 0, &lease);
+        expect_same(&source, &copy, &lease);
         copy.stop_and_inspect().unwrap();
     }
 }
@@ -148,7 +154,7 @@ fn an_import_keeps_etcds_revisions_versions_and_leases() {
     let mut import = program("caulk").unwrap();
     import.arg("import").arg(&file).args(["--endpoints", &source[0].endpoint()]);
     assert!(succeed(&mut import, "").contains("2102 keys and 2 leases at revision 27.\n"));
-    expect_same(&source, &restored(&file, 5, |name| format!("--name {name}")), 0, &lease);
+    expect_same(&source, &restored(&file, 5, |name| format!("--name {name}")), &lease);
 }
 
 /// What `caulk-backup@.service` runs, with its own variables and those of the example, in a test's places.
@@ -187,7 +193,7 @@ fn the_timers_command_rotates_only_after_a_good_backup() {
     let kept = files(&dir);
     let ends = |file: &PathBuf, end| file.to_str().unwrap().ends_with(end);
     assert!(kept.len() == 3 && ends(&kept[0], "-r7.caulk") && ends(&kept[1], "-r8.caulk"), "{kept:?}");
-    expect_same(&source, &restored(&kept[1], 1, |_| String::new()), 0, &lease);
+    expect_same(&source, &restored(&kept[1], 1, |_| String::new()), &lease);
 
     source.crash(&source.all());
     fail(&mut backup_service(&source, &dir), "none was deleted");

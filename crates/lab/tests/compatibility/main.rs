@@ -11,6 +11,7 @@ mod moving;
 mod permissions;
 mod range_stream;
 mod require_leader;
+mod restoring;
 mod services;
 mod suites;
 mod tools;

@@ -69,6 +69,17 @@ fn following_outlasts_a_restart_of_etcd_and_sees_what_no_watch_shows() {
     }
 }
 
+/// Leases go on ending in etcd after the last copy, and its watchers see that.
+#[test]
+fn a_revision_that_etcd_uses_after_the_import_is_compacted_in_caulk() {
+    let source = etcd();
+    let lease = populate(&source);
+    let copy = finish(&follow(&source), &source);
+    let seen = crate::backups::revision(&json(&source, &format!("lease revoke {lease}")));
+    (0..3).for_each(|_| drop(etcdctl(&copy, "put b 1")));
+    fail(&mut command(&copy.endpoints(), &format!("get b --rev {}", seen + 1)), "compacted");
+}
+
 #[test]
 fn an_import_does_not_finish_while_etcd_is_written_to() {
     let source = etcd();

@@ -1,4 +1,4 @@
-//! What a node does with an empty directory (R7), or a restored one.
+//! What a node does with an empty directory (R7).
 //!
 //! An empty directory may be a new member's, or that of a member whose disk was wiped or not mounted. If such nodes
 //! could found a cluster, three of them would start an empty one and forget all its data. So a blank node either
@@ -7,11 +7,8 @@
 use super::{Context, Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
 use crate::packet::Packet;
-use caulk_consensus::{
-    Configuration, Configurations, DirectoryId, Introduction, LoggedConfiguration, Member, Members,
-    PerMember, Time, Version, Versions,
-};
-use caulk_storage::{Boot, ClusterId};
+use caulk_consensus::{Configuration, DirectoryId, Introduction, Member, Members, PerMember, Time, Version};
+use caulk_storage::ClusterId;
 
 /// What a node without data has heard from its peers.
 #[derive(Default)]
@@ -168,31 +165,5 @@ impl Replica {
 impl Context {
     pub(super) fn draw_directory(&mut self) -> DirectoryId {
         DirectoryId(self.rng.draw().max(1))
-    }
-
-    /// A backup names no members, so a restored directory takes them from `--initial-cluster` at its first start. It
-    /// stays at the backup's version, whatever the program supports.
-    pub(super) fn configure_restored(&mut self, boot: &mut Boot) {
-        let (cluster, config) = (boot.storage.cluster(), &self.config);
-        let versions = Versions { newest: boot.storage.version(), ..config.versions };
-        let introduce = |(name, address): &(String, String)| Introduction {
-            name: name.clone(),
-            address: address.clone(),
-            rack: None,
-            directory: cluster.restored_directory(address),
-            versions,
-        };
-        let mut founders: Vec<Introduction> = config.initial_cluster.iter().map(introduce).collect();
-        founders.sort_by(|a, b| a.name.cmp(&b.name));
-        match (Configuration::founding(&founders), &mut boot.found.metadata) {
-            (Ok(configuration), Some(metadata)) => {
-                let first = LoggedConfiguration { at: metadata.trim, configuration: configuration.into() };
-                metadata.configurations = Configurations::starting_with(first);
-            }
-            (Ok(_), None) => unreachable!("only its metadata shows that a directory was restored"),
-            (Err(error), _) => {
-                self.notice(Level::Error, format!("--initial-cluster cannot be used: {error}"))
-            }
-        }
     }
 }

@@ -27,7 +27,7 @@ mod work;
 pub use door::Caller;
 pub use given_up::Preview;
 pub use recover::{Era, Plan, RecoverError, RecoverReply, RecoverStep};
-pub use restore::{RestoreError, restore};
+pub use restore::{Beginning, RestoreError, restore};
 
 use crate::api::{Level, Output};
 use crate::config::{Config, Machine};
@@ -359,8 +359,6 @@ impl Replica {
             Ok(Some(mut boot)) => {
                 if let Occasion::Founding(_, configuration) = occasion {
                     boot.found = boot.found.founding(configuration.clone());
-                } else if boot.is_restored {
-                    self.context.configure_restored(&mut boot);
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));
                 if let Some((_, bound)) =
@@ -384,6 +382,10 @@ impl Replica {
                 (self.context.cluster, self.context.version) = (None, self.context.config.versions.oldest);
             }
             Err(error) => {
+                if let storage::OpenError::Refused(Refusal::Packed) = error {
+                    // This is the usual way for a restored member to begin, and so is not logged as a failure.
+                    self.life = Life::Failed { error: error.to_string(), retry_at: self.now() };
+                }
                 let Context { config, machine, cluster, .. } = &mut self.context;
                 if cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
                     *cluster =

@@ -29,6 +29,8 @@ pub(super) enum Lane {
     Bulk,
     /// One question of `--init-if-blank`, and its answer.
     Founding,
+    /// What one member has to offer to another that was restored with it.
+    Restoring,
 }
 
 /// It is sent before any version is known, so no version may change it, nor the answer to it. Fields may be added at

@@ -6,7 +6,7 @@
 
 use super::handshake::{Caller, Lane};
 use super::state::Peer;
-use super::{Event, Links, TIMEOUT, founding, frame};
+use super::{Event, Links, TIMEOUT, founding, frame, restoring};
 use crate::admission::{Allowance, ConnectionLimits, Slot};
 use crate::net::{self, Port, Stream};
 use std::io;
@@ -66,6 +66,9 @@ async fn serve(
     drop(as_stranger);
     if lane == Lane::Founding {
         return founding::answer(links, stream).await;
+    }
+    if lane == Lane::Restoring {
+        return restoring::answer(links, stream).await;
     }
     let evicted = || Err(io::Error::other("a newer connection has taken its place"));
     let relaying = async { slot.until_evicted(relay(links, &peer, stream)).await.unwrap_or_else(evicted) };

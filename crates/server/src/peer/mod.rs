@@ -14,6 +14,7 @@ mod handshake;
 mod inbound;
 mod outbound;
 mod queue;
+mod restoring;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -26,12 +27,13 @@ use crate::handle::Handle;
 use crate::handle::mailbox::Mailbox;
 use crate::host::Naps;
 use crate::net::Port;
+use crate::restoring::Restoring;
 use crate::settings::Url;
 use bytes::Bytes;
 use caulk_node::{Caller, Configuration, Link, Member, Outgoing, State, Status};
 use handshake::{Lane, Refusal};
 use state::Peer;
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -57,6 +59,7 @@ pub(crate) struct Links {
     handle: Handle,
     naps: Arc<Naps>,
     peers: RefCell<BTreeMap<Member, Rc<Peer>>>,
+    restoring: OnceCell<Arc<Restoring>>,
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
 }
@@ -70,11 +73,24 @@ impl Links {
         naps: Arc<Naps>,
     ) -> Rc<Links> {
         let (handle, (events, peers, configuration)) = (handshaker.handle.clone(), Default::default());
-        let links = Rc::new(Links { events, handshaker, handle, naps, peers, configuration });
+        let links = Rc::new(Links {
+            events,
+            handshaker,
+            handle,
+            naps,
+            peers,
+            restoring: OnceCell::new(),
+            configuration,
+        });
         inbound::listen(&links, ports, limits);
         spawn_local(door::listen(links.clone()));
         spawn_local(founding::found_if_blank(links.clone()));
         links
+    }
+
+    /// Finishes this member's restore, if it has one to finish, and helps the others with theirs.
+    pub fn take_part_in(self: &Rc<Self>, restoring: Arc<Restoring>) {
+        spawn_local(restoring::finish(self.clone(), self.restoring.get_or_init(|| restoring).clone()));
     }
 
     /// Dials those who are new, and closes every connection with those who are left out.
@@ -127,6 +143,9 @@ impl Links {
 
     /// A node whose peers do not talk to it only knows that it waits. This adds why, from what the handshakes showed.
     pub fn explain_silence(&self, status: &mut Status) {
+        if self.restoring.get().is_some_and(|restoring| restoring.explain(status)) {
+            return;
+        }
         if status.leader.is_some() || status.removed || status.state == State::Lost {
             return;
         }

@@ -8,6 +8,7 @@ use crate::handle::{Delivery, Handle, Input, ReplySender, Watcher};
 use crate::host::{Budget, Jobs, Monotonic, NapLength, Naps, Timer};
 use crate::net::Port;
 use crate::peer::{Event, Handshaker, Links};
+use crate::restoring::Restoring;
 use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
@@ -39,6 +40,7 @@ pub(crate) struct NodeThread {
     pub machine: Machine,
     pub budget: Budget,
     pub handshaker: Handshaker,
+    pub restoring: Arc<Restoring>,
     pub ports: Vec<Port>,
     pub limits: ConnectionLimits,
     pub handle: Handle,
@@ -48,7 +50,7 @@ pub(crate) struct NodeThread {
 impl NodeThread {
     /// Opens the node and drives it on the calling thread, until it is told to stop, or the cluster is too new for it.
     pub fn run(self, runtime: &Runtime, standby: &StandbyThread) -> Result<()> {
-        let NodeThread { config, machine, budget, handshaker, ports, limits, handle, naps } = self;
+        let NodeThread { config, machine, budget, handshaker, restoring, ports, limits, handle, naps } = self;
         handle.metrics().disk_wait.watch_this_thread();
         let node = budget.start(START_PATIENCE, |pace| Node::open(config, machine, pace))?;
         // These stay on this thread, whichever drives the runtime.
@@ -74,6 +76,7 @@ impl NodeThread {
             deliveries: Vec::new(),
         };
         driver.links.set_peers(&driver.node.peers());
+        driver.links.take_part_in(restoring);
         while standby.during(|| driver.step()).is_continue() {
             // Unlike `LocalSet::run_until`, this lets the links read what has come before the node is asked.
             let mut rest = pin!(driver.rest());

@@ -35,7 +35,7 @@ pub enum OpenError {
 pub struct Fallback {
     /// Its cluster, if the memo names none either, and the version that that is at.
     pub cluster: Option<(ClusterId, Version)>,
-    /// Its id, which must never have been used. `None` is for a restore, whose directory gets its id at its first start.
+    /// Its id, which must never have been used. `None` is for a caller that only looks.
     pub directory: Option<DirectoryId>,
 }
 
@@ -45,8 +45,6 @@ pub struct Boot {
     pub storage: Storage,
     /// What the disk and the machine's memory hold.
     pub found: Found,
-    /// It was restored from a backup and has not been started, so its metadata has no configuration.
-    pub is_restored: bool,
     /// Entries that the metadata listed, and that are not intact.
     pub damage: Vec<EntryRange>,
     /// How many copies of the metadata and stretches of padding were bad. Repairing those needs no peer.
@@ -70,6 +68,9 @@ impl Storage {
         assert!(disk.block_bytes().is_power_of_two() && disk.block_bytes() >= HEADER_BYTES as u64);
         settings.segment_bytes = settings.segment_bytes.max(1).next_multiple_of(disk.block_bytes());
         let files = disk.list().map_err(Failure::Write)?;
+        if !settings.is_unpacking && scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
+            return Err(Refusal::Packed.into());
+        }
         let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
         let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
         let cluster = identify::cluster(&files, &copies);
@@ -83,11 +84,8 @@ impl Storage {
         let version =
             copies.iter().map(|copy| copy.version).chain(told).fold(version::marked(&files), Version::max);
         Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
-        let directory = match identify::directory(&files, cluster, &mut copies) {
-            Some(known) => known,
-            None if copies.is_empty() => fallback.directory.unwrap_or(NO_DIRECTORY),
-            None => cluster.restored_directory(&settings.owner.address),
-        };
+        let directory =
+            identify::directory(&files, cluster, &mut copies).or(fallback.directory).unwrap_or(NO_DIRECTORY);
         let memo = memo.filter(|memo| memo.cluster == cluster);
         let segments = Segments::new(disk, cluster, directory, &files);
         let opened = Storage::boot(segments, memory, settings.clone(), seed, files, copies, memo);
@@ -160,7 +158,6 @@ impl Storage {
         Ok(Boot {
             storage,
             found,
-            is_restored: newest.is_some_and(|copy| copy.stored.directory.is_none()),
             local_damage: bad_copies + scan.findings.bad_padding.len(),
             damage: scan.findings.holes,
             bytes_read: segments.bytes_read(),

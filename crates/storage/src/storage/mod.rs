@@ -40,6 +40,8 @@ pub struct Settings {
     pub io_unit_bytes: u64,
     /// Whether the disk may lose writes that it has reported as synced: `--fsync-window` is not zero.
     pub may_lie: bool,
+    /// The caller is the one who unpacks a [`PACKED_BACKUP`](crate::PACKED_BACKUP), and so is not refused for it.
+    pub is_unpacking: bool,
     /// How much a boot reads.
     pub effort: Effort,
 }

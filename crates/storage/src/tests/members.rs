@@ -1,10 +1,10 @@
 //! A directory keeps its id for as long as it can prove it, and a boot finds every configuration (R11, R12).
 
 use super::disk::{TestDisk, TestMemory};
-use super::{CLUSTER, DIRECTORY, FALLBACK, LEADER, Node, SEGMENT, configuration, reopen, settings};
+use super::{DIRECTORY, FALLBACK, LEADER, Node, SEGMENT, configuration, reopen, settings};
 use crate::metadata::{self, COPIES};
 use crate::segments::{Name, parse_name};
-use crate::{Boot, Disk, Fallback, Owner, Settings, Storage, configurations};
+use crate::{Boot, Disk, Fallback, Settings, Storage, configurations};
 use caulk_consensus::{DirectoryId, Write};
 use std::sync::Arc;
 
@@ -67,22 +67,17 @@ fn with_no_metadata_and_names_that_disagree_it_is_a_new_directory_that_keeps_its
 }
 
 #[test]
-fn a_restored_directory_takes_the_id_that_its_peers_expect_at_its_first_start() {
-    let (disk, mut memory) = (TestDisk::default(), TestMemory::default());
-    let (settings, fallback) =
-        (Settings { owner: Owner::default(), ..settings() }, Fallback { directory: None, ..FALLBACK });
-    let restored =
-        Storage::open(Arc::new(disk.clone()), &mut memory, settings, 1, fallback).unwrap().unwrap();
-    Node::found((), restored.storage);
-    let expected = CLUSTER.restored_directory("N1");
-    // A start that stops before it has saved anything changes nothing.
-    for _ in 0..2 {
-        let boot = reopen(&disk);
-        assert_eq!((boot.is_restored, boot.storage.directory()), (true, expected));
-    }
-    Node::found((), reopen(&disk).storage);
-    let boot = reopen(&disk);
-    assert_eq!((boot.is_restored, boot.storage.directory()), (false, expected));
+fn a_directory_with_a_packed_backup_is_opened_only_to_unpack_it() {
+    let disk = TestDisk::default();
+    crate::Disk::create(&disk, crate::PACKED_BACKUP).unwrap();
+    let open = |is_unpacking| {
+        let settings = Settings { is_unpacking, ..settings() };
+        Storage::open(Arc::new(disk.clone()), &mut TestMemory::default(), settings, 1, FALLBACK)
+    };
+    Node::found((), open(true).unwrap().unwrap().storage);
+    assert!(matches!(open(false), Err(crate::OpenError::Refused(crate::Refusal::Packed))));
+    crate::Disk::remove(&disk, crate::PACKED_BACKUP).unwrap();
+    assert_eq!(reopen(&disk).storage.directory(), FALLBACK.directory.unwrap());
 }
 
 #[test]

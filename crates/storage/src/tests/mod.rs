@@ -55,6 +55,7 @@ fn settings() -> Settings {
         recyclable_bytes: 2 * SEGMENT,
         io_unit_bytes: 2 * BLOCK,
         may_lie: true,
+        is_unpacking: false,
         effort: Effort::Full,
     }
 }

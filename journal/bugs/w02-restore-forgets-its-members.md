@@ -1,0 +1,16 @@
+# W2: restored members became three clusters with one id
+
+**Status: fixed.**
+
+**How it showed.** Three members were restored with one `--initial-cluster`, and started without it, as etcd's guide does. Each led
+a cluster of its own, and they acknowledged different values at one revision.
+
+**Cause.** `restore` only hashed the names into the cluster's id. The members came from the flags of the first start.
+
+**Fix.** `restore` records them. A first start without the flag uses those, and one that names others is refused. Besides, no
+member unpacks the backup until every member has shown that it has the same file and the same list
+([S3](s03-forged-entries.md) has that exchange), and members that did not agree never have the same cluster id.
+
+**Cost.** A blank node can no longer stand in for a member at the first start: every one must be restored.
+
+**Test.** `members_that_were_named_to_restore_need_not_be_named_again`.
