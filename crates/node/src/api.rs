@@ -137,8 +137,14 @@ impl std::fmt::Debug for Snapshot {
 pub struct Receipt {
     /// The entry's index.
     pub index: Index,
-    /// Its hash, which covers every entry before it too.
+    /// A digest of its hash, which covers every entry before it too.
     pub hash: Hash,
+}
+
+impl From<caulk_consensus::EntryId> for Receipt {
+    fn from(entry: caulk_consensus::EntryId) -> Receipt {
+        Receipt { index: entry.index, hash: Hash(crate::veil::veil(entry.hash.0)) }
+    }
 }
 
 /// What the history says of a [`Receipt`].

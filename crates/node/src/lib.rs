@@ -16,6 +16,7 @@ mod node;
 mod packet;
 mod service;
 mod status;
+mod veil;
 
 pub use api::*;
 pub use caulk_consensus::{

@@ -68,3 +68,25 @@ fn a_tail_moves_to_another_node_without_a_gap_or_a_repeat() {
         cluster.crash(&[doomed]);
     }
 }
+
+/// With the leader's nonce and the checksums' seed, a client could store a value that passes for an entry.
+#[test]
+fn no_receipt_or_lease_id_is_a_quick_hash_of_what_the_log_keeps_secret() {
+    let cluster = start(Cluster::new(&Options { nodes: 1, ..Options::default() }).unwrap());
+    let lease = crate::etcdctl::json(&cluster, "lease grant 500")["ID"].as_u64().unwrap();
+    let receipt = succeed(&mut log(&cluster, 0, "append landmark"), "");
+    let (index, shown) = receipt.trim().split_once(':').unwrap();
+    let shown = u128::from_str_radix(shown, 16).unwrap().to_be_bytes();
+
+    let files = cluster[0].data_dir.read_dir().unwrap().map(|file| file.unwrap().path());
+    let first = files.filter(|file| file.file_name().unwrap().to_str().unwrap().starts_with("log-")).min();
+    let bytes = std::fs::read(first.unwrap()).unwrap();
+    let end = memchr::memmem::find(&bytes, b"landmark").unwrap();
+    // The format has the layout of a header.
+    let header = &bytes[end - end % 4096..];
+    assert_eq!(header[40..48], index.parse::<u64>().unwrap().to_le_bytes());
+    let nonce = u64::from_le_bytes(header[32..40].try_into().unwrap());
+    let with_nonce = |offset: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&offset.to_le_bytes(), nonce) >> 1;
+    let lease_gives_it_away = (0..end as u64).any(|offset| with_nonce(offset) == lease);
+    assert_eq!((lease_gives_it_away, header[4..20] == shown), (false, false));
+}

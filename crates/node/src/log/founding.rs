@@ -7,6 +7,7 @@
 use super::{Context, Life, Occasion, Replica};
 use crate::api::{Founding, FoundingError, Level};
 use crate::packet::Packet;
+use crate::veil::veil_number;
 use caulk_consensus::{Configuration, DirectoryId, Introduction, Member, Members, PerMember, Time, Version};
 use caulk_storage::ClusterId;
 
@@ -164,6 +165,6 @@ impl Replica {
 
 impl Context {
     pub(super) fn draw_directory(&mut self) -> DirectoryId {
-        DirectoryId(self.rng.draw().max(1))
+        DirectoryId(veil_number(self.rng.draw()).max(1))
     }
 }

@@ -250,9 +250,7 @@ impl Clients {
     pub fn handle_commit(&mut self, entry: &Written, now: Duration) -> Check {
         let id = entry.id;
         match &entry.content {
-            Content::Data(payload) => {
-                self.handle_payload(Receipt { index: id.index, hash: id.hash }, payload, now)?
-            }
+            Content::Data(payload) => self.handle_payload(Receipt::from(id), payload, now)?,
             Content::Trim(to) => self.handle_trim(to.index),
             _ => {}
         }

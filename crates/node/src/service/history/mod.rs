@@ -59,7 +59,7 @@ impl History {
             next = Index(identity.index.0 + 1);
             if let Some(record) = effects(&content)?.as_ref().and_then(Effects::log_record) {
                 kept += record.len() as u64 + 32;
-                records.push((Receipt { index: identity.index, hash: identity.hash }, record.clone()));
+                records.push((Receipt::from(identity), record.clone()));
             }
             if limit > 0 && records.len() == limit || self.is_enough(identity.end - start.end, kept) {
                 break;
@@ -80,7 +80,7 @@ impl History {
                 found = rest.next().ok_or(ReadError::Absent)??.id;
             }
         }
-        let same = Receipt { index: found.index, hash: found.hash } == receipt;
+        let same = Receipt::from(found) == receipt;
         Ok(if same { Verdict::InHistory } else { Verdict::Contradicted })
     }
 

@@ -38,7 +38,7 @@ impl History {
             let Some(id) = effects.write_tag().resolve(previous) else { continue };
             previous = Some(id);
             if id.process == process && numbers.contains(&id.number) {
-                let receipt = Receipt { index: entry.id.index, hash: entry.id.hash };
+                let receipt = Receipt::from(entry.id);
                 found.insert(id.number, Committed { receipt, effects });
             }
         }

@@ -132,7 +132,7 @@ impl Proposer {
         let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.id);
         for (id, mut result, wrote) in results {
             if let Ok(WireReply::Appended(receipt)) = &mut result {
-                receipt.hash = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").hash;
+                *receipt = hashes.find(|entry| entry.index == receipt.index).expect("it was pushed").into();
             }
             let index = wrote.unwrap_or(barrier);
             self.pending.push_back(PendingReply { id, result, index, wrote: wrote.is_some(), confirmation });

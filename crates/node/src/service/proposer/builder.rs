@@ -10,6 +10,7 @@ use super::super::lease_clock::LeaseClock;
 use super::lanes::Kind;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
+use crate::veil::veil_number;
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version};
 use caulk_kv::{
     self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, Meter, NotRun, Revision,
@@ -48,6 +49,8 @@ pub(in crate::service) struct BatchBuilder {
     /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
     /// has arrived since.
     clock: LeaseClock,
+    /// For the ids of leases, from which it can be worked out.
+    salt: u64,
     full_bytes: usize,
     quota_bytes: u64,
     ordinary_work: usize,
@@ -80,6 +83,7 @@ impl BatchBuilder {
             ready,
             weight: 0,
             clock,
+            salt: veil_number(cx.replica.end().leader_id.nonce),
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
             ordinary_work: 0,
@@ -157,11 +161,7 @@ impl BatchBuilder {
     }
 
     fn exec_context(&self) -> ExecContext {
-        ExecContext {
-            offset: self.draft.end(),
-            lease_clock: self.clock.reading,
-            salt: self.leader_id().nonce,
-        }
+        ExecContext { offset: self.draft.end(), lease_clock: self.clock.reading, salt: self.salt }
     }
 
     fn push(&mut self, effects: Effects) -> Index {
