@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! first chunk  1 revision compacted era clock leases keys auth_records auth_enabled? auth_revision trim_units
+//!              and, after a forced recovery or a restore: history_began log_began
 //! then         2 (lease ttl deadline fresh?)*      in order of id
 //! then         3 (revision offset body)*            in order of key
 //! then         4 change*                           roles, users and tokens, as in `auth/change.rs`
@@ -42,6 +43,10 @@ impl Store {
         summary.number(self.auth.count());
         self.auth.encode_summary(&mut summary);
         self.trim_units.encode(&mut summary);
+        if self.history_began.0 > 0 {
+            summary.signed(self.history_began.0);
+            summary.number(self.log_began);
+        }
 
         let leases = cut(self.leases.by_id.clone().into_items(), LEASES, chunk_bytes, |lease, out| {
             out.signed(lease.id.0);
@@ -112,6 +117,9 @@ impl Loader {
                 self.expected = Some((from.number()?, from.number()?, from.number()?));
                 store.auth = Arc::new(Auth::decode_summary(from)?);
                 store.trim_units = TrimUnits::decode(from)?;
+                if !from.is_empty() {
+                    (store.history_began, store.log_began) = (Revision(from.natural()?), from.number()?);
+                }
             }
             (LEASES, Some(_)) if store.key_count() == 0 => {
                 while !from.is_empty() {

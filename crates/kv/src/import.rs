@@ -18,6 +18,11 @@ impl Store {
         self.end_history();
     }
 
+    /// Notes that the new cluster's first entry comes after this index.
+    pub fn begin_log_after(&mut self, index: u64) {
+        self.log_began = index;
+    }
+
     /// Whether every number in it can go on rising. One that outgrew the formats would be written, and never read back.
     pub fn has_room_to_count(&self) -> bool {
         let highest = Revision::HIGHEST_START.0;

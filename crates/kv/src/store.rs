@@ -34,6 +34,10 @@ pub struct Store {
     pub(crate) trim_units: TrimUnits,
     /// The last era that was begun, or zero.
     pub(crate) era: u32,
+    /// The revision of the last forced recovery or restore, or zero.
+    pub(crate) history_began: Revision,
+    /// The index that the log began after. It is zero unless the cluster was restored.
+    pub(crate) log_began: u64,
     pub(crate) auth: Arc<Auth>,
 }
 
@@ -49,6 +53,8 @@ impl Default for Store {
             compacted: Revision(-1),
             trim_units: TrimUnits::default(),
             era: 0,
+            history_began: Revision(0),
+            log_began: 0,
             auth: Arc::default(),
         }
     }
@@ -71,6 +77,16 @@ impl Store {
     /// The last era that was begun, or zero. Each forced recovery (`caulk recover`) begins one.
     pub fn era(&self) -> u32 {
         self.era
+    }
+
+    /// Where the last forced recovery or restore took the revision, or zero. Unlike an era's number, it is never used again.
+    pub fn history_began(&self) -> Revision {
+        self.history_began
+    }
+
+    /// This cluster never had an entry with this index, or a lower one.
+    pub fn log_began(&self) -> u64 {
+        self.log_began
     }
 
     /// How many keys exist.
@@ -196,7 +212,7 @@ impl Store {
 
     /// Compacts every old revision, so that no later entry refers to an earlier one.
     pub(crate) fn end_history(&mut self) {
-        self.compacted = self.revision;
+        (self.compacted, self.history_began) = (self.revision, self.revision);
         self.trim_units = TrimUnits::after(self.revision);
     }
 

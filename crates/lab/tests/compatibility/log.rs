@@ -90,3 +90,22 @@ fn no_receipt_or_lease_id_is_a_quick_hash_of_what_the_log_keeps_secret() {
     let lease_gives_it_away = (0..end as u64).any(|offset| with_nonce(offset) == lease);
     assert_eq!((lease_gives_it_away, header[4..20] == shown), (false, false));
 }
+
+#[test]
+fn a_restored_cluster_contradicts_the_old_ones_receipts_even_after_a_trim_and_a_restart() {
+    let source = cluster();
+    let file = crate::backups::save(&source);
+    let old = succeed(&mut log(&source, 0, "append lost"), "").trim().to_owned();
+    let mut copy = crate::backups::restored(&file, 1, |_| "--bump-revision 1000000000".into());
+    let own = succeed(&mut log(&copy, 0, "append own"), "").trim().to_owned();
+    let trimmed = || {
+        succeed(&mut log(&copy, 0, "append"), &format!("{}\n", "x".repeat(20_000)).repeat(10));
+        (run(&mut log(&copy, 0, &format!("check {own}")), "").1 == "trimmed\n").then_some(())
+    };
+    poll(PATIENCE, trimmed).expect("the record was never trimmed");
+    copy[0].crash();
+    copy.start(&[0]).unwrap();
+    copy.wait_for_leader().unwrap();
+    fail(&mut log(&copy, 0, &format!("check {old}")), "contradicted");
+    fail(&mut log(&copy, 0, &format!("append next --after {old}")), "contradicted");
+}

@@ -65,6 +65,7 @@ pub fn restore(
     store.detach_from_log(Revision(first.cast_signed()));
     // The log begins at the index of the revision. So no index of the old log is used again, and a forced recovery can
     // bound the revision by counting entries, even if every checkpoint is gone.
+    store.begin_log_after(first);
     let at = EntryId { index: Index(first), end: disk.block_bytes(), ..EntryId::GENESIS };
 
     let (memory, settings) =

@@ -23,6 +23,8 @@ const IO_UNITS_KEPT: u64 = 2;
 /// The retained log, up to the last entry applied.
 pub(super) struct History {
     reader: Reader,
+    /// The log began after this, before any trimming.
+    began: Index,
     trim: EntryId,
     end: EntryId,
     /// The revision at `end`.
@@ -36,6 +38,7 @@ impl History {
         let reader = cx.replica.reader().filter(|_| trim.index <= state.at.index)?;
         Some(History {
             reader,
+            began: Index(state.store.log_began()),
             trim,
             end: state.at,
             revision: state.store.revision(),
@@ -69,6 +72,9 @@ impl History {
     }
 
     pub fn check(&self, receipt: Receipt) -> Result<Verdict, ReadError> {
+        if receipt.index <= self.began {
+            return Ok(Verdict::Contradicted);
+        }
         if receipt.index < self.trim.index {
             return Ok(Verdict::Trimmed);
         }
