@@ -36,7 +36,7 @@ pub struct Take {
     /// The folder for this cluster's backups. Files with other names are left alone
     #[arg(long, env = "CAULK_BACKUP_DIR", value_name = "DIR")]
     dir: PathBuf,
-    /// How many to keep
+    /// How many to keep. Those of another cluster, or from before a recover, are kept besides
     #[arg(long, env = "CAULK_BACKUP_KEEP", value_name = "N", default_value_t = 24)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     keep: u32,
@@ -73,39 +73,43 @@ impl Take {
         folder.try_lock().with_context(|| format!("another backup is being taken into {}", dir.display()))?;
 
         let part = dir.join(UNVERIFIED);
-        let store = self.fetch_from_any(&part).await.inspect_err(|_| drop(fs::remove_file(&part)))?;
-        let file = dir.join(name(SystemTime::now(), store.revision()));
+        let (cluster, store) =
+            self.fetch_from_any(&part).await.inspect_err(|_| drop(fs::remove_file(&part)))?;
+        let history = format!("c{cluster:x}-h{}", store.history_began().0);
+        let file = dir.join(name(SystemTime::now(), &history, store.revision()));
         fs::rename(part, &file)?;
         // The new name must survive a power loss before an old one goes.
         folder.sync_all()?;
         writeln!(stdout(), "Saved and verified {}: {}.", file.display(), crate::contents(&store))?;
-        self.rotate(&file, store.revision())
+        self.rotate(&file, &history, store.revision())
     }
 
-    async fn fetch_from_any(&mut self, part: &Path) -> Result<Store> {
+    /// Also returns the cluster's id.
+    async fn fetch_from_any(&mut self, part: &Path) -> Result<(u64, Store)> {
         let mut failures = Vec::new();
         for url in std::mem::take(&mut self.dial.endpoints) {
             self.dial.endpoints = vec![url.clone()];
-            match download(&self.dial, part).await.and_then(|()| Ok(backup::load(part)?)) {
-                Ok(backup) => return Ok(backup.store),
+            match download(&self.dial, part).await.and_then(|cluster| Ok((cluster, backup::load(part)?))) {
+                Ok((cluster, backup)) => return Ok((cluster, backup.store)),
                 Err(error) => failures.push(format!("{url}: {}", error.root_cause())),
             }
         }
         Err(anyhow!("no backup was taken, and none was deleted\n{}", failures.join("\n")))
     }
 
-    /// A cluster's revision never falls. If it seems to, the cluster was emptied or is another one, and the
-    /// backups that would go are the very ones that are needed.
-    fn rotate(&self, newest: &Path, current: Revision) -> Result<()> {
+    /// Only a backup of the same history makes an older one needless. Another cluster, or this one after a forced
+    /// recovery, may be empty, and the backups that would go are then the very ones that are needed.
+    fn rotate(&self, newest: &Path, history: &str, current: Revision) -> Result<()> {
         let mut others = Vec::new();
         for entry in fs::read_dir(&self.dir)? {
             let path = entry?.path();
-            others
-                .extend(revision_in_name(&path).filter(|_| path != newest).map(|revision| (revision, path)));
+            if let Some((theirs, revision)) = parse_name(&path).filter(|_| path != newest) {
+                others.push((revision, path.clone(), theirs == history));
+            }
         }
         // By revision first, since a clock may be set back.
         others.sort();
-        if let Some((revision, path)) = others.last() {
+        if let Some((revision, path, _)) = others.last() {
             ensure!(
                 *revision <= current,
                 "the cluster is at revision {}, but {} is of revision {}. Was the cluster emptied, or is it \
@@ -115,7 +119,12 @@ impl Take {
                 revision.0
             );
         }
-        for (_, path) in &others[..others.len().saturating_sub(self.keep as usize - 1)] {
+        let (own, foreign): (Vec<_>, Vec<_>) = others.into_iter().partition(|&(.., is_own)| is_own);
+        if !foreign.is_empty() {
+            let words = "from another cluster, or from before a recover, until you delete them";
+            writeln!(stdout(), "Keeping the backups that are {words}: {} of them.", foreign.len())?;
+        }
+        for (_, path, _) in &own[..own.len().saturating_sub(self.keep as usize - 1)] {
             fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))?;
             writeln!(stdout(), "Deleted {}.", path.display())?;
         }
@@ -123,17 +132,24 @@ impl Take {
     }
 }
 
-async fn download(dial: &DialArgs, part: &Path) -> Result<()> {
+/// Returns the id of the cluster that sent it.
+async fn download(dial: &DialArgs, part: &Path) -> Result<u64> {
     let mut client =
         MaintenanceClient::new(connect_for_bulk(dial).await?).max_decoding_message_size(usize::MAX);
     let mut pieces = within_patience(client.snapshot(SnapshotRequest {})).await?.into_inner();
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(part)?;
+    let mut header = None;
     while let Some(piece) = within_patience(pieces.message()).await? {
+        header = header.or(piece.header);
         file.write_all(&piece.blob)?;
     }
     file.sync_all()?;
     // So that what is verified is what the disk has, and not what the kernel remembers of it.
-    Ok(rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?)
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    header
+        .map(|header| header.cluster_id)
+        .filter(|&id| id != 0)
+        .context("it does not say which cluster it is of")
 }
 
 async fn within_patience<T>(call: impl Future<Output = Result<T, tonic::Status>>) -> Result<T> {
@@ -142,13 +158,16 @@ async fn within_patience<T>(call: impl Future<Output = Result<T, tonic::Status>>
     answer.map_err(|error| anyhow!("{}", error.message()))
 }
 
-/// Such as `backup-20270105T061500Z-r8812.caulk`.
-fn name(at: SystemTime, revision: Revision) -> String {
+/// Such as `backup-20270105T061500Z-c5f0e19d2a4b7c836-h0-r8812.caulk`: the time, the cluster, the revision at which its
+/// present history began, and the backup's own.
+fn name(at: SystemTime, history: &str, revision: Revision) -> String {
     let time = humantime::format_rfc3339_seconds(at).to_string().replace(['-', ':'], "");
-    format!("backup-{time}-r{}.caulk", revision.0)
+    format!("backup-{time}-{history}-r{}.caulk", revision.0)
 }
 
-fn revision_in_name(path: &Path) -> Option<Revision> {
+/// The history and the revision.
+fn parse_name(path: &Path) -> Option<(&str, Revision)> {
     let name = path.file_name()?.to_str()?.strip_prefix("backup-")?.strip_suffix(".caulk")?;
-    name.split_once("Z-r")?.1.parse().ok().map(Revision)
+    let (history, revision) = name.split_once("Z-")?.1.rsplit_once("-r")?;
+    Some((history, Revision(revision.parse().ok()?)))
 }

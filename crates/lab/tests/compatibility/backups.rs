@@ -204,6 +204,19 @@ fn the_timers_command_rotates_only_after_a_good_backup() {
 }
 
 #[test]
+fn another_cluster_with_a_higher_revision_pushes_out_no_backup() {
+    let (source, other) = (cluster(), cluster());
+    let dir = source.dir().join("backups");
+    succeed(&mut backup_service(&source, &dir), "");
+    let precious = files(&dir).remove(0);
+    for _ in 0..3 {
+        etcdctl(&other, "put b 1");
+        succeed(&mut backup_service(&other, &dir), "");
+    }
+    assert!(precious.exists() && files(&dir).len() == 3, "{:?}", files(&dir));
+}
+
+#[test]
 fn verify_passes_a_whole_backup_and_names_a_damaged_one() {
     let source = cluster();
     populate(&source);

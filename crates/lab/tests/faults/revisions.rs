@@ -91,3 +91,38 @@ fn a_minimum_that_the_store_cannot_hold_is_refused() -> Result<()> {
     ensure!(matches!(refusal.context("it was applied")?.downcast()?, RecoverError::RevisionTooHigh(_)));
     expect_a_recovery_above(story, 0)
 }
+
+#[test]
+fn a_backup_outlasts_those_after_a_recovery_and_its_restore_goes_on_above_them() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let (all, dir) = (story.all(), story.dir().join("backups").display().to_string());
+    let caulk = |line: String| -> Result<()> {
+        let output = caulk_lab::cluster::program("caulk")?.args(line.split(' ')).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    };
+    let take = format!("backup take --keep 1 --dir {dir} --endpoints {}", story.endpoints().join(","));
+    let ruined = story.landmark(&all)?;
+    story.landmark(&all)?;
+    caulk(take.clone())?;
+    let good = std::fs::read_dir(&dir)?.next().context("no backup")??.path();
+    story.power_loss(&all)?;
+    story.flip(&all, &ruined)?;
+    story.start(&all)?;
+    wait_for_state(&story, &all, State::Lost)?;
+    accept_loss(&story)?;
+    let seen = use_some_revisions(&story, &all)?;
+    caulk(take)?;
+    ensure!(good.exists(), "the only backup of the writes that were given up has been deleted");
+
+    story.power_loss(&all)?;
+    story.wipe(&all)?;
+    for node in all.iter().map(|&node| &story[node]) {
+        caulk(format!("restore {} --data-dir {}", good.display(), node.data_dir.display()))?;
+    }
+    story.start(&all)?;
+    story.wait_until_serving(&all)?;
+    story.landmark(&all)?;
+    ensure!(compaction_for_a_watch_from(&story, seen + 1)? > seen + 1);
+    story.end()
+}
