@@ -58,6 +58,9 @@ struct Reader {
     /// The index to start at; 0 is the oldest that is retained
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     from: u64,
+    /// Go on after this record, and fail if the history no longer has it. An index alone may have been used again
+    #[arg(long, value_name = "RECEIPT", value_parser = parse_receipt, conflicts_with = "from")]
+    after: Option<pb::Receipt>,
     /// Print the records' bytes and nothing else
     #[arg(long)]
     raw: bool,
@@ -125,9 +128,17 @@ async fn check(client: &mut Client, receipt: pb::Receipt) -> Result<ExitCode> {
 }
 
 impl Reader {
+    fn next(&self) -> u64 {
+        self.after.as_ref().map_or(self.from, |after| after.index.saturating_add(1))
+    }
+
     async fn read(&mut self, client: &mut Client, mut limit: u64) -> Result<()> {
         while limit > 0 {
-            let request = pb::ReadRequest { from: self.from, limit: limit.try_into().unwrap_or(u32::MAX) };
+            let request = pb::ReadRequest {
+                from: self.next(),
+                after: self.after.clone(),
+                limit: limit.try_into().unwrap_or(u32::MAX),
+            };
             let page = client.read(request).await.map_err(explain)?.into_inner();
             self.print(&page)?;
             limit = if page.more { limit.saturating_sub(page.records.len() as u64) } else { 0 };
@@ -137,7 +148,8 @@ impl Reader {
 
     /// Returns what interrupted it, if trying again may help.
     async fn tail(&mut self, client: &mut Client) -> Result<anyhow::Error> {
-        let status = match client.tail(pb::TailRequest { from: self.from }).await {
+        let status = match client.tail(pb::TailRequest { from: self.next(), after: self.after.clone() }).await
+        {
             Err(status) => status,
             Ok(mut pages) => loop {
                 match pages.get_mut().message().await {
@@ -158,7 +170,7 @@ impl Reader {
                 false => writeln!(out, "{} {}", show_receipt(&record.receipt), escape(&record.data))?,
             }
         }
-        self.from = page.next;
+        (self.from, self.after) = (page.next, page.last.clone().or(self.after.take()));
         Ok(out.flush()?)
     }
 }

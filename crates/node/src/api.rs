@@ -39,6 +39,8 @@ pub enum Request {
     ReadLog {
         /// The first entry to read. Zero means the oldest that is retained.
         from: Index,
+        /// Fail if the history contradicts this. A forced recovery uses indexes again, so a reader that goes on needs it.
+        after: Option<Receipt>,
         /// The most records to return. Zero means no limit but that on bytes.
         limit: usize,
         /// Put off an empty answer for a few seconds, in case a record arrives.
@@ -100,6 +102,8 @@ pub enum Reply {
         records: Vec<(Receipt, Bytes)>,
         /// Where to go on reading.
         next: Index,
+        /// Of the entry before `next`, unless the reader has not moved.
+        last: Option<Receipt>,
         /// If false, `next` is the end of what was committed.
         more: bool,
     },

@@ -71,7 +71,8 @@ pub async fn read_back(shared: &Shared, node: usize, pool: &Pool) -> Result<()> 
 }
 
 async fn read_page(shared: &Shared, node: usize, pool: &Pool, from: u64) -> Result<Page, Failure> {
-    let response = shared.answer(SHORT_TIMEOUT * 2, pool.call(&ReadRequest { from, limit: 0 })).await?;
+    let response =
+        shared.answer(SHORT_TIMEOUT * 2, pool.call(&ReadRequest { from, after: None, limit: 0 })).await?;
     let decode = |record: &wire::Record| -> Result<(Receipt, Id)> {
         Ok((receipt_of(record.receipt.as_ref())?, keys::id_of(&backwards(&record.data))?))
     };

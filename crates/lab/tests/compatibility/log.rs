@@ -109,3 +109,30 @@ fn a_restored_cluster_contradicts_the_old_ones_receipts_even_after_a_trim_and_a_
     fail(&mut log(&copy, 0, &format!("check {old}")), "contradicted");
     fail(&mut log(&copy, 0, &format!("append next --after {old}")), "contradicted");
 }
+
+/// As after a forced recovery, the same indexes hold other entries.
+#[test]
+fn a_tail_that_comes_to_another_history_fails_and_skips_nothing() {
+    use std::io::BufRead;
+    let one = || start(Cluster::new(&Options { nodes: 1, ..Options::default() }).unwrap());
+    let (mut old, new) = (one(), one());
+    let receipt = succeed(&mut log(&old, 0, "append old"), "");
+    let receipts = succeed(&mut log(&new, 0, "append"), &"new\n".repeat(20));
+    let mut tail = log(&new, 0, &format!("tail --endpoints {}", old[0].endpoint()));
+    let mut tail = tail.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let mut lines = std::io::BufReader::new(tail.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let first = lines.next();
+    old[0].crash();
+    let second = lines.next();
+    if second.is_some() {
+        tail.kill().unwrap();
+    }
+    assert!(!tail.wait().unwrap().success());
+    assert_eq!((first, second), (Some(format!("{} old", receipt.trim())), None));
+
+    fail(&mut log(&new, 0, &format!("read --after {}", receipt.trim())), "contradicted");
+    let beyond = format!("1000000:{}", "0".repeat(32));
+    fail(&mut log(&new, 0, &format!("read --after {beyond}")), "contradicted");
+    let last_but_one = receipts.lines().nth(18).unwrap();
+    assert_eq!(succeed(&mut log(&new, 0, &format!("read --raw --after {last_but_one}")), ""), "new");
+}

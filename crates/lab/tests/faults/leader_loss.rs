@@ -146,8 +146,13 @@ async fn append(channel: &Channel, record: String) -> Result<()> {
     let mut log = LogClient::new(channel.clone());
     let appended = log.append(AppendRequest { data: record.clone().into(), after: None }).await?.into_inner();
     let from = appended.receipt.as_ref().context("no receipt")?.index;
-    let read =
-        log.read(ReadRequest { from, limit: 1 }).await?.into_inner().records.pop().context("no record")?;
+    let read = log
+        .read(ReadRequest { from, after: None, limit: 1 })
+        .await?
+        .into_inner()
+        .records
+        .pop()
+        .context("no record")?;
     ensure!(read.receipt == appended.receipt && read.data == record, "{appended:?} names {read:?}");
     Ok(())
 }

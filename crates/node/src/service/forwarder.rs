@@ -64,7 +64,7 @@ pub(super) enum ForwardResponse {
 pub(super) enum WireReply {
     Kv(kv::Response),
     Appended(Receipt),
-    Records { records: Vec<(Receipt, Bytes)>, next: Index, more: bool },
+    Records { records: Vec<(Receipt, Bytes)>, next: Index, last: Option<Receipt>, more: bool },
     Checked(Verdict),
     Members(Arc<Configuration>),
 }
@@ -74,7 +74,7 @@ impl From<WireReply> for Reply {
         match reply {
             WireReply::Kv(response) => Reply::Kv(response),
             WireReply::Appended(receipt) => Reply::Appended(receipt),
-            WireReply::Records { records, next, more } => Reply::Records { records, next, more },
+            WireReply::Records { records, next, last, more } => Reply::Records { records, next, last, more },
             WireReply::Checked(verdict) => Reply::Checked(verdict),
             WireReply::Members(configuration) => Reply::Members(configuration),
         }

@@ -159,7 +159,12 @@ impl Clients {
             6 | 7 => Request::Check(receipt?),
             _ => {
                 let from = receipt.filter(|_| self.rng.percent(80)).map_or(Index(0), |receipt| receipt.index);
-                Request::ReadLog { from, limit: self.rng.pick(&[1, 5, 100]), wait: self.rng.percent(10) }
+                Request::ReadLog {
+                    from,
+                    after: None,
+                    limit: self.rng.pick(&[1, 5, 100]),
+                    wait: self.rng.percent(10),
+                }
             }
         })
     }

@@ -234,15 +234,22 @@ impl Calls {
                 let (version, revision) = (cx.replica.version(), state.store.revision());
                 self.reply(number, Reply::Snapshot(Snapshot { version, revision, chunks }), cx);
             }
-            Request::ReadLog { from, wait, .. } if from > state.last_record.max(cx.replica.trim().index) => {
+            Request::ReadLog { from, after, wait, .. }
+                if from > state.last_record.max(cx.replica.trim().index) =>
+            {
                 if wait && cx.now < call.arrived + cx.config.request_timeout / 3 {
                     return self.block(number, cx);
                 }
                 let next = from.max(Index(state.at.index.0 + 1));
-                self.finish(number, Ok(WireReply::Records { records: Vec::new(), next, more: false }), cx);
+                let (records, last) = (Vec::new(), (next > from).then(|| state.at.into()));
+                let page = Ok(WireReply::Records { records, next, last, more: false });
+                match after.filter(|&after| after != state.at.into()) {
+                    None => self.finish(number, page, cx),
+                    after => self.read_history(number, move |log| Ok(log.follows(after)?.and(page)), cx),
+                }
             }
-            Request::ReadLog { from, limit, .. } => {
-                self.read_history(number, move |log| log.records(from, limit), cx)
+            Request::ReadLog { from, after, limit, .. } => {
+                self.read_history(number, move |log| log.records(from, after, limit), cx)
             }
             Request::Check(receipt) => {
                 self.read_history(number, move |log| Ok(Ok(WireReply::Checked(log.check(receipt)?))), cx);

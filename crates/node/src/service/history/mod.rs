@@ -47,19 +47,27 @@ impl History {
     }
 
     /// The log service's records from entry `from` on.
-    pub fn records(&self, from: Index, limit: usize) -> Result<Result<WireReply, Error>, ReadError> {
+    pub fn records(
+        &self,
+        from: Index,
+        after: Option<Receipt>,
+        limit: usize,
+    ) -> Result<Result<WireReply, Error>, ReadError> {
+        if let Err(error) = self.follows(after)? {
+            return Ok(Err(error));
+        }
         let oldest = Index(self.trim.index.0 + 1);
         if from.0 != 0 && from < oldest {
             return Ok(Err(Error::Trimmed { oldest }));
         }
-        let (mut records, mut next, mut kept) = (Vec::new(), from.max(oldest), 0);
+        let (mut records, mut next, mut last, mut kept) = (Vec::new(), from.max(oldest), None, 0);
         let start = self.seek(|entry| Ok(Some(entry.id.index < from)))?;
         for entry in self.entries_after(start) {
             let Entry { id: identity, content, .. } = entry?;
             if identity.index < next {
                 continue;
             }
-            next = Index(identity.index.0 + 1);
+            (next, last) = (Index(identity.index.0 + 1), Some(identity));
             if let Some(record) = effects(&content)?.as_ref().and_then(Effects::log_record) {
                 kept += record.len() as u64 + 32;
                 records.push((Receipt::from(identity), record.clone()));
@@ -68,7 +76,18 @@ impl History {
                 break;
             }
         }
-        Ok(Ok(WireReply::Records { records, next, more: next <= self.end.index }))
+        Ok(Ok(WireReply::Records {
+            records,
+            next,
+            last: last.map(Receipt::from),
+            more: next <= self.end.index,
+        }))
+    }
+
+    /// Fails if a reader that has come as far as `after` was reading another history.
+    pub fn follows(&self, after: Option<Receipt>) -> Result<Result<(), Error>, ReadError> {
+        let verdict = after.map(|after| self.check(after)).transpose()?;
+        Ok(if verdict == Some(Verdict::Contradicted) { Err(Error::Contradicted) } else { Ok(()) })
     }
 
     pub fn check(&self, receipt: Receipt) -> Result<Verdict, ReadError> {

@@ -20,16 +20,16 @@ pub async fn append(backend: Arc<Backend>, request: pb::AppendRequest) -> Answer
 
 pub async fn read(backend: Arc<Backend>, request: pb::ReadRequest) -> Answer<pb::ReadResponse> {
     let limit = if request.limit == 0 { MAX_PAGE_RECORDS } else { request.limit as usize };
-    page(&backend, request.from, limit.min(MAX_PAGE_RECORDS), false).await
+    page(&backend, request.from, request.after, limit.min(MAX_PAGE_RECORDS), false).await
 }
 
 pub fn tail(backend: Arc<Backend>, request: pb::TailRequest) -> impl Stream<Item = Answer<pb::ReadResponse>> {
-    stream::try_unfold((backend, request.from), |(backend, mut from)| async move {
+    stream::try_unfold((backend, request.from, request.after), |(backend, mut from, mut after)| async move {
         loop {
-            let page = page(&backend, from, MAX_PAGE_RECORDS, true).await?;
-            from = page.next;
+            let page = page(&backend, from, after.clone(), MAX_PAGE_RECORDS, true).await?;
+            (from, after) = (page.next, page.last.clone().or(after));
             if !page.records.is_empty() {
-                return Ok(Some((page, (backend, from))));
+                return Ok(Some((page, (backend, from, after))));
             }
         }
     })
@@ -46,12 +46,19 @@ pub async fn check(backend: Arc<Backend>, request: pb::CheckRequest) -> Answer<p
     Ok(pb::CheckResponse { verdict: verdict.into() })
 }
 
-async fn page(backend: &Backend, from: u64, limit: usize, wait: bool) -> Answer<pb::ReadResponse> {
-    let reply = backend.request(Request::ReadLog { from: Index(from), limit, wait }).await?;
-    let Reply::Records { records, next, more } = reply else { return Err(mismatch()) };
+async fn page(
+    backend: &Backend,
+    from: u64,
+    after: Option<pb::Receipt>,
+    limit: usize,
+    wait: bool,
+) -> Answer<pb::ReadResponse> {
+    let after = after.map(Receipt::try_from).transpose()?;
+    let reply = backend.request(Request::ReadLog { from: Index(from), after, limit, wait }).await?;
+    let Reply::Records { records, next, last, more } = reply else { return Err(mismatch()) };
     let records =
         records.into_iter().map(|(receipt, data)| pb::Record { receipt: Some(receipt.into()), data });
-    Ok(pb::ReadResponse { records: records.collect(), next: next.0, more })
+    Ok(pb::ReadResponse { records: records.collect(), next: next.0, last: last.map(Into::into), more })
 }
 
 impl From<Receipt> for pb::Receipt {
