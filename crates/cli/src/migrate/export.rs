@@ -3,12 +3,12 @@
 //! etcd's API cannot set a revision, so the keys get new ones. Two things depend on revisions, and are looked after:
 //! the order of those who wait for a lock, and that clients never see the revision fall.
 
-use super::mirror::Mirror;
+use super::mirror::{Mirror, Since};
 use super::pages::Pages;
 use super::progress::Progress;
-use super::remote::{CONCURRENCY, Remote, every_key, explain, retry};
+use super::remote::{CONCURRENCY, Life, Remote, every_key, explain, retry};
 use super::users::Users;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use caulk_node::kv::{KeyValue, LeaseId, Revision, Store};
 use caulk_server::Url;
 use caulk_server::dial::{DialArgs, Login};
@@ -73,11 +73,20 @@ impl Export {
         };
         let advice = "empty etcd with `etcdctl del --from-key ''`, and export again";
         filled.with_context(|| format!("the export is incomplete; {advice}"))?;
-        ensure!(
-            !mirror.was_written_since(&store).await?,
-            "the cluster was written to during the export, and etcd lacks those writes. Stop the writers, {advice}"
-        );
+        let Since::Ended(ended) = mirror.since(&store).await? else {
+            bail!(
+                "the cluster was written to during the export, and etcd lacks those writes. Stop the writers, {advice}"
+            );
+        };
+        target.revoke(&ended).await.with_context(|| format!("the export is incomplete; {advice}"))?;
         writeln!(stdout(), "Exported and verified {}.", crate::contents(&store))?;
+        if !ended.is_empty() {
+            writeln!(
+                stdout(),
+                "Of those leases, {} ended meanwhile, and so were revoked in etcd too.",
+                ended.len()
+            )?;
+        }
         if !Users::read(mirror.source()).await.is_ok_and(|users| users.is_empty()) {
             writeln!(
                 stdout(),
@@ -184,6 +193,18 @@ impl Target {
         Ok(())
     }
 
+    async fn revoke(&self, leases: &[LeaseId]) -> Result<()> {
+        let revoke = async |&LeaseId(id): &LeaseId| match retry(async || {
+            self.etcd.leases().lease_revoke(pb::LeaseRevokeRequest { id }).await
+        })
+        .await
+        {
+            Err(error) if !error.message().ends_with("lease not found") => Err(explain(error)),
+            _ => Ok(()),
+        };
+        stream::iter(leases).map(revoke).buffer_unordered(CONCURRENCY).try_collect().await
+    }
+
     /// Returns only if it fails.
     async fn keep_leases_alive(&self) -> Result<()> {
         loop {
@@ -225,9 +246,9 @@ impl Target {
         progress.finish();
 
         let leases = store.lease_ttls().map(|(lease, _)| lease);
-        let granted: BTreeMap<LeaseId, i64> = self.etcd.granted_ttls(leases).try_collect().await?;
+        let granted: BTreeMap<LeaseId, Life> = self.etcd.lives(leases).try_collect().await?;
         // etcd raises a short time to live to a minimum that depends on its election timeout.
-        let lost = store.lease_ttls().find(|(lease, ttl)| granted[lease] < *ttl);
+        let lost = store.lease_ttls().find(|(lease, ttl)| granted[lease].granted_ttl < *ttl);
         ensure!(lost.is_none(), "etcd lacks the lease {:x}", lost.unwrap_or_default().0.0);
         Ok(())
     }

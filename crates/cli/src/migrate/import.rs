@@ -3,7 +3,7 @@
 //! With `--follow` the slow part, reading etcd, is done while etcd is in use. Its writers need to be stopped only
 //! while the file is written and restored.
 
-use super::mirror::Mirror;
+use super::mirror::{Mirror, Since};
 use super::remote::Remote;
 use super::users::Users;
 use anyhow::{Context, Result};
@@ -85,7 +85,8 @@ impl Import {
                 let confirmed = mirror.confirm(&store).await;
                 saving.await?.with_context(|| format!("cannot write {}", self.file.display()))?;
                 if confirmed? {
-                    let is_behind = mirror.was_written_since(&store).await?;
+                    // A lease that may have run out does not count: its copy, which nobody renews either, will too.
+                    let is_behind = matches!(mirror.since(&store).await?, Since::Written);
                     return anyhow::Ok((store, is_behind));
                 }
             }

@@ -10,13 +10,13 @@
 
 use super::pages::{Page, Pages, key_value};
 use super::progress::Progress;
-use super::remote::{self, PATIENCE, Remote};
+use super::remote::{self, Life, PATIENCE, Remote};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use caulk_node::kv::{KeyValue, LeaseId, Revision, Store};
 use caulk_server::proto::etcdserverpb::WatchResponse;
 use caulk_server::proto::mvccpb::{Event, event::EventType};
 use futures_util::TryStreamExt;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 use tonic::Streaming;
 
@@ -31,6 +31,16 @@ pub struct Mirror {
     /// The leases of the keys that were put, and of those that were deleted, since the last [`Mirror::refresh`].
     put_on: BTreeSet<LeaseId>,
     deleted_from: BTreeSet<LeaseId>,
+    /// For each lease, [`Life::lasts_until`] as of when it was last looked up.
+    lasts_until: BTreeMap<LeaseId, Instant>,
+}
+
+/// What has happened at the source since a snapshot.
+pub enum Since {
+    /// A client has changed something.
+    Written,
+    /// Nothing, but that these leases have ended, each at a time when it may have run out.
+    Ended(Vec<LeaseId>),
 }
 
 impl Mirror {
@@ -43,9 +53,17 @@ impl Mirror {
             revision.0
         );
         let watch = source.watch(Revision(revision.0 + 1)).await?;
-        let (store, put_on, deleted_from) = Default::default();
-        let mut mirror =
-            Mirror { source, store, revision, watch, last_write: revision, put_on, deleted_from };
+        let (store, put_on, deleted_from, lasts_until) = Default::default();
+        let mut mirror = Mirror {
+            source,
+            store,
+            revision,
+            watch,
+            last_write: revision,
+            put_on,
+            deleted_from,
+            lasts_until,
+        };
 
         let leases = mirror.source.lease_ids().await?;
         let mut progress = Progress::new("Reading leases", leases.len() as u64);
@@ -94,7 +112,10 @@ impl Mirror {
         self.catch_up().await?;
         // One that still has keys was granted after the listing.
         let ended: Vec<_> = self.store.empty_leases().filter(|lease| !listed.contains(lease)).collect();
-        ended.into_iter().for_each(|lease| self.store.forget_lease(lease));
+        for lease in ended {
+            self.store.forget_lease(lease);
+            self.lasts_until.remove(&lease);
+        }
         self.deleted_from.clear();
         let put_on = std::mem::take(&mut self.put_on);
         self.look_up_again(put_on.into_iter().filter(|&lease| self.store.has_lease(lease)).collect()).await
@@ -128,13 +149,20 @@ impl Mirror {
         Ok(self.store.lease_ttls().eq(snapshot.lease_ttls()))
     }
 
-    /// Whether a client has changed the cluster since the last `snapshot`. A lease that ends does not count: the
-    /// copy of it, which nobody renews either, will end too.
-    pub async fn was_written_since(&mut self, snapshot: &Store) -> Result<bool> {
+    /// Looks for changes since the last `snapshot`. A lease that has ended before it could run out was revoked.
+    pub async fn since(&mut self, snapshot: &Store) -> Result<Since> {
         self.catch_up().await?;
-        let is_new_or_in_use = |lease| !snapshot.has_lease(lease) || self.deleted_from.contains(&lease);
-        Ok(self.last_write > snapshot.revision()
-            || self.source.lease_ids().await?.into_iter().any(is_new_or_in_use))
+        let listed = BTreeSet::from_iter(self.source.lease_ids().await?);
+        let is_new_or_in_use =
+            |lease: &LeaseId| !snapshot.has_lease(*lease) || self.deleted_from.contains(lease);
+        let ended =
+            Vec::from_iter(snapshot.lease_ttls().map(|it| it.0).filter(|lease| !listed.contains(lease)));
+        let now = Instant::now();
+        let was_revoked = |lease| self.lasts_until.get(lease).is_some_and(|&until| now < until);
+        let is_written = self.last_write > snapshot.revision()
+            || listed.iter().any(is_new_or_in_use)
+            || ended.iter().any(was_revoked);
+        Ok(if is_written { Since::Written } else { Since::Ended(ended) })
     }
 
     async fn catch_up(&mut self) -> Result<()> {
@@ -205,18 +233,23 @@ impl Mirror {
     async fn look_up(&mut self, leases: impl Iterator<Item = LeaseId>) -> Result<()> {
         let unknown: BTreeSet<_> =
             leases.filter(|&lease| lease.0 != 0 && !self.store.has_lease(lease)).collect();
-        for (lease, ttl) in self.source.granted_ttls(unknown).try_collect::<Vec<_>>().await? {
-            self.store.import_lease(lease, ttl);
-        }
+        let lives: Vec<_> = self.source.lives(unknown).try_collect().await?;
+        lives.into_iter().for_each(|(lease, life)| self.note(lease, life));
         Ok(())
     }
 
     /// One that has ended meanwhile is left as it was.
     async fn look_up_again(&mut self, leases: Vec<LeaseId>) -> Result<()> {
-        let ttls: Vec<_> = self.source.granted_ttls(leases).try_collect().await?;
-        ttls.into_iter()
-            .filter(|&(_, ttl)| ttl > 0)
-            .for_each(|(lease, ttl)| self.store.import_lease(lease, ttl));
+        let lives: Vec<_> = self.source.lives(leases).try_collect().await?;
+        lives
+            .into_iter()
+            .filter(|(_, life)| life.granted_ttl > 0)
+            .for_each(|(lease, life)| self.note(lease, life));
         Ok(())
+    }
+
+    fn note(&mut self, lease: LeaseId, life: Life) {
+        self.store.import_lease(lease, life.granted_ttl);
+        self.lasts_until.insert(lease, life.lasts_until);
     }
 }

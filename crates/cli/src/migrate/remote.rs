@@ -18,6 +18,15 @@ pub const CONCURRENCY: usize = 256;
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// What a cluster says of a lease.
+#[derive(Clone, Copy)]
+pub struct Life {
+    /// In seconds. Zero if it has ended.
+    pub granted_ttl: i64,
+    /// It cannot run out before this. A renewal or a new leader only gives it longer.
+    pub lasts_until: Instant,
+}
+
 #[derive(Clone)]
 pub struct Remote(Session);
 
@@ -62,15 +71,18 @@ impl Remote {
         Ok(listed.map_err(explain)?.leases.iter().map(|lease| LeaseId(lease.id)).collect())
     }
 
-    /// The seconds that each was granted for, in any order. Zero for one that has ended.
-    pub fn granted_ttls(
+    /// In any order.
+    pub fn lives(
         &self,
         leases: impl IntoIterator<Item = LeaseId>,
-    ) -> impl Stream<Item = Result<(LeaseId, i64)>> {
+    ) -> impl Stream<Item = Result<(LeaseId, Life)>> {
         let ask = async |lease: LeaseId| {
-            let request = pb::LeaseTimeToLiveRequest { id: lease.0, keys: false };
-            let answer = retry(async || self.leases().lease_time_to_live(request).await).await;
-            Ok((lease, answer.map_err(explain)?.granted_ttl))
+            let (request, asked) = (pb::LeaseTimeToLiveRequest { id: lease.0, keys: false }, Instant::now());
+            let answer =
+                retry(async || self.leases().lease_time_to_live(request).await).await.map_err(explain)?;
+            // What is left may have been rounded up.
+            let left = Duration::from_secs((answer.ttl.clamp(1, u32::MAX.into()) - 1).unsigned_abs());
+            Ok((lease, Life { granted_ttl: answer.granted_ttl, lasts_until: asked + left }))
         };
         stream::iter(leases).map(ask).buffer_unordered(CONCURRENCY)
     }

@@ -148,3 +148,33 @@ fn an_export_keeps_keys_leases_and_the_order_of_a_locks_queue() {
     succeed(command(&target.endpoints(), "del --from-key").arg(""), "");
     assert!(succeed(&mut export(&source, &target), "").contains("no client will see the revision fall"));
 }
+
+#[test]
+fn an_export_fails_if_a_lease_is_revoked_meanwhile() {
+    let (source, target) = (cluster(), etcd());
+    grant(&source, 1, 86400);
+    etcdctl(&source, "put --lease 1 access granted");
+    // Those who wait for a lock are written one by one, which leaves time to come in between.
+    grant(&source, 2, 600);
+    for batch in 0..30 {
+        let puts: String = (0..100).map(|n| format!("put --lease=2 lock-{batch}-{n}/2 waiting\n")).collect();
+        succeed(&mut command(&source.endpoints(), "txn"), &format!("\n{puts}\n\n"));
+    }
+    let exported = || {
+        let (_, answer) =
+            post(&target[0].endpoint(), "kv/range", r#"{"key":"AA==","range_end":"AA==","count_only":true}"#);
+        answer["count"].as_str().map_or(0, |count| count.parse().unwrap())
+    };
+    let export = export(&source, &target).stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let signal =
+        |signal| rustix::process::kill_process(rustix::process::Pid::from_child(&export), signal).unwrap();
+    poll(PATIENCE, || (exported() > 0).then_some(())).expect("nothing is exported");
+    signal(Signal::STOP);
+    let is_in_time = exported() < 3001;
+    etcdctl(&source, "lease revoke 1");
+    signal(Signal::CONT);
+    let output = export.wait_with_output().unwrap();
+    let has_failed =
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("was written to");
+    assert!(has_failed || !is_in_time, "{output:?}");
+}
