@@ -1,6 +1,6 @@
 //! `caulk replace`: moves a member to a new machine, by adding the new one and removing the old.
 //!
-//! It remembers nothing. Each round lists the members and takes the step that is missing, so it can be interrupted and
+//! It keeps no file. Each round lists the members and takes the step that is missing, so it can be interrupted and
 //! run again. The old member leaves only once the new one has caught up. With fewer than five voters the new one is
 //! even promoted first; with five there is no room for that, and the cluster has four for a few seconds.
 
@@ -33,6 +33,9 @@ pub struct Replace {
     /// How long to wait for anything to happen, such as for the new machine to be started
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10m")]
     timeout: Duration,
+    /// This run has seen that the member at `peer_url`, if there is one, is a newcomer.
+    #[arg(skip)]
+    has_begun: bool,
 }
 
 /// How a round ended, short of an error that another round would only repeat.
@@ -85,6 +88,10 @@ impl Replace {
         let members =
             cluster.member_list(pb::MemberListRequest { linearizable: true }).await?.into_inner().members;
         let (old, new) = self.find(&members)?;
+        if !self.has_begun {
+            self.check_newcomer(old, new)?;
+            self.has_begun = true;
+        }
         self.learn_endpoints(&members, old);
         let Some(new) = new else {
             let old = old.with_context(|| format!("there is no member {}; nothing was changed", self.old))?;
@@ -131,6 +138,28 @@ impl Replace {
             [old] if old.is_learner => bail!("{} is a learner, so just remove it, and add another", self.old),
             [old] => Ok((Some(old), new)),
             _ => bail!("several members are named {}; give the old one's peer URL instead", self.old),
+        }
+    }
+
+    /// A member that votes already takes nobody's place, unless it has the old one's name: an earlier run then promoted it.
+    fn check_newcomer(&self, old: Option<&pb::Member>, new: Option<&pb::Member>) -> Result<()> {
+        let Some(voter) = new.filter(|new| !new.is_learner && !new.name.is_empty()) else { return Ok(()) };
+        let fact = format!(
+            "{} is the address of {}, which votes already; nothing was changed",
+            self.peer_url, voter.name
+        );
+        match old {
+            Some(old) if old.name == voter.name => Ok(()),
+            Some(old) => bail!(
+                "{fact}. Give the new machine's address. If an earlier run did promote that member, finish with \
+                 `etcdctl member remove {:x}`",
+                old.id
+            ),
+            None => bail!(
+                "{fact}. There is no other member {}, so an earlier run may have finished. A new machine at the old \
+                 address needs no command: start it on an empty directory",
+                self.old
+            ),
         }
     }
 

@@ -150,6 +150,22 @@ fn replace_needs_the_administrator_once_there_are_users() -> Result<()> {
 }
 
 #[test]
+fn replace_refuses_the_address_of_a_member_that_votes() -> Result<()> {
+    let cluster = Cluster::found(&Options::default())?;
+    for at in [2, 3] {
+        let line = format!(
+            "replace {} --peer-url {} {}",
+            cluster[2].name,
+            peer_url(&cluster[at]),
+            endpoints(&cluster)
+        );
+        fails(&line, "votes already; nothing was changed")?;
+    }
+    ensure!(cluster[cluster.wait_for_leader()?].status()?.members.len() == 5);
+    Ok(())
+}
+
+#[test]
 fn replace_moves_one_of_five() -> Result<()> {
     replace_the_leader_of(5)
 }
