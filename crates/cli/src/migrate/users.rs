@@ -5,9 +5,10 @@
 
 use super::remote::{Remote, explain, retry};
 use anyhow::{Context, Result};
-use caulk_node::kv::{AuthUpdate, Keys, Name, PasswordHash, Permission, ROOT, Store};
+use caulk_node::kv::{Access, AuthUpdate, Keys, Name, PasswordHash, Permission, ROOT, Store};
 use caulk_server::dial::Login;
 use caulk_server::proto::etcdserverpb as pb;
+use std::collections::BTreeMap;
 use tonic::Code;
 
 #[derive(Default)]
@@ -35,12 +36,10 @@ impl Users {
             self.updates.push(AuthUpdate::AddRole(role.as_str().into()));
             let get = async || etcd.auth().role_get(pb::AuthRoleGetRequest { role: role.clone() }).await;
             // The root role allows everything, whatever it lists.
-            for permission in retry(get).await.map_err(explain)?.perm.into_iter().filter(|_| role != ROOT) {
-                let permission = tidy(permission.try_into().map_err(explain)?);
-                let grant =
-                    |permission| AuthUpdate::GrantPermission { role: role.as_str().into(), permission };
-                self.updates.extend(permission.map(grant));
-            }
+            let listed = retry(get).await.map_err(explain)?.perm.into_iter().filter(|_| role != ROOT);
+            let listed = listed.map(Permission::try_from).collect::<Result<Vec<_>, _>>().map_err(explain)?;
+            let grant = |permission| AuthUpdate::GrantPermission { role: role.as_str().into(), permission };
+            self.updates.extend(merge(listed.into_iter().filter_map(tidy)).map(grant));
         }
         Ok(())
     }
@@ -125,4 +124,16 @@ fn tidy(Permission { access, keys: Keys { key, end } }: Permission) -> Option<Pe
     let key = if key.is_empty() && !is_single { vec![0].into() } else { key };
     let holds_a_key = if is_single { !key.is_empty() } else { key < end || end[..] == [0] };
     holds_a_key.then_some(Permission { access, keys: Keys { key, end } })
+}
+
+/// etcd can hold one range twice, and then allows what either entry does. Here a second grant would replace the first.
+fn merge(permissions: impl Iterator<Item = Permission>) -> impl Iterator<Item = Permission> {
+    let mut merged = BTreeMap::new();
+    for Permission { access, keys: Keys { key, end } } in permissions {
+        let known = merged.entry((key, end)).or_insert(access);
+        if *known != access {
+            *known = Access::ReadWrite;
+        }
+    }
+    merged.into_iter().map(|((key, end), access)| Permission { access, keys: Keys { key, end } })
 }

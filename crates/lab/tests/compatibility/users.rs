@@ -143,6 +143,24 @@ fn an_import_has_the_users_and_says_that_it_lacks_their_passwords() {
 }
 
 #[test]
+fn an_import_keeps_both_grants_of_a_range_that_etcd_holds_twice() {
+    let source = etcd();
+    etcdctl(&source, "role add app");
+    for grant in ["read /a/ /a0", "write /a/ /a/m", "read /a/ /a/m"] {
+        etcdctl(&source, &format!("role grant-permission app {grant}"));
+    }
+    let file = source.dir().join("import");
+    succeed(
+        program("caulk").unwrap().arg("import").arg(&file).args(["--endpoints", &source[0].endpoint()]),
+        "",
+    );
+    let writable = |cluster| etcdctl(cluster, "role get app").split_once("KV Write:").unwrap().1.to_owned();
+    let copy = restored(&file, 1, |_| String::new());
+    assert!(writable(&source).contains("/a/m"));
+    assert_eq!(writable(&copy), writable(&source));
+}
+
+#[test]
 fn caulks_own_commands_take_a_user() {
     let cluster = cluster_with("--bcrypt-cost=4");
     let caulk = |words: &str| {
