@@ -8,7 +8,9 @@ use crate::handle::member_id;
 use crate::proto::etcdserverpb as pb;
 use crate::settings::Url;
 use caulk_node::kv::Revision;
-use caulk_node::{Change, ChangeError, Member, MemberInfo, MemberKind, MemberStatus, Reply, Request};
+use caulk_node::{
+    Change, ChangeError, Configuration, Member, MemberInfo, MemberKind, MemberStatus, Reply, Request, Step,
+};
 use std::sync::Arc;
 use tonic::Status;
 
@@ -97,18 +99,25 @@ async fn look_up(backend: &Backend, id: u64) -> Answer<(Vec<MemberStatus>, Strin
 
 async fn ask(backend: &Backend, request: Request) -> Answer<Vec<MemberStatus>> {
     let Reply::Members(configuration) = backend.request(request).await? else { return Err(mismatch()) };
+    Ok(statuses(&configuration))
+}
+
+/// A voter that is being removed is no learner: it counts until the change is finished, and then it is gone.
+fn statuses(configuration: &Configuration) -> Vec<MemberStatus> {
+    let is_leaving =
+        |member| configuration.step() == Step::Switch && configuration.other_voters().contains(member);
     let member = |info: &MemberInfo| MemberStatus {
         name: info.name.clone(),
         address: info.address.clone(),
-        kind: if configuration.voters().contains(info.member()) {
-            MemberKind::Voter
-        } else {
-            MemberKind::Learner
+        kind: match info.member() {
+            member if configuration.voters().contains(member) => MemberKind::Voter,
+            member if is_leaving(member) => MemberKind::Leaving,
+            _ => MemberKind::Learner,
         },
         promote: info.promote,
         ..MemberStatus::default()
     };
-    Ok(configuration.members().iter().map(member).collect())
+    configuration.members().iter().map(member).collect()
 }
 
 fn describe(backend: &Backend, members: Vec<MemberStatus>) -> Vec<pb::Member> {
@@ -134,4 +143,24 @@ async fn peer_address(backend: &Backend, urls: &[String]) -> Answer<String> {
         )));
     }
     Ok(url.to_string())
+}
+
+#[test]
+fn a_voter_that_is_being_removed_is_not_listed_as_a_learner() {
+    let founder = |(number, name): (u64, &str)| caulk_node::Introduction {
+        name: name.into(),
+        address: format!("http://{name}:2380"),
+        rack: None,
+        directory: caulk_node::DirectoryId(number),
+        versions: Default::default(),
+    };
+    let founders = Vec::from_iter((1..).zip(["a", "b", "c"]).map(founder));
+    let [old, new] = [3, 2]
+        .map(|count| serde_json::to_value(Configuration::founding(&founders[..count]).unwrap()).unwrap());
+    // Only a leader can take the steps of a change, so this is what it would have written.
+    let mut switched = old;
+    (switched["voters"], switched["step"]) =
+        (new["voters"].clone(), serde_json::to_value(Step::Switch).unwrap());
+    let members = statuses(&serde_json::from_value(switched).unwrap());
+    assert!(members.len() == 3 && !members.iter().any(is_learner));
 }
