@@ -3,7 +3,7 @@
 //! With `--follow` the slow part, reading etcd, is done while etcd is in use. Its writers need to be stopped only
 //! while the file is written and restored.
 
-use super::mirror::{Mirror, Since};
+use super::mirror::{Mirror, Overtaken, Since};
 use super::remote::Remote;
 use super::users::Users;
 use anyhow::{Context, Result};
@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 /// How far behind etcd the copy may fall while it follows.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const COPYING_AGAIN: &str = "etcd compacted changes before they could be copied, so the copy begins again.";
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -35,15 +36,15 @@ impl Import {
     pub async fn run(self) -> Result<()> {
         // At once, since an uncaught SIGUSR1 would end the process.
         let cutover = self.follow.then(|| signal(SignalKind::user_defined1())).transpose()?;
-        let copy = async {
+        let first_copy = async {
             let etcd = Remote::connect(&self.dial).await?;
             // They are read again at the end. This is so that the operator hears early of what will be missing.
             if let Some(notice) = Users::read(&etcd).await?.notice(self.dial.user.as_ref()) {
                 writeln!(stdout(), "{notice}")?;
             }
-            Mirror::copy(etcd).await
+            copy(etcd).await
         };
-        let mut mirror = copy.await.context("the import failed, and nothing was written")?;
+        let mut mirror = first_copy.await.context("the import failed, and nothing was written")?;
         let (store, is_behind) = match cutover {
             Some(signal) => (self.follow(&mut mirror, Cutover::new(signal)).await?, false),
             None => self.write(&mut mirror).await?,
@@ -63,7 +64,10 @@ impl Import {
             let order = format!("press Enter or run `kill -USR1 {}`", std::process::id());
             writeln!(stdout(), "Following etcd. To finish, stop its writers, and then {order}.")?;
             while tokio::time::timeout(REFRESH_INTERVAL, cutover.ordered()).await.is_err() {
-                mirror.refresh().await.context("the import failed, and nothing was written")?;
+                let refreshed = mirror.refresh().await;
+                copy_again_if_overtaken(mirror, refreshed)
+                    .await
+                    .context("the import failed, and nothing was written")?;
             }
             let (store, is_behind) = self.write(mirror).await?;
             if !is_behind {
@@ -76,23 +80,51 @@ impl Import {
 
     /// Also returns whether etcd has had writes that the file lacks.
     async fn write(&self, mirror: &mut Mirror) -> Result<(Store, bool)> {
-        let attempt = async {
+        let attempts = async {
             loop {
-                let mut store = mirror.snapshot().await?;
-                Users::read(mirror.source()).await?.add_to(&mut store, self.dial.user.as_ref())?;
-                let (copy, file) = (store.clone(), self.file.clone());
-                let saving = tokio::task::spawn_blocking(move || backup::save(&copy, &file));
-                let confirmed = mirror.confirm(&store).await;
-                saving.await?.with_context(|| format!("cannot write {}", self.file.display()))?;
-                if confirmed? {
-                    // A lease that may have run out does not count: its copy, which nobody renews either, will too.
-                    let is_behind = matches!(mirror.since(&store).await?, Since::Written);
-                    return anyhow::Ok((store, is_behind));
+                let attempt = self.try_to_write(mirror).await;
+                if let Some(written) = copy_again_if_overtaken(mirror, attempt).await?.flatten() {
+                    return anyhow::Ok(written);
                 }
             }
         };
-        attempt.await.with_context(|| format!("the import failed; do not restore {}", self.file.display()))
+        attempts.await.with_context(|| format!("the import failed; do not restore {}", self.file.display()))
     }
+
+    /// `None` if the file must be written again.
+    async fn try_to_write(&self, mirror: &mut Mirror) -> Result<Option<(Store, bool)>> {
+        let mut store = mirror.snapshot().await?;
+        Users::read(mirror.source()).await?.add_to(&mut store, self.dial.user.as_ref())?;
+        let (copy, file) = (store.clone(), self.file.clone());
+        let saving = tokio::task::spawn_blocking(move || backup::save(&copy, &file));
+        let confirmed = mirror.confirm(&store).await;
+        saving.await?.with_context(|| format!("cannot write {}", self.file.display()))?;
+        if !confirmed? {
+            return Ok(None);
+        }
+        // A lease that may have run out does not count: its copy, which nobody renews either, will too.
+        let is_behind = matches!(mirror.since(&store).await?, Since::Written);
+        Ok(Some((store, is_behind)))
+    }
+}
+
+async fn copy(etcd: Remote) -> Result<Mirror> {
+    loop {
+        match Mirror::copy(etcd.clone()).await {
+            Err(error) if error.is::<Overtaken>() => eprintln!("{COPYING_AGAIN}"),
+            result => return result,
+        }
+    }
+}
+
+/// `None` if the mirror had to be made anew.
+async fn copy_again_if_overtaken<T>(mirror: &mut Mirror, result: Result<T>) -> Result<Option<T>> {
+    if !result.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+        return result.map(Some);
+    }
+    eprintln!("{COPYING_AGAIN}");
+    *mirror = copy(mirror.source().clone()).await?;
+    Ok(None)
 }
 
 /// The operator's word that etcd's writers have been stopped. A quiet etcd is no proof of that.

@@ -35,6 +35,16 @@ pub struct Mirror {
     lasts_until: BTreeMap<LeaseId, Instant>,
 }
 
+/// The source has compacted changes before they could be copied. Only a new copy can help.
+#[derive(Debug)]
+pub struct Overtaken;
+
+impl std::fmt::Display for Overtaken {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("the source compacted changes before they could be copied; run this again")
+    }
+}
+
 /// What has happened at the source since a snapshot.
 pub enum Since {
     /// A client has changed something.
@@ -140,7 +150,10 @@ impl Mirror {
         let (count, ()) = tokio::try_join!(
             source.key_count(revision),
             self.look_up_again(snapshot.empty_leases().collect())
-        )?;
+        )
+        .map_err(|error| {
+            if error.to_string().ends_with("has been compacted") { anyhow!(Overtaken) } else { error }
+        })?;
         ensure!(
             count == copied,
             "the copy has {copied} keys at revision {}, and its source {count}",
@@ -178,7 +191,7 @@ impl Mirror {
                 tokio::time::timeout(PATIENCE.saturating_sub(heard.elapsed()), self.watch.message()).await;
             match message.ok().filter(|_| heard.elapsed() < PATIENCE).context("the watch brings no news")? {
                 Ok(Some(news)) if news.compact_revision > 0 => {
-                    bail!("the source compacted changes before they could be copied; run this again")
+                    bail!(Overtaken)
                 }
                 Ok(Some(news)) if news.canceled => bail!("the watch was cancelled: {}", news.cancel_reason),
                 Ok(Some(news)) if news.events.is_empty() => {}
@@ -202,10 +215,9 @@ impl Mirror {
             let is_deletion = event.r#type() == EventType::Delete;
             let kv = key_value(event.kv.context("an event has no key")?);
             let (last, next) = (self.revision.0, kv.mod_revision.0);
-            ensure!(
-                next == last || next == last + 1,
-                "the watch went from revision {last} to {next}; run this again"
-            );
+            // Some releases of etcd leave out a deletion at the very revision of a compaction.
+            ensure!(next <= last + 1, Overtaken);
+            ensure!(next >= last, "the watch went from revision {last} to {next}; run this again");
             self.revision = kv.mod_revision;
             if !is_deletion {
                 self.insert(&kv)?;

@@ -10,6 +10,7 @@ use super::remote::{Remote, every_key, explain, revision_of};
 use anyhow::Result;
 use caulk_node::kv::{KeyValue, Keys, LeaseId, Revision};
 use caulk_server::proto::{etcdserverpb as pb, mvccpb};
+use tonic::{Code, Status};
 
 const PAGE_BYTES: usize = 4 << 20;
 const FIRST_PAGE_KEYS: usize = 16;
@@ -42,16 +43,29 @@ impl Pages {
 
     /// `None` if that revision has been compacted. The same page can then be read at a later one.
     pub async fn read(&mut self, remote: &Remote, Revision(revision): Revision) -> Result<Option<Page>> {
-        let Keys { key, end: range_end } = self.unread.last().expect("there is a page left").clone();
-        let request =
-            pb::RangeRequest { key, range_end, revision, limit: self.limit as i64, ..Default::default() };
-        let answer = match remote.range(request).await {
-            Err(error) if error.message().ends_with("has been compacted") => return Ok(None),
-            answer => answer.map_err(explain)?,
+        let answer = loop {
+            let Keys { key, end: range_end } = self.unread.last().expect("there is a page left").clone();
+            let request =
+                pb::RangeRequest { key, range_end, revision, limit: self.limit as i64, ..Default::default() };
+            match remote.range(request).await {
+                Err(error) if error.message().ends_with("has been compacted") => return Ok(None),
+                Err(error) if self.asks_for_fewer_after(&error) => {}
+                answer => break answer.map_err(explain)?,
+            }
         };
         let kvs: Vec<KeyValue> = answer.kvs.into_iter().map(key_value).collect();
         let range = self.advance(&kvs, answer.count.try_into()?);
         Ok(Some(Page { range, kvs, current: revision_of(answer.header)? }))
+    }
+
+    /// A page's size is guessed from the one before. After small keys, it may be too large to send, or to send in time.
+    fn asks_for_fewer_after(&mut self, error: &Status) -> bool {
+        let is_too_large = [Code::ResourceExhausted, Code::DeadlineExceeded].contains(&error.code());
+        let asks_again = is_too_large && self.limit > 1;
+        if asks_again {
+            self.limit = if self.limit > FIRST_PAGE_KEYS { FIRST_PAGE_KEYS } else { 1 };
+        }
+        asks_again
     }
 
     /// Moves past a page of the next range, which has `count` keys in all. Returns the part that the page covers.
@@ -128,6 +142,16 @@ mod tests {
         let nested =
             counted((0..count).map(|n| format!("/registry/{}/team-{}/{n}", n % 7, n % 311).into_bytes()));
         assert!(numbered.max(nested) < 40 * count, "{numbered} {nested}");
+    }
+
+    #[test]
+    fn a_page_that_is_too_large_is_asked_for_again_until_it_has_one_key() {
+        let mut pages = Pages { limit: MOST_PAGE_KEYS, ..Pages::new() };
+        assert!(!pages.asks_for_fewer_after(&Status::permission_denied("")));
+        let error = Status::resource_exhausted("grpc: trying to send message larger than max");
+        let limits =
+            Vec::from_iter(std::iter::from_fn(|| pages.asks_for_fewer_after(&error).then_some(pages.limit)));
+        assert_eq!(limits, [FIRST_PAGE_KEYS, 1]);
     }
 
     #[test]

@@ -69,6 +69,20 @@ fn following_outlasts_a_restart_of_etcd_and_sees_what_no_watch_shows() {
     }
 }
 
+#[test]
+fn following_outlasts_a_compaction_of_what_it_had_yet_to_copy() {
+    let mut source = etcd();
+    populate(&source);
+    let import = follow(&source);
+    import.signal(Signal::STOP);
+    source[0].crash();
+    source.start(&[0]).unwrap();
+    etcdctl(&source, "del a");
+    etcdctl(&source, &format!("compact {}", crate::backups::revision(&json(&source, "put b 1"))));
+    import.signal(Signal::CONT);
+    finish(&import, &source);
+}
+
 /// Leases go on ending in etcd after the last copy, and its watchers see that.
 #[test]
 fn a_revision_that_etcd_uses_after_the_import_is_compacted_in_caulk() {
