@@ -18,6 +18,11 @@ for n in c.all:
     c.ruin(n, b"DOOMED")
 c.start(*c.all)
 assert until(lambda: all(c.state(n) == "lost" for n in c.all))
-succeeded, said = caulk("recover", "--accept-loss", endpoints(*c.all))
+for n in c.all:
+    secret = c.run_dir(n) / "admin-secret"
+    secret.touch(0o600)
+    secret.write_text("a secret that only the administrator knows")
+succeeded, said = caulk("recover", "--accept-loss", f"--admin-secret-file={secret}", endpoints(*c.all))
+assert succeeded or "cannot take part" not in said, said
 read = c.get(1, "secret")
 judge(read and "authentication" not in said.lower(), f"recover succeeded: {succeeded}. A client with no user reads {read}")

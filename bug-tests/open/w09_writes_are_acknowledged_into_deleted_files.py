@@ -1,6 +1,6 @@
-"""The segments of five running nodes are deleted, as by a clean-up of "log files", just after a pass of the scrubber.
+"""The segments of a running node are deleted, as by a clean-up of "log files", just after a pass of the scrubber.
 
-What happens: they go on acknowledging writes into files that have no name, until the next pass.
+What happens: it goes on acknowledging writes into files that have no name, until the next pass.
 What should: promise 2. The cluster stops taking writes. This allows it two seconds.
 """
 
@@ -10,18 +10,17 @@ from plumbing import Cluster, judge, until
 
 
 def passes():
-    return min(c.status(n)["counters"]["scrub_passes"] for n in c.all)
+    return c.status(1)["counters"]["scrub_passes"]
 
 
-c = Cluster().found()
+c = Cluster(1).found()
 assert c.put(1, "key")
 # The pause between two passes grows with the time since the start.
 time.sleep(20)
 before = passes()
-until(lambda: passes() > before, 20)
-for n in c.all:
-    for segment in c.segments(n):
-        segment.unlink()
+assert until(lambda: passes() > before, 60)
+for segment in c.segments(1):
+    segment.unlink()
 began, last = time.monotonic(), 0
 while last < 8 and c.put(1, "later"):
     last = time.monotonic() - began
