@@ -66,7 +66,8 @@ class Board(ctypes.Structure):
                 ("flood", ctypes.c_int), ("flood_keys", ctypes.c_int), ("flooded", ctypes.c_long),
                 ("token", ctypes.c_char * 200),
                 ("acked", ctypes.c_double),  # when the newest acknowledged write was sent
-                ("last_id", ctypes.c_char * 40), ("rev", ctypes.c_long), ("watched", ctypes.c_long)]
+                ("last_id", ctypes.c_char * 40), ("last_key", ctypes.c_char * 80),
+                ("rev", ctypes.c_long), ("watched", ctypes.c_long)]
 
     @classmethod
     def shared(cls):
@@ -165,6 +166,7 @@ class Client:
         op.views = tuple((keys, op.rev - op.wrote, kvs) for keys, kvs in before)
         if puts and op.start > self.board.acked:
             self.board.acked, self.board.last_id, self.board.rev = op.start, id.encode(), op.rev
+            self.board.last_key = puts[0].encode()
         return op
 
     async def append(self, **how):

@@ -12,6 +12,7 @@ import json
 import os
 import pickle
 import random
+import re
 import shutil
 import signal
 import struct
@@ -470,21 +471,36 @@ class Cluster:
         self.nodes = self.others([node])
         self.note(f"removed {node}")
 
-    def recover(self, all_survive):
+    def recover(self, all_survive, flags=()):
         """`all_survive` says that every acknowledged write has an intact copy."""
         self.quiet()
         sleep(WINDOW)  # a leader takes over a second to notice that it has lost its majority
-        plan = self.caulk("recover")
-        self.expect("P31", not self.do(self.client.write(("/a/probe/0",))).wrote, "a write was taken after a dry run")
-        began, done = now(), self.caulk("recover", "--accept-loss", timeout=200)
-        if done.returncode:  # "If more damage comes to light, run it again."
-            done = self.caulk("recover", "--accept-loss", timeout=200)
+        for _ in range(2):  # "If more damage comes to light, run it again."
+            plan, keep = self.caulk("recover", *flags), ()
+            if "\nBranch " in "\n" + plan.stdout:
+                keep = "--keep", self.choose_branch(flags)
+                plan = self.caulk("recover", *flags, *keep)
+            self.expect("P31", not self.do(self.client.write(("/a/probe/0",))).wrote, "a write was taken after a dry run")
+            began, done = now(), self.caulk("recover", "--accept-loss", *flags, *keep, timeout=200)
+            if not done.returncode:
+                break
         if self.expect("P31", done.returncode == 0, f"recover --accept-loss failed: {done.stdout[-300:]}"):
             kept = until(lambda: (op := self.do(self.client.read(ALL, "final"))).views and op, 10)
             self.stage(self.expect("P31", kept, "no read succeeds after recover"), "recover did not work")
             self.recoveries.append((began, kept, plan.stdout + done.stdout, all_survive, "P31"))
             self.board.hold = False
             self.due("after recover", "P31")
+
+    def choose_branch(self, flags):
+        """As an operator would, by what the command prints and a client knows: the branch with the key of the last acknowledged
+        write, and among equals the later leader's."""
+        guessed = self.caulk("recover", "--accept-loss", *flags, timeout=200).returncode == 0
+        self.stage(self.expect("P10 P31", not guessed, "recover shows two branches, and then picks one itself"), "recover guessed")
+        text = self.caulk("recover", "--all-keys", *flags).stdout
+        branches = re.findall(r"^Branch +(\S+) .*term (\d+)\.\n((?: .*\n)*)", text, re.M)
+        self.stage(self.expect("P31", branches, f"recover no longer shows its branches: {text[-300:]}"), "no branch to choose")
+        self.measured.append(f"recover asked which of {len(branches)} branches to keep")
+        return max(branches, key=lambda branch: (self.board.last_key.decode() in branch[2].split(), int(branch[1])))[0]
 
     # The end
 

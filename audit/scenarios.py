@@ -140,6 +140,14 @@ def blackout(c):
     c.due("after all lost power and returned damaged", "P5 P6")
 
 
+def all_forget(c):
+    """Every disk drops its last syncs. Only `--survive-power-loss-of all` promises to lose nothing by that."""
+    calm(c)
+    c.power_off(c.nodes, forget=c.nodes, seconds=random.uniform(0.1, 1.2))
+    c.start(c.nodes)
+    c.due("after all lost power and forgot", "P5 P6")
+
+
 def rot(c):
     calm(c)
     harm(c, some(c, minority(c)))
@@ -248,10 +256,13 @@ DISKS = [rack_outage, rack_outage, aftershocks, blackout, rot, other_disk, other
           network=dict(rounds=NETWORK, users=True), members=dict(rounds=[replace, replace, rack_outage, partition, flurry]),
           catastrophes=dict(rounds=[catastrophe]), tls=dict(rounds=NETWORK + DISKS, tls=True),
           honest_disks=dict(rounds=NETWORK + [rot, other_disk], flags=SHORT_LOG + " --fsync-window 0"),
-          sick_disks=dict(rounds=[sick_disk, sick_disk, crash], lab=True), flooded=dict(rounds=NETWORK + DISKS, flood=10_000))
+          sick_disks=dict(rounds=[sick_disk, sick_disk, crash], lab=True), flooded=dict(rounds=NETWORK + DISKS, flood=10_000),
+          survive_all=dict(rounds=NETWORK + DISKS + [all_forget] * 3, flags=SHORT_LOG + " --survive-power-loss-of all"),
+          survive_rack=dict(rounds=NETWORK + DISKS, racks="aaabc", flags=SHORT_LOG + " --survive-power-loss-of rack"))
 def storm(c, rounds, flood=3000, **cluster):
     c.stage(LAB or not cluster.get("lab"), "CAULK_LAB_BIN is not set")
     c.found(**cluster)
+    c.board.retry_locks = "racks" in cluster
     c.board.flood, deadline = flood, now() + float(os.environ["STORM_SECONDS"])
     while now() < deadline:
         for round in random.sample(rounds, len(rounds)):

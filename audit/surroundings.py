@@ -8,7 +8,7 @@ from time import monotonic as now, sleep
 
 from clients import ALL
 from cluster import WINDOW, members, shell, until
-from scenarios import NETWORK, calm, scenario
+from scenarios import NETWORK, calm, reports_loss, scenario
 from wire import PORT, TLS_PORT, Json
 
 
@@ -206,6 +206,27 @@ def restore(c):
     sleep(5)
     c.power_off(nodes[:3], forget=nodes[:3])
     c.start(nodes[:3])
+
+
+@scenario()
+def recover_with_users(c):
+    """Authentication is on, all five lose power, and three disks are wiped. Only someone who has the machines may run `recover`,
+    and the users are still needed after it."""
+    nodes, c.may_be_lost = c.found(users=True), True
+    c.power_off(nodes)
+    for node in nodes[:3]:
+        node.mount()
+    c.start(nodes)
+    c.stage(reports_loss(c), "no loss is reported")
+    (secret := c.root / "secret").write_bytes(os.urandom(32))
+    for flags in ((), ("--admin-secret-file", secret)):
+        refused = c.caulk("recover", "--accept-loss", *flags, timeout=200).returncode
+        c.stage(c.expect("P22 P27", refused, f"recover obeys a caller who is no administrator {flags}"), "it was recovered")
+    for node in nodes:
+        (node.memory / "admin-secret").touch(0o600)
+        (node.memory / "admin-secret").write_bytes(secret.read_bytes())
+    c.recover(all_survive=True, flags=("--admin-secret-file", secret))
+    sleep(5)
 
 
 def der(tag, *parts):
