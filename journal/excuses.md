@@ -23,7 +23,7 @@ that it knows to be synced.
 | A majority lost the ends of their logs | n1, n2 and n3 had written nothing there | They had acknowledged `e` there, and n4 dropped it | Refuse |
 | The same, with old metadata | What is garbled was of the old term, and was never committed | It was of a later term, which only the lost copies named | Refuse |
 | The same, with a tear and no metadata | The batch was torn before its end | It was finished and acknowledged, and one block of it was dropped | Refuse |
-| `caulk recover` keeps the wrong branch | `e` committed an earlier leader's entries, and no record or header of it is left. n3 still has a dead branch of a term in between | `e` committed n3's branch. Those who show the other had cut it, and dropped that cut | Keep n3's, since the other's clients may have been told that they failed. It prints the other as "Maybe lost" |
+| `caulk recover` asks which branch to keep | `e` committed an earlier leader's entries, and no record or header of it is left. n3 still has a dead branch of a term in between | `e` committed n3's branch. Those who show the other had cut it, and dropped that cut | Refuse until a person names one. The simulator names the true one, and excuses no other |
 
 [Loans](stale-memos.md) that could not be confirmed were the fifth row with the machines still running. The three might
 have taken `e` on other machines, and whoever heard them there had forgotten.

@@ -18,7 +18,8 @@ simulated seeds fails. Later, the simulator's harsh seeds found a wrong choice t
 |---|---|
 | Keep the higher branch, by term and index, as Raft would | In Figure 8 of the Raft paper a later leader commits the *lower* branch. If that leader's one entry is lost, the order points the wrong way |
 | Keep only what the two share | It never keeps a dead entry. But after a reported loss that is none, it would give up acknowledged writes that are intact |
-| **Use the evidence first, and the order last** | No choice is always right: [the disks can look the same](excuses.md) either way |
+| Use the evidence first, and the order last | No choice is always right: [the disks can look the same](excuses.md) either way |
+| **Let only a known commit decide, and otherwise ask** | A person can find out what clients were told, and the disks cannot |
 
 ## What failed
 
@@ -33,21 +34,12 @@ simulated seeds fails. Later, the simulator's harsh seeds found a wrong choice t
   that goes back in time can bring a replaced entry back, and so make that majority. `recover` then gave up commits, and called
   them an earlier leader's (usual seed 1001300421 at 596e682).
 
+- With the order as a last resort, and a warning, it still kept the wrong branch: [on honest disks and with no
+  warning](bugs/l03-recover-guessed-the-branch.md), and after all five had dropped a new term's entries (usual seed 117326117188999
+  at 7b5ece0). We did not find a rule that is safe, because there is none.
+
 ## Decision
 
-In this order: the highest commit that any member knows of decides. Then the header of a ruined entry that follows one
-branch decides. Then a majority of copies does, not counting any whose holder knows that it wrote the higher branch too. With none
-of these, the higher branch is kept. In the last two cases `recover` says that the other may have been the one.
-
-## A case that is still wrong
-
-In usual seed 117326117188999 at 7b5ece0, three members hold uncommitted entries from 21 on, of terms 1 and 2. They cut those off,
-n5 is elected in term 4, and it commits entries up to 46. Within 0.2 s of the election all five lose power, and drop their last syncs.
-The three now hold their old entries again, and know nothing of term 4. n5 still has its own, but no record that they were committed.
-The cluster halts, as it should. `recover` then keeps the majority's branch, and warns that entries 21 to 46 may be lost. They are,
-although n5's copies are intact, and the oracle calls that a violation.
-
-We did not find a rule that is safe. The same disks could come from the opposite order: term 4 is forgotten while n5's directory is
-unmounted, and a leader of term 2 then commits the other branch. That n5's directory is still the one on record does not rule this out,
-since a blank node may have answered in its place without being admitted. The next thing to try, in the model first, is to record in
-each entry what its leader had committed. Or `recover` could let the operator name the branch. Until then the limits state the case.
+A branch is dead if a member knows that another entry was committed in its place, and of no commit of its own beyond the fork. Every
+other branch that anybody holds or can name may be the true one. If they differ in what could be kept, `recover` prints them, in Raft's
+order, and refuses until `--keep` names one. A branch whose entries are lost is offered too, as far as it can be rebuilt.

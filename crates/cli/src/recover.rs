@@ -2,7 +2,8 @@
 
 use crate::log::escape;
 use crate::status::list;
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use caulk_node::{EntryId, Plan};
 use caulk_server::admin::{GivenUp, Inquiry};
 use caulk_server::dial::DialArgs;
 use caulk_server::units::{format_size, parse_duration};
@@ -20,6 +21,14 @@ pub struct Recover {
     /// Give up what cannot be kept, and go on with the rest
     #[arg(long)]
     accept_loss: bool,
+    /// Which branch of the log to keep, where the disks cannot show which was committed
+    ///
+    /// Without it, this command then prints each branch, with its name and its keys, and changes nothing
+    #[arg(long, value_name = "BRANCH")]
+    keep: Option<String>,
+    /// Go by the disks alone, and give up what is only in the members' memory. For when they cannot write that out
+    #[arg(long)]
+    without_memory: bool,
     /// Go on from above this revision, which should be the highest that any client can have seen
     ///
     /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong,
@@ -54,7 +63,18 @@ impl Recover {
         for silence in &inquiry.silences {
             writeln!(stdout(), "{silence:#}")?;
         }
-        let foreseen = describe(&inquiry);
+        if self.without_memory {
+            inquiry.plan = inquiry.plan.without_memory();
+        }
+        let branches = &inquiry.plan.recovery.branches;
+        match branches.iter().find(|&&branch| Some(name_of(branch)) == self.keep) {
+            Some(&branch) => inquiry.plan = inquiry.plan.keeping(branch),
+            None if self.keep.is_some() || inquiry.plan.is_undecided() => {
+                return self.ask_which(&inquiry).await;
+            }
+            None => {}
+        }
+        let foreseen = describe(&inquiry.plan);
         writeln!(stdout(), "{foreseen}\n{}", self.preview(&inquiry).await)?;
         if !self.accept_loss {
             return Ok(writeln!(
@@ -64,11 +84,9 @@ impl Recover {
         }
 
         let unfinished = "recover did not finish, and the cluster may be halted; run it again";
-        if !inquiry.fence(self.timeout).await.context(unfinished)? {
-            tell("No member wrote out the state in its memory in time, so that is given up too.");
-        }
+        inquiry.fence(self.timeout).await.context(unfinished)?;
         inquiry.plan.recovery.partial_checkpoints.clear();
-        let decided = describe(&inquiry);
+        let decided = describe(&inquiry.plan);
         if decided != foreseen {
             let preview = self.preview(&inquiry).await;
             tell(&format!("Now that the members have halted, it stands like this:\n{decided}\n{preview}"));
@@ -82,10 +100,40 @@ impl Recover {
         Ok(())
     }
 
+    /// Prints the branches. That is all that a dry run is for, and any other run fails.
+    async fn ask_which(&self, inquiry: &Inquiry) -> Result<()> {
+        for &branch in &inquiry.plan.recovery.branches {
+            let (name, EntryId { index, leader_id, .. }) = (name_of(branch), branch);
+            let mut text =
+                line("Branch", format!("{name} ends at entry {}, of term {}.", index.0, leader_id.term.0));
+            text += &match inquiry.preview_branch(&inquiry.plan.keeping(branch), self.timeout).await {
+                Ok(own) if own.keys.is_empty() => {
+                    line("", "It keeps no write of a key that the others lack.".into())
+                }
+                Ok(own) => {
+                    list_keys("", "Where the branches differ, it puts or deletes", &own, self.keys_shown())
+                }
+                Err(error) => line("", format!("Its keys are not known: {error:#}")),
+            };
+            writeln!(stdout(), "{text}")?;
+        }
+        if let Some(name) = &self.keep {
+            bail!("there is no branch {name}. Nothing was changed.");
+        }
+        let question = "The disks cannot show which branch was committed, and clients may have been told of the writes \
+                        of any. Nothing was changed. Name one with --keep, first without --accept-loss.";
+        ensure!(!self.accept_loss, question);
+        Ok(writeln!(stdout(), "{question}")?)
+    }
+
+    fn keys_shown(&self) -> usize {
+        if self.all_keys { usize::MAX } else { KEYS_SHOWN }
+    }
+
     /// A preview that fails is no reason to stay down, so this only says so.
     async fn preview(&self, inquiry: &Inquiry) -> String {
-        match inquiry.preview(self.timeout).await {
-            Ok(given_up) => describe_given_up(&given_up, if self.all_keys { usize::MAX } else { KEYS_SHOWN }),
+        match inquiry.preview(&inquiry.plan, self.timeout).await {
+            Ok(given_up) => describe_given_up(&given_up, self.keys_shown()),
             Err(error) => {
                 format!("{:<12} Not known, nor whether there is room to set them aside: {error:#}\n", "Keys")
             }
@@ -93,17 +141,38 @@ impl Recover {
     }
 }
 
-fn describe_given_up(GivenUp { keys, has_more_keys, members }: &GivenUp, keys_shown: usize) -> String {
-    let mut text = String::new();
-    let mut say = |label: &str, line: String| text += &format!("{label:<12} {line}\n");
-    if !keys.is_empty() {
-        let count = format!("{}{}", if *has_more_keys { "at least " } else { "" }, keys.len());
-        say("Keys", format!("The given-up entries that can be read put or deleted these, {count} in all:"));
-        keys.iter().take(keys_shown).for_each(|key| say("", format!("  {}", escape(key))));
-        if keys.len() > keys_shown {
-            say("", "  and so on: --all-keys lists them.".into());
-        }
+/// Two leaders can have one term, so only the hash tells their entries apart.
+fn name_of(branch: EntryId) -> String {
+    let [a, b, c, d, ..] = branch.hash.0;
+    format!("{}-{:08x}", branch.index.0, u32::from_be_bytes([a, b, c, d]))
+}
+
+fn line(label: &str, text: String) -> String {
+    format!("{label:<12} {text}\n")
+}
+
+fn list_keys(
+    label: &str,
+    what: &str,
+    GivenUp { keys, has_more_keys, .. }: &GivenUp,
+    keys_shown: usize,
+) -> String {
+    let count = format!("{}{}", if *has_more_keys { "at least " } else { "" }, keys.len());
+    let mut text = line(label, format!("{what} these, {count} in all:"));
+    text.extend(keys.iter().take(keys_shown).map(|key| line("", format!("  {}", escape(key)))));
+    if keys.len() > keys_shown {
+        text += &line("", "  and so on: --all-keys lists them.".into());
     }
+    text
+}
+
+fn describe_given_up(given_up @ GivenUp { keys, members, .. }: &GivenUp, keys_shown: usize) -> String {
+    let mut text = String::new();
+    if !keys.is_empty() {
+        text =
+            list_keys("Keys", "The given-up entries that can be read put or deleted", given_up, keys_shown);
+    }
+    let mut say = |label: &str, words: String| text += &line(label, words);
     if let Some(most) = members.iter().map(|(_, preview)| preview.bytes).max().filter(|&most| most > 0) {
         let most = format_size(most);
         say(
@@ -127,7 +196,7 @@ fn tell(news: &str) {
     _ = writeln!(stdout(), "{news}");
 }
 
-fn describe(Inquiry { plan, .. }: &Inquiry) -> String {
+fn describe(plan: &Plan) -> String {
     let (recovery, mut lines) = (&plan.recovery, Vec::new());
     let kept = recovery.forced_recovery.chain.end().index.0;
     let mut say = |label: &str, text: String| lines.push(format!("{label:<12} {text}"));
@@ -154,18 +223,20 @@ fn describe(Inquiry { plan, .. }: &Inquiry) -> String {
                 format!("{}. Clients may have been told of these writes.", entries(kept + 1, last.0)),
             );
         }
-        _ if recovery.supplanted.is_some() || recovery.rival.is_some() => {}
+        _ if recovery.supplanted.is_some() || recovery.branches.len() > 1 => {}
         Some(_) => say("Given up", "Some entries of an earlier leader, which a later one replaced.".into()),
         None => say("Given up", "No entry that any of these members knows of.".into()),
     }
     if !recovery.partial_checkpoints.is_empty() {
-        let text =
-            "A damaged checkpoint has later writes. They are kept too, if a search finds the rest of it.";
+        let text = "A damaged checkpoint has later writes. They are kept too, if a search finds the rest of it. \
+                    The log before it may then be unreadable.";
         say("Maybe kept", text.into());
     }
-    if let Some((first, last)) = recovery.rival.filter(|_| recovery.supplanted.is_none()) {
-        let text = "of another leader, in whose place others are kept. Nobody can tell which were committed.";
-        say("Maybe lost", format!("{} {text}", entries(first.0, last.0)));
+    if recovery.branches.len() > 1 {
+        say(
+            "Given up",
+            "All that only another branch has. Clients may have been told of those writes.".into(),
+        );
     }
     if !recovery.open_ended.is_empty() {
         let who = list(&recovery.open_ended);

@@ -20,8 +20,9 @@ mod veil;
 
 pub use api::*;
 pub use caulk_consensus::{
-    Change, ChangeError, Configuration, DirectoryId, Exposure, Hash, Index, Introduction, Link, MAX_MEMBERS,
-    MAX_PEERS, MAX_VOTERS, Member, MemberInfo, Members, Outage, PerMember, Step, Time, Version, Versions,
+    Change, ChangeError, Configuration, DirectoryId, EntryId, Exposure, Hash, Index, Introduction, Link,
+    MAX_MEMBERS, MAX_PEERS, MAX_VOTERS, Member, MemberInfo, Members, Outage, PerMember, Step, Time, Version,
+    Versions,
 };
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};

@@ -94,6 +94,7 @@ impl World {
         self.begin_judging_by_era();
         let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
         let Ok(plan) = Plan::new(&statements, 0) else { return Ok(false) };
+        let plan = self.choose_branch(plan);
         Ok(self.tell(present, &plan.fence(), &mut present.len())?.is_some())
     }
 
@@ -168,6 +169,27 @@ impl World {
         refusal
     }
 
+    /// Where `recover` asks, the operator knows what clients were told: the branch with the most commits and nothing in their
+    /// place.
+    fn choose_branch(&mut self, plan: Plan) -> Plan {
+        if !plan.is_undecided() {
+            return plan;
+        }
+        self.tally.add("forced recoveries that asked which branch to keep", 1);
+        let top = self.eras().judged.1;
+        let history = self.oracle.entries_between(EntryId::GENESIS, top);
+        let merit = |&end: &EntryId| {
+            let own = self.oracle.entries_between(EntryId::GENESIS, end);
+            let shared =
+                own.iter().zip(&history).take_while(|(own, committed)| own.id == committed.id).count();
+            (shared, shared == own.len().min(history.len()))
+        };
+        let branch =
+            plan.recovery.branches.iter().copied().rev().max_by_key(merit).expect("there are several");
+        note!(self, Story, "== of {:?} the operator keeps {branch:?}", plan.recovery.branches);
+        plan.keeping(branch)
+    }
+
     /// How long a run waits for a state that is only in memory to be written.
     fn draw_patience(&mut self) -> Duration {
         self.patience() * self.rng.pick(&[0, 1, 1, 1])
@@ -183,7 +205,7 @@ impl World {
     ) -> Check<Option<RecoverError>> {
         let Some(statements) = self.tell(present, &RecoverStep::Ask, &mut steps)? else { return Ok(None) };
         let mut plan = match Plan::new(&statements, PLAUSIBLE_CLOCK.start + self.now.as_micros() as u64) {
-            Ok(plan) => plan,
+            Ok(plan) => self.choose_branch(plan),
             Err(refusal) => return Ok(Some(self.note_refusal(refusal))),
         };
         let (mut step, give_up_at) = (plan.fence(), self.now + patience);

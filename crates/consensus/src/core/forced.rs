@@ -80,6 +80,10 @@ impl Consensus {
         if self.fence.on_searched(at, &lacking, manifest, &self.cx)
             && self.cx.log.stage(at) != Some(&Stage::Lacking(lacking.clone()))
         {
+            if !lacking.is_empty() {
+                // It may have copied chunks from other files. They have aged once the fence has, again.
+                self.cx.hard.reset_records(Records::unreadable());
+            }
             self.handle_checkpoint(now, at, lacking);
         }
     }

@@ -3,6 +3,7 @@
 //! It first *fences* a majority of the members, so that the old history commits nothing more. From their reports, `plan`
 //! works out the most that can be kept. An operator accepts the loss of the rest, and the members begin a new *era*.
 
+mod branches;
 mod fence;
 mod plan;
 mod report;

@@ -4,14 +4,17 @@
 //! reached. So an entry belongs to the new history if it is in the chain that was kept, or of such a term. A member
 //! that turns up later can sort its own disk by that test.
 //!
-//! The hard part is a log that has branches. Raft would take the highest, but with commits missing that may be a
-//! deposed leader's *dead branch*. `journal/which-branch-to-keep.md` has the cases.
+//! Where the log has branches that the disks cannot decide between, there is a plan for each, and a person chooses.
 
 use super::MemberReport;
+use super::branches::{Branch, Tree};
 use super::roll_call::call_roll;
 use crate::answer::lacking_everywhere;
 use crate::revision::{highest_used, revision_after};
-use crate::{AckBound, Chain, EntryId, EntryRange, ForcedRecovery, Index, Introduction, LeaderId, Term};
+use crate::{
+    AckBound, Chain, Checkpoint, EntryId, EntryRange, ForcedRecovery, Index, Introduction, LeaderId, Stage,
+    Term,
+};
 
 /// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
 /// anyone, so their terms cannot get this far ahead.
@@ -27,10 +30,9 @@ pub struct RecoveryPlan {
     /// The first and last of the entries that a member knows were committed, and in whose place others are kept. There
     /// are such only after R7's halt for two histories.
     pub supplanted: Option<(Index, Index)>,
-    /// The first and last of another leader's entries, in whose place others are kept, and which may have been committed.
-    /// The later entry that committed them may be lost. Or they are the higher ones, and are given up because a majority hold
-    /// the others.
-    pub rival: Option<(Index, Index)>,
+    /// The last entry that could be kept of each history that may be the true one, the likeliest first. If there are several,
+    /// the plan may be applied only once a person has chosen.
+    pub branches: Vec<EntryId>,
     /// The nodes that may have acknowledged more than anyone can name.
     pub open_ended: Vec<String>,
     /// The voters that did not answer, by name. Whatever only they hold is given up.
@@ -48,7 +50,8 @@ pub struct RecoveryPlan {
     pub must_age: bool,
     /// These entries' effects are kept, in a checkpoint, but they can no longer be read from the log.
     pub history_lost: Option<(Index, Index)>,
-    /// The plan must not be applied yet, because it rests on a state that is still only in a member's memory.
+    /// The plan must not be applied yet, because it rests on a state that is only in a member's memory, or in a checkpoint that a
+    /// power loss could still take. The members give up all that came before it.
     pub awaits_checkpoint: bool,
     /// Damaged checkpoints that would keep more, if a member found the rest of their chunks. The best is first.
     pub partial_checkpoints: Vec<EntryId>,
@@ -65,27 +68,33 @@ pub fn next_era<'a>(reports: impl IntoIterator<Item = &'a MemberReport>, time: u
     LeaderId { term: Term(term.0.saturating_add(TERM_JUMP)), nonce }
 }
 
-/// Keeps the highest history that can be rebuilt from the reports of those who are `present`. A blank node has none.
-/// `seeds` are the names and addresses of `--initial-cluster`.
+/// Keeps as much as can be rebuilt from the reports of those who are `present`. A blank node has none. `seeds` are the names
+/// and addresses of `--initial-cluster`. It is of the branch that ends at `keep`, or failing that of the first.
 pub fn plan_recovery(
     present: &[(Introduction, Option<MemberReport>)],
     seeds: &[(String, String)],
     era: LeaderId,
+    keep: Option<EntryId>,
 ) -> RecoveryPlan {
     let all = || present.iter().flat_map(|(_, report)| report);
-    let mut remains = Remains::new(all().collect());
-    let mut call = call_roll(present, &remains.reports, seeds);
-    let held = remains.ranges.clone();
-    let forgotten = remains.forgotten_leaders(call.needed);
-    remains.drop_dead_branches(&forgotten);
+    let everything = Remains::new(all().collect());
+    let mut call = call_roll(present, &everything.reports, seeds);
+    let (held, branches) = (&everything.ranges, everything.branches());
+    let choices = Vec::from_iter(branches.iter().map(|branch| everything.along(branch)));
+    let mut ends = Vec::new();
+    for end in choices.iter().map(Remains::best_end) {
+        if !ends.contains(&end) {
+            ends.push(end);
+        }
+    }
+    let mut remains = choices.iter().find(|choice| Some(choice.best_end()) == keep).unwrap_or(&choices[0]);
+    let partial_checkpoints = partial_checkpoints_beyond(&choices, remains.best_end());
     // The voters fetch only from members. So the others are either not relied on, or are made learners.
-    let is_stranger = |own: &Introduction| call.strangers.contains(&own.name);
+    let is_stranger = |own: &Introduction| call.non_voters.contains(own.member());
     let of_voters = present.iter().filter(|(own, _)| !is_stranger(own)).flat_map(|(_, report)| report);
     let of_voters = remains.held_by(of_voters.collect());
-    if of_voters.best_end() == remains.best_end()
-        && remains.partial_checkpoints_beyond(remains.best_end()).is_empty()
-    {
-        remains = of_voters;
+    if of_voters.best_end() == remains.best_end() && partial_checkpoints.is_empty() {
+        remains = &of_voters;
     } else {
         for (own, _) in present.iter().filter(|(own, report)| is_stranger(own) && report.is_some()) {
             let with_it = call.configuration.with_learner(own.address.clone(), false);
@@ -112,26 +121,29 @@ pub fn plan_recovery(
     let used = highest_used(all().flat_map(MemberReport::last_entries).chain([end.term_index()]), &earlier);
     let is_unbounded =
         |report: &Option<MemberReport>| report.as_ref().is_none_or(|it| it.answer.acked_at_most > known);
-    let outvoted = held.iter().filter(|range| forgotten.contains(&range.leader_id()));
-    let outvoted = outvoted.map(|range| (Index(range.after.index.0 + 1), range.last.index));
+    let copies = || remains.checkpoints().filter(|copy| copy.at == base);
+    let has_aged = base == EntryId::GENESIS || copies().any(|copy| copy.stage == Stage::Aged);
+    // One that must be pieced together never counts as aged, but its chunks are older than the fences.
+    let may_forget_fence = all().any(|report| report.may_forget_fence);
+    let will_age = copies().any(|copy| copy.lacking().is_none()) || may_forget_fence;
     RecoveryPlan {
         discarded_to,
-        supplanted: remains.commits_supplanted_by(&chain, all()),
-        rival: covering(outvoted.chain(remains.rival_of(&chain))),
+        supplanted: everything.commits_supplanted_by(&chain, all()),
+        branches: ends,
         open_ended: present
             .iter()
             .filter(|(own, report)| is_unbounded(report) || call.on_other_directories.contains(own.member()))
             .map(|(own, _)| own.name.clone())
             .collect(),
-        must_age: call.absent.len() + call.moved.len() > 0 && all().any(|report| report.may_forget_fence),
+        must_age: call.absent.len() + call.moved.len() > 0 && may_forget_fence,
         absent: call.absent,
         moved: call.moved,
         strangers: call.strangers,
         answered: call.answered,
         needed: call.needed,
         history_lost: (trim.index > old_trim.index).then_some((Index(old_trim.index.0 + 1), trim.index)),
-        awaits_checkpoint: !is_on_disk,
-        partial_checkpoints: remains.partial_checkpoints_beyond(end),
+        awaits_checkpoint: !is_on_disk || !has_aged && will_age,
+        partial_checkpoints,
         forced_recovery: ForcedRecovery {
             era,
             first_revision: revision_after(used, era.nonce),
@@ -140,6 +152,21 @@ pub fn plan_recovery(
             trim,
         },
     }
+}
+
+/// The damaged checkpoints from which the log would lead beyond `end`, newest first.
+fn partial_checkpoints_beyond(choices: &[Remains], end: EntryId) -> Vec<EntryId> {
+    let mut found = Vec::new();
+    for remains in choices {
+        let has_manifest = |held: &&Checkpoint| held.lacking().is_some_and(|lacking| !lacking.contains(0));
+        let leads_beyond = |&at: &EntryId| {
+            remains.admits(at) && remains.chain_from(at).end().term_index() > end.term_index()
+        };
+        found.extend(remains.checkpoints().filter(has_manifest).map(|held| held.at).filter(leads_beyond));
+    }
+    found.sort_by_key(|at| std::cmp::Reverse(at.end));
+    found.dedup();
+    found
 }
 
 /// The shortest span that covers all of `spans`. Each is a first and a last index.
@@ -152,6 +179,8 @@ struct Remains<'a> {
     reports: Vec<&'a MemberReport>,
     /// The forced recovery that began the newest era, if any.
     before: Option<&'a ForcedRecovery>,
+    /// If there is one, all that is not in it has been left out.
+    branch: Option<&'a Branch>,
     ranges: Vec<EntryRange>,
 }
 
@@ -174,7 +203,28 @@ impl<'a> Remains<'a> {
         let held = reports.iter().flat_map(|report| report.answer.intact());
         let ranges =
             held.filter_map(|range| before.map_or(Some(*range), |r| r.admitted_part(range))).collect();
-        Remains { reports, before, ranges }
+        Remains { reports, before, branch: None, ranges }
+    }
+
+    /// The histories that these remains leave open.
+    fn branches(&self) -> Vec<Branch> {
+        let kept = self.before.map(|forced_recovery| &forced_recovery.chain);
+        let chains = self.reports.iter().map(|report| &report.chain).chain(kept).flat_map(Chain::ranges);
+        let named = chains.chain(self.reports.iter().filter_map(|report| report.ruined_next));
+        let named = named.filter_map(|range| self.before.map_or(Some(range), |it| it.admitted_part(&range)));
+        let bases = Vec::from_iter(self.bases().map(|(base, _)| base));
+        // Only what is committed is applied, checkpointed or trimmed.
+        let commits = self.reports.iter().flat_map(|report| [report.answer.commit, report.answer.trim]);
+        let commits = commits.chain(self.checkpoints().map(|held| held.at)).chain(kept.map(Chain::end));
+        let commits = commits.filter(|&commit| self.admits(commit)).chain(bases.iter().copied());
+        Tree::new(named.chain(self.ranges.iter().copied()), commits).branches(&bases)
+    }
+
+    /// The part of these remains that is in `branch`.
+    fn along(&self, branch: &'a Branch) -> Remains<'a> {
+        let longest = |range| branch.overlap(range).max_by_key(|part| part.last.end);
+        let ranges = self.ranges.iter().filter_map(longest).collect();
+        Remains { reports: self.reports.clone(), before: self.before, branch: Some(branch), ranges }
     }
 
     /// The part of these remains that `reports` hold.
@@ -183,7 +233,7 @@ impl<'a> Remains<'a> {
         let held = || reports.iter().flat_map(|report| report.answer.intact());
         let chains = self.ranges.iter().map(|range| Chain::piece_together(range.after, [*range]));
         let ranges = chains.flat_map(|chain| Vec::from_iter(held().filter_map(|range| chain.overlap(range))));
-        Remains { ranges: ranges.collect(), reports, before: self.before }
+        Remains { ranges: ranges.collect(), reports, ..*self }
     }
 
     fn best_end(&self) -> EntryId {
@@ -192,121 +242,15 @@ impl<'a> Remains<'a> {
 
     fn admits(&self, entry: EntryId) -> bool {
         self.before.is_none_or(|forced_recovery| forced_recovery.admits(entry))
+            && self.branch.is_none_or(|branch| branch.contains(entry))
     }
 
-    fn commits(&self) -> impl Iterator<Item = EntryId> {
-        self.reports.iter().map(|report| report.answer.commit).filter(|&commit| self.admits(commit))
+    fn checkpoints(&self) -> impl Iterator<Item = &'a Checkpoint> {
+        self.reports.iter().flat_map(|report| &report.answer.checkpoints)
     }
 
     fn chain_from(&self, start: EntryId) -> Chain {
         Chain::piece_together(start, self.ranges.iter().copied())
-    }
-
-    /// Where the history breaks off, a deposed leader's entries may still lead on. Their clients may have been
-    /// told that they failed, so they must not take the place of what was lost.
-    fn drop_dead_branches(&mut self, forgotten: &[LeaderId]) {
-        // A leader whose entries begin before a commit, in a later term than that entry's, did not have it. So that
-        // leader was deposed, and its entries never counted.
-        let commits = self.binding_commits();
-        let is_deposed = |range: &EntryRange| {
-            forgotten.contains(&range.leader_id())
-                || commits.iter().any(|commit| {
-                    range.leader_id().term > commit.leader_id.term && range.after.end < commit.end
-                })
-        };
-        self.ranges.retain(|range| !is_deposed(range));
-        let base = self.best_base().0;
-        let ruined = self.reports.iter().filter_map(|report| report.ruined_next);
-        let if_whole = Chain::piece_together(base, self.ranges.iter().copied().chain(ruined));
-        let chains = [&if_whole].into_iter().chain(self.reports.iter().map(|report| &report.chain));
-        let may_live =
-            |chain: &&Chain| self.admits(chain.end()) && !chain.ranges().any(|range| is_deposed(&range));
-        let named = chains.filter(may_live).max_by_key(|chain| chain.end().term_index());
-        let end = self.chain_from(base).end();
-        if let Some(named) = named.filter(|named| named.end().term_index() > end.term_index()) {
-            let living = |range: &EntryRange| {
-                let before_it = (range.last.end <= named.start().end).then_some(*range);
-                // Of a dead branch that reaches past that point, only a commit shows which part is alive.
-                let alive =
-                    self.commits().filter(|commit| commit.end < named.start().end).chain([named.start()]);
-                let last = alive.filter(|&entry| range.contains(entry)).max_by_key(|entry| entry.end);
-                let leading_to_it = last.and_then(|last| EntryRange::between(range.after, last));
-                [before_it.or(leading_to_it), named.overlap(range)]
-            };
-            self.ranges = self.ranges.iter().flat_map(living).flatten().collect();
-            let end = self.chain_from(self.best_base().0).end();
-            if named.start().end >= end.end && named.start().leader_id != end.leader_id {
-                self.drop_what_may_be_dead();
-            }
-        }
-    }
-
-    /// The known commits by which a branch can be shown to be dead. Any that is below a commit in the highest chain is
-    /// left out: it is either in that chain too, or of a second history (R7).
-    fn binding_commits(&self) -> Vec<EntryId> {
-        let highest = self.chain_from(self.best_base().0);
-        let reached =
-            self.commits().filter(|&commit| highest.contains(commit)).map(|commit| commit.term_index());
-        let reached = reached.fold(highest.start().term_index(), Ord::max);
-        self.commits().filter(|commit| commit.term_index() >= reached).collect()
-    }
-
-    /// An old directory can return with terms that the others have forgotten (R12). If the highest chain would replace an
-    /// entry that a `majority` hold, that entry was probably committed, though nobody saved that it was. Returns the leaders
-    /// that outrank it, unless one of them is known to have committed something.
-    ///
-    /// A member that knows it wrote those leaders' entries has not forgotten them. Its copy was replaced, and has only come
-    /// back because its disk went back in time. So that copy does not count.
-    fn forgotten_leaders(&self, majority: usize) -> Vec<LeaderId> {
-        let highest = self.chain_from(self.best_base().0);
-        let holds = |report: &MemberReport, entry| report.answer.intact().any(|range| range.contains(entry));
-        let wrote_over = |report: &MemberReport, entry: EntryId| {
-            let AckBound { term, end } = report.answer.acked_at_most;
-            let is_in = |range: EntryRange| range.after.end < end && end <= range.last.end;
-            term > entry.leader_id.term
-                && highest.ranges().any(|range| range.leader_id().term == term && is_in(range))
-        };
-        let holders = |entry| {
-            self.reports.iter().filter(|report| holds(report, entry) && !wrote_over(report, entry)).count()
-        };
-        let replaced = self.ranges.iter().map(|range| range.last).filter(|&entry| highest.replaces(entry));
-        let Some(held) =
-            replaced.filter(|&entry| holders(entry) >= majority).map(|entry| entry.leader_id).min()
-        else {
-            return Vec::new();
-        };
-        let term = held.term;
-        let leaders = Vec::from_iter(
-            highest
-                .ranges()
-                .map(|range| range.leader_id())
-                .filter(|leader| *leader != held && leader.term >= term),
-        );
-        let has_committed = self
-            .commits()
-            .chain([highest.start()])
-            .any(|commit| commit.leader_id.term > term || leaders.contains(&commit.leader_id));
-        if has_committed { Vec::new() } else { leaders }
-    }
-
-    /// For when nobody can name the part of the log in which a later leader took over, so the last entries before it
-    /// may have been replaced. If commits beyond it are lost anyway, those entries are kept only as far as they are
-    /// known to be committed.
-    fn drop_what_may_be_dead(&mut self) {
-        let (base, _) = self.best_base();
-        let chain = self.chain_from(base);
-        if self.commits().any(|commit| commit.term_index() > chain.end().term_index()) {
-            let known =
-                self.commits().filter(|&commit| chain.contains(commit)).max_by_key(|commit| commit.end);
-            let known = known.unwrap_or(base);
-            let living = |range: &EntryRange| match range.last.end <= known.end
-                || range.leader_id().term > chain.end().leader_id.term
-            {
-                true => Some(*range),
-                false => EntryRange::between(range.after, known).filter(|_| range.contains(known)),
-            };
-            self.ranges = self.ranges.iter().filter_map(living).collect();
-        }
     }
 
     /// See [`RecoveryPlan::supplanted`].
@@ -324,49 +268,20 @@ impl<'a> Remains<'a> {
         covering(supplanted)
     }
 
-    /// See [`RecoveryPlan::rival`]. The higher branch is kept, but a later leader may have gone on from the lower one,
-    /// as in figure 8 of the Raft paper.
-    fn rival_of(&self, kept: &Chain) -> Option<(Index, Index)> {
-        let lacks_a_commit = self.commits().any(|commit| commit.term_index() > kept.end().term_index());
-        let unsure = self
-            .reports
-            .iter()
-            .filter(|report| lacks_a_commit || report.answer.acked_at_most > AckBound::of(kept.end()));
-        let ranges = unsure.flat_map(|report| report.answer.intact());
-        let is_earlier = |range: &&EntryRange| range.last.term_index() < kept.end().term_index();
-        let rivals =
-            ranges.filter(is_earlier).filter(|range| self.admits(range.last) && !kept.allows(range.last));
-        let spans = rivals.map(|range| {
-            let fork = kept.overlap(range).map_or(range.after, |shared| shared.last);
-            (Index(fork.index.0 + 1), range.last.index)
-        });
-        covering(spans).filter(|&(first, _)| first <= kept.end().index)
-    }
-
-    /// The damaged checkpoints from which the log would lead beyond `end`, newest first.
-    fn partial_checkpoints_beyond(&self, end: EntryId) -> Vec<EntryId> {
-        let held = self.reports.iter().flat_map(|report| &report.answer.checkpoints);
-        let with_manifest = held.filter(|held| held.lacking().is_some_and(|lacking| !lacking.contains(0)));
-        let mut partial_checkpoints: Vec<EntryId> = with_manifest.map(|held| held.at).collect();
-        partial_checkpoints
-            .retain(|&at| self.admits(at) && self.chain_from(at).end().term_index() > end.term_index());
-        partial_checkpoints.sort_by_key(|at| std::cmp::Reverse(at.end));
-        partial_checkpoints.dedup();
-        partial_checkpoints
+    /// The states that can be rebuilt without any log, and whether each is on a disk.
+    fn bases(&self) -> impl Iterator<Item = (EntryId, bool)> {
+        let whole =
+            self.checkpoints().filter(|held| lacking_everywhere(self.checkpoints(), held.at).is_empty());
+        let in_memory = self.reports.iter().filter_map(|report| report.applied);
+        let bases = whole.map(|held| (held.at, true)).chain(in_memory.map(|base| (base, false)));
+        bases.filter(|&(base, _)| self.admits(base)).chain([(EntryId::GENESIS, true)])
     }
 
     /// The checkpoint or state in memory from which the log leads highest, and whether it is on a disk. Of several it
     /// is the newest, even if that has yet to be written, because the log before it may have damage that nobody has
     /// found.
     fn best_base(&self) -> (EntryId, bool) {
-        let checkpoints = || self.reports.iter().flat_map(|report| &report.answer.checkpoints);
-        let whole =
-            checkpoints().map(|held| held.at).filter(|&at| lacking_everywhere(checkpoints(), at).is_empty());
-        let in_memory = self.reports.iter().filter_map(|report| report.applied);
-        let bases = whole.map(|base| (base, true)).chain(in_memory.map(|base| (base, false)));
-        bases
-            .filter(|&(base, _)| self.admits(base))
-            .chain([(EntryId::GENESIS, true)])
+        self.bases()
             .max_by_key(|&(base, is_on_disk)| {
                 (self.chain_from(base).end().term_index(), base.end, is_on_disk)
             })

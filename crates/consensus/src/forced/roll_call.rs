@@ -19,6 +19,8 @@ pub struct RollCall {
     pub on_other_directories: Members,
     /// Nodes that answered, and are no voters.
     pub strangers: Vec<String>,
+    /// The same. One may have the name of a voter.
+    pub non_voters: Members,
     /// The absent must be too few to carry the old history on, so `answered` must reach `needed`. During a change of
     /// voters these are for the set that is worse off.
     pub answered: usize,
@@ -51,10 +53,25 @@ pub fn call_roll(
     let is_voter_itself = |own: &Introduction| {
         known.voters().contains(own.member()) && known.get(own.member()).is_some_and(|it| it.name == own.name)
     };
+    // Or it may still be a learner, or the old machine may still run. Neither says anything about that voter, which may be
+    // serving elsewhere.
+    let is_another_member = |own: &Introduction| {
+        let mut once = reports.iter().filter_map(|report| report.answer.configurations.newest());
+        match known.get(own.member()) {
+            Some(it) => it.name == own.name || known.learners().contains(own.member()),
+            None => {
+                known.was_removed(own.member())
+                    || once.any(|it| it.configuration.names(own.member(), own.directory))
+            }
+        }
+    };
     let node_of = |info: &MemberInfo| {
         let namesakes = || nodes().filter(|own| own.name == info.name);
         let at_its_address = namesakes().find(|own| own.address == info.address);
-        let namesake = at_its_address.or_else(|| namesakes().rfind(|own| !is_voter_itself(own)));
+        let has_its_disk =
+            |own: &&Introduction| Some(own.directory) == info.directory && !is_voter_itself(own);
+        let namesake = at_its_address.or_else(|| namesakes().rfind(has_its_disk));
+        let namesake = namesake.or_else(|| namesakes().rfind(|own| !is_another_member(own)));
         namesake.or_else(|| nodes().find(|own| own.address == info.address && !is_named(own)))
     };
     let answered: Members =
@@ -86,6 +103,7 @@ pub fn call_roll(
     let is_voter =
         |own: &&Introduction| voters.iter().any(|info| info.address == own.address && info.name == own.name);
     call.strangers = nodes().filter(|own| !is_voter(own)).map(|own| own.name.clone()).collect();
+    call.non_voters = nodes().filter(|own| !is_voter(own)).map(Introduction::member).collect();
     // That fails if a node has moved to the address of one that is absent.
     match Configuration::of_voters(voters) {
         Ok(configuration) => RollCall { configuration: configuration.replacing(&known), ..call },

@@ -4,8 +4,8 @@ use super::survey::whole;
 use super::{chain, e, logged, node};
 use crate::answer::Answer;
 use crate::{
-    AckBound, Chain, Configuration, Configurations, EntryId, EntryRange, Holdings, Index, Introduction,
-    LeaderId, MemberReport, RecoveryPlan, Term, plan_recovery,
+    AckBound, Chain, Configuration, Configurations, EntryId, EntryRange, Holdings, Introduction, LeaderId,
+    MemberReport, RecoveryPlan, Term, plan_recovery,
 };
 
 pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
@@ -25,7 +25,7 @@ pub(super) fn report(answer: Answer, chain: Chain) -> Option<MemberReport> {
 
 /// The reports are n1's, n2's and so on.
 pub fn plan<const N: usize>(reports: [Option<MemberReport>; N], era: LeaderId) -> RecoveryPlan {
-    plan_recovery(&Vec::from_iter((1..).map(node).zip(reports)), &[], era)
+    plan_recovery(&Vec::from_iter((1..).map(node).zip(reports)), &[], era, None)
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn voters_are_matched_by_name_wherever_they_answer() {
     let moved = |number| Introduction { address: format!("new{number}"), ..node(number) };
     let present =
         [(node(1), report(whole(4), chain(4))), (moved(2), None), (moved(3), None), (node(7), None)];
-    let plan = plan_recovery(&present, &[], LeaderId::default());
+    let plan = plan_recovery(&present, &[], LeaderId::default(), None);
     assert_eq!((plan.answered, plan.needed), (3, 3));
     assert_eq!(
         [plan.absent, plan.moved, plan.strangers].map(|names| names.join(" ")),
@@ -53,8 +53,29 @@ fn a_node_stands_for_only_one_of_two_voters_with_its_name() {
     let voters = Configuration::founding(&[node(1), node(2), node(3), heir.clone()]).unwrap();
     let answer = Answer { configurations: Configurations::starting_with(logged(0, voters)), ..whole(4) };
     let present = [(node(1), report(answer, chain(4))), (node(2), None), (heir, None)];
-    let plan = plan_recovery(&present, &[], LeaderId::default());
+    let plan = plan_recovery(&present, &[], LeaderId::default(), None);
     assert_eq!((plan.answered, plan.needed, plan.absent), (3, 3, vec!["n3".into()]));
+}
+
+/// n3 is being moved to n6's address, or has been. The voter of that name may be serving, out of reach.
+#[test]
+fn neither_a_learner_nor_a_removed_machine_stands_for_the_voter_with_its_name() {
+    let heir = Introduction { name: "n3".into(), ..node(6) };
+    let founders = Configuration::founding(&Vec::from_iter((1..=5).map(node))).unwrap();
+    let moved = Configuration::founding(&[node(1), node(2), heir.clone(), node(4), node(5)]).unwrap();
+    let answered = |configuration: Configuration, third: &Introduction, its_own: Option<&Configuration>| {
+        let knowing = |at, configuration| {
+            let configurations = Configurations::starting_with(logged(at, configuration));
+            report(Answer { configurations, ..whole(4) }, chain(4))
+        };
+        let third = (third.clone(), its_own.and_then(|own| knowing(0, own.clone())));
+        let present = [(node(1), knowing(3, configuration)), (node(2), None), third];
+        plan_recovery(&present, &[], LeaderId::default(), None).answered
+    };
+    assert_eq!(answered(founders.clone(), &heir, None), 3, "a blank stand-in");
+    assert_eq!(answered(founders.with_learner(heir.address.clone(), false).unwrap(), &heir, None), 2);
+    assert_eq!(answered(moved.clone().replacing(&founders), &node(3), None), 2);
+    assert_eq!(answered(moved, &node(3), Some(&founders)), 2, "removed so long ago that only it remembers");
 }
 
 /// Entry 2 is known to be committed. The next leader's log is lost, and is named only from some later point on.
@@ -65,13 +86,16 @@ fn a_branch_that_may_be_dead_is_not_kept_wherever_it_ends() {
         let mut reports = [None, None, None];
         reports[0] = report(Answer { commit: e(2), ..whole(4) }, chain(4));
         reports[1] = report(Answer { commit: start, ..whole(0) }, Chain::at(start));
-        assert_eq!(plan(reports, LeaderId::default()).forced_recovery.chain.end(), e(2));
+        let plan = plan(reports, LeaderId::default());
+        assert_eq!(plan.forced_recovery.chain.end(), e(2));
+        // Unless that leader's entries begin in their place, a person may know better.
+        assert_eq!(plan.branches, if named_from <= 4 { vec![e(2)] } else { vec![e(2), e(4)] });
     }
 }
 
 /// Term 2 forked after entry 2 and went nowhere. Term 3 went on from entry 4, and only a header of it is left.
 #[test]
-fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
+fn the_header_of_a_ruined_entry_shows_which_branch_is_likelier() {
     let entry = |term, index| EntryId { leader_id: LeaderId { term: Term(term), nonce: 0 }, ..e(index) };
     let mut dead = whole(2).holdings;
     dead.insert(EntryRange { after: e(2), last: entry(2, 3) });
@@ -82,10 +106,10 @@ fn the_header_of_a_ruined_entry_shows_which_branch_is_alive() {
         reports[1] = report(Answer { acked_at_most, ..whole(4) }, chain(2))
             .map(|told| MemberReport { ruined_next, ..told });
         let plan = plan(reports, LeaderId::default());
-        (plan.forced_recovery.chain.end(), plan.rival)
+        plan.branches
     };
-    assert_eq!(kept(None, dead.clone()), (entry(2, 3), Some((Index(3), Index(4)))));
-    assert_eq!(kept(Some(EntryRange { after: e(4), last: entry(3, 5) }), dead), (e(4), None));
+    assert_eq!(kept(None, dead.clone()), [entry(2, 3), e(4)]);
+    assert_eq!(kept(Some(EntryRange { after: e(4), last: entry(3, 5) }), dead), [e(4), entry(2, 3)]);
 }
 
 #[test]
@@ -98,7 +122,7 @@ fn a_known_commit_shows_which_branch_is_alive() {
     reports[1] =
         report(Answer { acked_at_most: AckBound::of(entry(3, 5)), commit: e(4), ..whole(4) }, chain(4));
     let plan = plan(reports, LeaderId::default());
-    assert_eq!((plan.forced_recovery.chain.end(), plan.supplanted, plan.rival), (e(4), None, None));
+    assert_eq!((plan.branches, plan.supplanted), (vec![e(4)], None));
 }
 
 /// Term 2 forked after entry 2. A commit of term 3 is known and lost, and may have followed either branch.
@@ -110,25 +134,32 @@ fn a_lost_commit_puts_the_higher_branch_in_doubt() {
     let higher = report(Answer { holdings, commit: entry(3, 6), ..whole(2) }, chain(2));
     let lower = report(Answer { commit: e(2), ..whole(4) }, chain(4));
     let plan = plan([higher, lower, None], LeaderId::default());
-    assert_eq!((plan.forced_recovery.chain.end(), plan.rival), (entry(2, 3), Some((Index(3), Index(4)))));
+    assert_eq!(plan.branches, [e(2), entry(2, 3), e(4)]);
 }
 
 /// Three hold entry 4. n4 alone holds a branch of term 2, which forks after entry 2. Nobody saved which was committed.
 #[test]
-fn a_majority_outvotes_a_higher_branch_unless_one_of_them_wrote_that_too() {
+fn neither_a_majority_nor_a_higher_term_decides_and_either_branch_can_be_kept() {
     let higher = EntryId { leader_id: LeaderId { term: Term(2), nonce: 0 }, ..e(3) };
     let mut holdings = whole(2).holdings;
     holdings.insert(EntryRange { after: e(2), last: higher });
-    let kept = |third_wrote: EntryId| {
-        let lower =
-            |wrote| report(Answer { acked_at_most: AckBound::of(wrote), commit: e(2), ..whole(4) }, chain(2));
-        let alone = Answer { holdings: holdings.clone(), acked_at_most: AckBound::of(higher), ..whole(2) };
-        let reports = [lower(e(4)), lower(e(4)), lower(third_wrote), report(alone, chain(2))];
-        let plan = plan(reports, LeaderId::default());
-        (plan.forced_recovery.chain.end(), plan.rival)
-    };
-    assert_eq!(kept(e(4)), (e(4), Some((Index(3), Index(3)))));
-    assert_eq!(kept(higher), (higher, None));
+    let lower = || report(Answer { commit: e(2), ..whole(4) }, chain(2));
+    let alone = report(Answer { holdings, acked_at_most: AckBound::of(higher), ..whole(2) }, chain(2));
+    let present = Vec::from_iter((1..).map(node).zip([lower(), lower(), lower(), alone]));
+    for keep in [higher, e(4)] {
+        let plan = plan_recovery(&present, &[], LeaderId::default(), Some(keep));
+        assert_eq!((plan.forced_recovery.chain.end(), plan.branches), (keep, vec![higher, e(4)]));
+    }
+}
+
+/// The higher branch is named, and has no copy left. It may be dead, and the intact one committed.
+#[test]
+fn a_lost_branch_does_not_rule_out_an_intact_one() {
+    let lost = EntryId { leader_id: LeaderId { term: Term(2), nonce: 0 }, ..e(3) };
+    let mut named = chain(2);
+    named.push(EntryRange { after: e(2), last: lost });
+    let reports = [report(Answer { commit: e(2), ..whole(4) }, chain(4)), report(whole(2), named), None];
+    assert_eq!(plan(reports, LeaderId::default()).branches, [e(2), e(4)]);
 }
 
 /// Term 2 forked after entry 2 and went nowhere. One member knows that entry 4 is committed, another that entry 6 is.

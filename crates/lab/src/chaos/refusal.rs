@@ -56,7 +56,16 @@ impl Trial<'_> {
         self.round.was_recovered = true;
         self.tally("forced recovery");
         self.announce("caulk recover --accept-loss");
-        let output = caulk(["recover", "--accept-loss", "--endpoints", &self.cluster.endpoints().join(",")])?;
+        let endpoints = self.cluster.endpoints().join(",");
+        let recover = ["recover", "--accept-loss", "--endpoints", &endpoints];
+        let mut output = caulk(recover)?;
+        // The voter that is left has every commit, so the highest branch is the true one. That is printed first.
+        let printed = String::from_utf8_lossy(&output.stdout).into_owned();
+        if let Some(branch) =
+            printed.lines().find_map(|line| line.strip_prefix("Branch")?.split_whitespace().next())
+        {
+            output = caulk(recover.into_iter().chain(["--keep", branch]))?;
+        }
         ensure!(output.status.success(), "caulk recover failed: {}", String::from_utf8_lossy(&output.stderr));
         self.clients.wait_for_write()
     }

@@ -3,7 +3,7 @@
 use super::{Context, Open};
 use crate::api::Level;
 use bytes::Bytes;
-use caulk_consensus::{EntryRange, ForcedRecovery, Offset, Write};
+use caulk_consensus::{Chain, EntryRange, ForcedRecovery, Offset, Write};
 use caulk_kv::Effects;
 use caulk_storage::{Content, Failure, entries};
 use serde::{Deserialize, Serialize};
@@ -37,14 +37,26 @@ fn left_out<'a>(held: impl Iterator<Item = &'a EntryRange>, recovery: &ForcedRec
 impl Open {
     /// Changes nothing. Entries that cannot be read are passed over.
     pub(super) fn preview(&self, context: &Context, recovery: &ForcedRecovery, from: Offset) -> Preview {
-        let (log, reader) = (self.consensus.log(), self.reader());
+        let log = self.consensus.log();
         let ranges = left_out(log.holdings().ranges().iter().chain(log.unchained().ranges()), recovery);
+        // The effects of earlier entries are in the checkpoint that the kept history starts from.
+        self.page_of(context, &ranges, from.max(recovery.chain.start().end))
+    }
+
+    /// The same, of the entries of `chain`.
+    pub(super) fn keys_of(&self, context: &Context, chain: &Chain, from: Offset) -> Preview {
+        let log = self.consensus.log();
+        let held = log.holdings().ranges().iter().chain(log.unchained().ranges());
+        self.page_of(context, &Vec::from_iter(held.filter_map(|range| chain.overlap(range))), from)
+    }
+
+    fn page_of(&self, context: &Context, ranges: &[EntryRange], from: Offset) -> Preview {
+        let reader = self.reader();
         let first_from = |offset: Offset| {
             let rest = ranges.iter().filter(|range| range.last.end > offset);
             rest.map(|range| range.after.end.max(offset)).min()
         };
-        // The effects of earlier entries are in the checkpoint that the kept history starts from.
-        let start = first_from(from.max(recovery.chain.start().end)).unwrap_or(Offset::MAX);
+        let start = first_from(from).unwrap_or(Offset::MAX);
         let page = start..start.saturating_add(UNITS_PER_PAGE * context.config.io_unit_bytes);
         let batches = ranges.iter().flat_map(|range| reader.intact_in(range, page.clone()));
         let mut keys = BTreeSet::new();

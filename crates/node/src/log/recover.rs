@@ -6,8 +6,8 @@
 
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
-    self as consensus, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId, MAX_PEERS,
-    Manifest, MemberReport, Members, Offset, RecoveryPlan, TermIndex, Version,
+    self as consensus, Chain, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId,
+    MAX_PEERS, Manifest, MemberReport, Members, Offset, RecoveryPlan, Version,
 };
 use caulk_kv::{Revision, Store};
 use caulk_storage::{ClusterId, Unsupported};
@@ -53,6 +53,8 @@ pub enum RecoverStep {
     Ask,
     /// Asks what the member would give up, from this offset of its log on. Changes nothing.
     Preview(ForcedRecovery, Offset),
+    /// Asks which keys these entries touch, from this offset on. Changes nothing.
+    Keys(Chain, Offset),
     /// Halts the member until a recovery is applied.
     Fence {
         /// The cluster, which a blank member joins.
@@ -79,7 +81,7 @@ pub struct RecoverReply {
     seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
     clock: Option<u64>,
-    /// The answer to [`RecoverStep::Preview`].
+    /// The answer to [`RecoverStep::Preview`] or [`RecoverStep::Keys`].
     pub preview: Option<Preview>,
     outlook: Outlook,
     /// Those whose answers its survey waits for.
@@ -141,6 +143,15 @@ pub enum RecoverError {
     /// Less can be kept than the operator accepted.
     #[error("the halted members have found more damage, so that less can be kept than was foreseen")]
     Worse,
+    /// The halted members have found that the choice is another than the operator was shown.
+    #[error("the halted members have found other branches of the log than were shown")]
+    OtherBranches,
+    /// What the operator accepted rests on a state that has not reached a disk.
+    #[error(
+        "no member has written out the state in its memory yet, and without it less would be kept than was shown. Do \
+         not restart them: free some space or give a longer --timeout, or see what --without-memory would keep"
+    )]
+    OnlyInMemory,
     /// A program does not support the version that the cluster is at.
     #[error("{0}")]
     Unsupported(String),
@@ -164,12 +175,24 @@ pub struct Plan {
     cluster: ClusterId,
     /// What is kept, and what is given up.
     pub recovery: RecoveryPlan,
-    /// The end of the history that a person has accepted.
-    foreseen: TermIndex,
-    /// A revision that the operator says clients may have seen.
-    min_revision: u64,
+    /// What the members said, at their last step.
+    replies: Vec<RecoverReply>,
+    wishes: Wishes,
+    /// What a person has accepted. `None` until the members are fenced, when it is `recovery`.
+    shown: Option<Box<RecoveryPlan>>,
     /// The step that the members must still take before they have offered all that they hold.
     search: Option<RecoverStep>,
+}
+
+/// What the operator has asked for.
+#[derive(Clone, Copy, Debug, Default)]
+struct Wishes {
+    /// One of the plan's branches.
+    keep: Option<EntryId>,
+    /// To do without any state that is only in a member's memory.
+    without_memory: bool,
+    /// A revision that clients may have seen.
+    min_revision: u64,
 }
 
 impl Plan {
@@ -181,13 +204,15 @@ impl Plan {
         let mut clocks: Vec<u64> = replies.iter().filter_map(|reply| reply.clock).chain([clock]).collect();
         clocks.sort_unstable();
         let reports = replies.iter().filter_map(|reply| Some(&reply.report.as_ref()?.1));
-        let plan = Plan::for_era(replies, consensus::next_era(reports, clocks[clocks.len() / 2]))?;
+        let era = consensus::next_era(reports, clocks[clocks.len() / 2]);
+        let plan = Plan::for_era(replies, era, Wishes::default())?;
         let count = |outlook| replies.iter().filter(|reply| reply.outlook == outlook).count();
         let has_blank = replies.iter().any(|reply| reply.report.is_none());
         // A node at another address or on another directory may be serving by its own log, and counts for nobody else.
-        let RecoveryPlan { absent, moved, strangers, needed, forced_recovery, .. } = &plan.recovery;
-        let votes =
-            |reply: &&RecoverReply| !moved.contains(&reply.own.name) && !strangers.contains(&reply.own.name);
+        let RecoveryPlan { absent, moved, needed, forced_recovery, .. } = &plan.recovery;
+        let is_voter =
+            |reply: &RecoverReply| forced_recovery.configuration.voters().contains(reply.own.member());
+        let votes = |reply: &&RecoverReply| !moved.contains(&reply.own.name) && is_voter(reply);
         let voters = replies.iter().filter(votes).filter(|reply| reply.outlook == Outlook::Serving).count();
         let can_elect = voters >= forced_recovery.configuration.voters().majority().max(*needed);
         // The plan goes by the newest voters. A log that breaks off earlier has others, and a survey waits for those too.
@@ -195,16 +220,36 @@ impl Plan {
         let waits_in_vain = replies.iter().filter(votes).any(|reply| !present.contains_all(reply.awaited));
         let lacks_someone = has_blank || !absent.is_empty() || !moved.is_empty() || waits_in_vain;
         // A node that is no voter can be recovering for ever, since only a leader could admit it.
-        let gives_hope = |reply: &RecoverReply| {
-            reply.outlook == Outlook::Repairing && !strangers.contains(&reply.own.name)
-        };
+        let gives_hope = |reply: &RecoverReply| reply.outlook == Outlook::Repairing && is_voter(reply);
         let stuck =
             count(Outlook::Lost) > 0 || lacks_someone && !can_elect && !replies.iter().any(gives_hope);
         if stuck && count(Outlook::Led) == 0 { Ok(plan) } else { Err(RecoverError::Repairing) }
     }
 
+    /// The plan that keeps `branch`, which must be one of this plan's.
+    pub fn keeping(&self, branch: EntryId) -> Plan {
+        assert!(self.recovery.branches.contains(&branch));
+        self.wishing(Wishes { keep: Some(branch), ..self.wishes })
+    }
+
+    /// The plan that goes by the disks alone. Its branches may be others.
+    pub fn without_memory(&self) -> Plan {
+        self.wishing(Wishes { without_memory: true, keep: None, ..self.wishes })
+    }
+
+    fn wishing(&self, wishes: Wishes) -> Plan {
+        let era = self.recovery.forced_recovery.era;
+        Plan::for_era(&self.replies, era, wishes).expect("no refusal depends on the wishes")
+    }
+
+    /// Whether the disks leave several branches open, and nobody has said which to keep.
+    pub fn is_undecided(&self) -> bool {
+        self.recovery.branches.len() > 1 && self.wishes.keep.is_none()
+    }
+
     /// The first step that changes anything.
     pub fn fence(&self) -> RecoverStep {
+        assert!(!self.is_undecided());
         let era = self.recovery.forced_recovery.era;
         RecoverStep::Fence { cluster: self.cluster, version: self.version(), era }
     }
@@ -215,29 +260,46 @@ impl Plan {
     }
 
     /// Plans again from what the fenced members say now. Repeat this while the result has a [`Plan::next_step`]. If
-    /// that takes too long, set `in_memory` to false, to do without any state that has yet to be written to a disk.
+    /// that takes too long, set `in_memory` to false, to see whether the disks alone keep as much.
+    ///
+    /// No plan that is ready to be applied gives up more than the one that was fenced with.
     pub fn revise(&self, replies: &[RecoverReply], in_memory: bool) -> Result<Plan, RecoverError> {
-        let (era, mut replies) = (self.recovery.forced_recovery.era, replies.to_vec());
+        let era = self.recovery.forced_recovery.era;
         let is_fenced = |s: &RecoverReply| s.report.as_ref().is_some_and(|(_, t)| t.fenced_for == Some(era));
         if !replies.iter().all(is_fenced) {
             return Err(RecoverError::NotFenced);
         }
-        let mut plan = Plan::for_era(&replies, era)?;
-        if plan.search.is_none() && plan.recovery.forced_recovery.chain.end().term_index() < self.foreseen {
-            return Err(RecoverError::Worse);
-        }
+        let shown = self.shown.as_deref().unwrap_or(&self.recovery);
+        let mut plan = Plan::for_era(replies, era, self.wishes)?;
+        plan.check_against(shown)?;
         if !in_memory {
-            replies.iter_mut().flat_map(|s| &mut s.report).for_each(|(_, t)| t.applied = None);
-            plan = Plan::for_era(&replies, era)?;
+            plan = plan.wishing(Wishes { without_memory: true, ..self.wishes });
+            plan.check_against(shown).map_err(|_| RecoverError::OnlyInMemory)?;
         }
-        Ok(Plan { foreseen: self.foreseen, ..plan }.above(self.min_revision))
+        Ok(Plan { shown: Some(Box::new(shown.clone())), wishes: self.wishes, ..plan })
+    }
+
+    fn check_against(&self, shown: &RecoveryPlan) -> Result<(), RecoverError> {
+        let (now, then) = (&self.recovery.forced_recovery, &shown.forced_recovery);
+        // A person has been told that a damaged checkpoint may take the place of the log before it.
+        let is_less_readable = self.recovery.history_lost.is_some()
+            && now.trim.index > then.trim.index
+            && shown.partial_checkpoints.is_empty();
+        let has_choice = self.recovery.branches.len().max(shown.branches.len()) > 1;
+        match () {
+            () if self.search.is_some() => Ok(()),
+            () if has_choice && self.recovery.branches != shown.branches => Err(RecoverError::OtherBranches),
+            () if !now.chain.allows(then.chain.end()) || is_less_readable => Err(RecoverError::Worse),
+            () => Ok(()),
+        }
     }
 
     /// Makes the new era begin above `min_revision`, so that a watch which resumes just after it is cancelled too.
     pub fn above(mut self, min_revision: u64) -> Plan {
         let first = &mut self.recovery.forced_recovery.first_revision;
         *first = min_revision.saturating_add(2).max(*first);
-        Plan { min_revision, ..self }
+        self.wishes.min_revision = min_revision;
+        self
     }
 
     /// If so, a later recovery whose disks have forgotten this one could come out lower, unless it is given a minimum.
@@ -261,7 +323,7 @@ impl Plan {
         Revision(self.recovery.forced_recovery.first_revision.min(MAX_REVISION).cast_signed())
     }
 
-    fn for_era(replies: &[RecoverReply], era: LeaderId) -> Result<Plan, RecoverError> {
+    fn for_era(replies: &[RecoverReply], era: LeaderId, wishes: Wishes) -> Result<Plan, RecoverError> {
         let reported = || replies.iter().filter_map(|reply| reply.report.as_ref());
         let cluster = reported().map(|(cluster, _)| *cluster).next();
         let distinct = BTreeSet::from_iter(replies.iter().map(|reply| reply.own.member())).len();
@@ -274,24 +336,30 @@ impl Plan {
         if replies.iter().any(|reply| reply.outlook == Outlook::TakesWrites) {
             return Err(RecoverError::InService);
         }
-        let report =
-            |reply: &RecoverReply| (reply.own.clone(), reply.report.clone().map(|(_, report)| report));
+        let report = |reply: &RecoverReply| {
+            let mut report = reply.report.clone().map(|(_, report)| report);
+            report.iter_mut().filter(|_| wishes.without_memory).for_each(|report| report.applied = None);
+            (reply.own.clone(), report)
+        };
         let seeds =
             replies.iter().map(|reply| &reply.seeds[..]).max_by_key(|seeds| seeds.len()).unwrap_or_default();
-        let mut recovery = consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), seeds, era);
+        let mut recovery =
+            consensus::plan_recovery(&Vec::from_iter(replies.iter().map(report)), seeds, era, wishes.keep);
         keep_version(&mut recovery.forced_recovery, replies)?;
         // The absent must be too few to carry the old history on.
         if recovery.answered < recovery.needed {
             return Err(RecoverError::TooFew { answered: recovery.answered, needed: recovery.needed });
         }
         let heard = Vec::from_iter(reported().map(|(_, report)| report));
-        Ok(Plan {
+        let plan = Plan {
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
-            foreseen: recovery.forced_recovery.chain.end().term_index(),
-            min_revision: 0,
+            replies: replies.to_vec(),
+            wishes,
+            shown: None,
             search: next_search(&heard, &recovery).or(recovery.must_age.then_some(RecoverStep::Ask)),
             recovery,
-        })
+        };
+        Ok(plan.above(wishes.min_revision))
     }
 }
 
@@ -329,6 +397,10 @@ impl Replica {
             RecoverStep::Ask => Some(true),
             RecoverStep::Preview(recovery, from) => {
                 preview = self.opened().map(|open| open.preview(&self.context, &recovery, from));
+                Some(true)
+            }
+            RecoverStep::Keys(chain, from) => {
+                preview = self.opened().map(|open| open.keys_of(&self.context, &chain, from));
                 Some(true)
             }
             RecoverStep::Fence { cluster, version, era } => {

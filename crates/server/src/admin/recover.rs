@@ -87,9 +87,22 @@ impl Inquiry {
         Ok(Inquiry { dialer, present, silences, plan })
     }
 
-    /// Asks the members what the plan would take from them. Changes nothing.
-    pub async fn preview(&self, timeout: Duration) -> Result<GivenUp> {
-        let previews = join_all(self.present.iter().map(|url| self.preview_of(url, timeout))).await;
+    /// Asks the members what `plan` would take from them. Changes nothing.
+    pub async fn preview(&self, plan: &Plan, timeout: Duration) -> Result<GivenUp> {
+        self.read(&|from| RecoverStep::Preview(plan.recovery.forced_recovery.clone(), from), timeout).await
+    }
+
+    /// Asks the members what `plan` keeps, and the plan for some other branch would not. Changes nothing.
+    pub async fn preview_branch(&self, plan: &Plan, timeout: Duration) -> Result<GivenUp> {
+        let chain = &plan.recovery.forced_recovery.chain;
+        let others = plan.recovery.branches.iter().map(|&other| plan.keeping(other).recovery.forced_recovery);
+        let forks = others.map(|other| chain.shared(&other.chain).unwrap_or(chain.start()));
+        let own = chain.starting_at(forks.min_by_key(|fork| fork.end).unwrap_or(chain.end()));
+        self.read(&|from| RecoverStep::Keys(own.clone(), from), timeout).await
+    }
+
+    async fn read(&self, page: &dyn Fn(u64) -> RecoverStep, timeout: Duration) -> Result<GivenUp> {
+        let previews = join_all(self.present.iter().map(|url| self.preview_of(url, page, timeout))).await;
         let mut all = GivenUp::default();
         for (name, mut preview) in previews.into_iter().collect::<Result<Vec<_>>>()? {
             all.keys.append(&mut preview.keys);
@@ -100,11 +113,15 @@ impl Inquiry {
     }
 
     /// One member's name, and its pages put together.
-    async fn preview_of(&self, url: &Url, timeout: Duration) -> Result<(String, Preview)> {
+    async fn preview_of(
+        &self,
+        url: &Url,
+        page: &dyn Fn(u64) -> RecoverStep,
+        timeout: Duration,
+    ) -> Result<(String, Preview)> {
         let (began, mut keys, mut from) = (Instant::now(), BTreeSet::new(), 0);
         loop {
-            let step = RecoverStep::Preview(self.plan.recovery.forced_recovery.clone(), from);
-            let reply = take_step(&self.dialer, url, &step, timeout).await?;
+            let reply = take_step(&self.dialer, url, &page(from), timeout).await?;
             let mut page = reply.preview.unwrap_or_default();
             keys.append(&mut page.keys);
             match page.next.filter(|_| keys.len() < MAX_KEYS_LISTED && began.elapsed() < timeout) {
@@ -114,23 +131,21 @@ impl Inquiry {
         }
     }
 
-    /// Halts the cluster, and revises the plan. Returns false if some state was only in memory and was not
-    /// written out in time, so that the plan does without it.
-    pub async fn fence(&mut self, timeout: Duration) -> Result<bool> {
+    /// Halts the cluster, and revises the plan. Fails, with the members halted, if that would give up more.
+    pub async fn fence(&mut self, timeout: Duration) -> Result<()> {
         let mut replies = self.tell_all(&self.plan.fence(), timeout).await?;
         let mut retry = Retry::within(timeout);
         loop {
             self.plan = self.plan.revise(&replies, true)?;
-            let Some(step) = self.plan.next_step() else { return Ok(true) };
+            let Some(step) = self.plan.next_step() else { return Ok(()) };
             if !retry.again().await {
-                let end = self.plan.recovery.forced_recovery.chain.end();
                 self.plan = self.plan.revise(&replies, false)?;
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(
                     is_ready,
                     "the members are still reading their checkpoints, or waiting out --fsync-window, and need a longer --timeout"
                 );
-                return Ok(self.plan.recovery.forced_recovery.chain.end() == end);
+                return Ok(());
             }
             replies = self.tell_all(&step, timeout).await?;
         }

@@ -1,6 +1,6 @@
 //! Whether a forced recovery keeps all that it could, and says what it gives up.
 
-use super::{Oracle, Written, format, raw_disk};
+use super::{Oracle, Written, raw_disk};
 use crate::nodes::NodeSet;
 use crate::outcome::{Check, require};
 use caulk_consensus::{EntryId, Index};
@@ -17,17 +17,6 @@ impl Oracle {
         let synced = present.iter().filter_map(|member| raw_disk::synced_to(self.host(member)));
         let newest_synced =
             synced.max_by_key(EntryId::term_index).filter(|&synced_to| self.ledger.is_committed(synced_to));
-        if let Some(fork) = fork.filter(|_| !self.shows_a_commit_above(present, kept))
-            && !self.has_a_checkpoint_from(present, fork)
-            && recovery.supplanted.is_none()
-            && recovery.rival.is_some_and(|(first, _)| first <= fork)
-        {
-            self.tally.add(
-                "forced recoveries that kept the wrong one of two branches, and said that they might",
-                1,
-            );
-            return Ok(());
-        }
         require!(
             fork.is_none_or(|fork| newest_synced.is_none_or(|synced_to| synced_to.index < fork)),
             "recover keeps {kept:?}, which a synced_to of {newest_synced:?} shows is not of the history"
@@ -51,29 +40,6 @@ impl Oracle {
             "recover keeps only {kept:?}, though {reachable:?} can be pieced together"
         );
         Ok(())
-    }
-
-    /// Whether these disks have a `synced_to`, or so much as a header, of a committed entry that is higher than `kept`.
-    fn shows_a_commit_above(&self, present: NodeSet, kept: EntryId) -> bool {
-        let above =
-            self.ledger.committed_after(Index(0)).iter().filter(|e| e.id.term_index() > kept.term_index());
-        present.iter().any(|member| {
-            raw_disk::synced_to(self.host(member))
-                .is_some_and(|synced_to| synced_to.term_index() > kept.term_index())
-                || above.clone().any(|entry| self.has_header(member, entry))
-        })
-    }
-
-    /// Only what is committed is checkpointed, so an intact checkpoint past a fork shows which branch that was.
-    fn has_a_checkpoint_from(&self, present: NodeSet, fork: Index) -> bool {
-        let mut found = false;
-        for member in present.iter() {
-            raw_disk::visit(self.host(member), |name, bytes| {
-                found |= format::checkpoint(name).is_some_and(|at| at >= fork)
-                    && self.ledger.checkpoints.get(name).is_some_and(|whole| whole[..] == *bytes);
-            });
-        }
-        found
     }
 
     pub fn leads_to(&self, ancestor: EntryId, mut entry: EntryId) -> bool {
