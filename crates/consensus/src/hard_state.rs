@@ -41,13 +41,20 @@ pub enum Halt {
     Diverged(Index),
     /// `caulk recover` has begun (R10).
     Fenced,
+    /// This history was still in use when it heard of a forced recovery, so nobody has accepted the loss of its commits.
+    Overtaken {
+        /// The newest of them.
+        commit: Index,
+        /// The era that this node does not enter. It enters a later one.
+        era: LeaderId,
+    },
 }
 
 impl Halt {
     /// How it is reported.
     pub fn loss(self) -> Loss {
         match self {
-            Halt::Diverged(first) => {
+            Halt::Diverged(first) | Halt::Overtaken { commit: first, .. } => {
                 Loss { first, last: Some(first), certain: true, cause: LossCause::Diverged }
             }
             Halt::Fenced => Loss { first: Index(0), last: None, certain: false, cause: LossCause::Fenced },

@@ -125,14 +125,21 @@ impl Consensus {
     }
 
     fn on_higher_era(&mut self, forced: &ForcedRecovery, term: Term) {
+        let commit = self.cx.log.commit();
         // Nobody has accepted the loss of what was written after a forced recovery that came later than this one.
         if self.report(None).forced_recovery_in_use().is_some_and(|own| forced.outranks_later(own)) {
-            self.halt(Halt::Diverged(self.cx.log.commit().index));
-            // The next one must outrank both.
-            self.raise_term(term);
-        } else {
-            self.enter_era(forced.clone());
+            self.halt(Halt::Diverged(commit.index));
+        // Nor of what a majority have gone on to commit, with machines that the forced recovery took for gone.
+        } else if self.leader().is_some() && !forced.admits(commit) {
+            let halt = Halt::Overtaken { commit: commit.index, era: forced.era };
+            // Before they hear that they have no leader.
+            self.cx.note_to_all(Note::Halt(halt));
+            self.halt(halt);
+        } else if !matches!(self.cx.hard.halted(), Some(Halt::Overtaken { era, .. }) if era >= forced.era) {
+            return self.enter_era(forced.clone());
         }
+        // The next one must outrank both.
+        self.raise_term(term);
     }
 
     /// Gives up what `forced` leaves out. A node that has run, fenced, since before that was decided has promised nothing

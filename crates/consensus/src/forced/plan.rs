@@ -128,7 +128,7 @@ pub fn plan_recovery(
     let will_age = copies().any(|copy| copy.lacking().is_none()) || may_forget_fence;
     RecoveryPlan {
         discarded_to,
-        supplanted: everything.commits_supplanted_by(&chain, all()),
+        supplanted: commits_supplanted_by(&chain, all()),
         branches: ends,
         open_ended: present
             .iter()
@@ -169,8 +169,16 @@ fn partial_checkpoints_beyond(choices: &[Remains], end: EntryId) -> Vec<EntryId>
     found
 }
 
-/// The shortest span that covers all of `spans`. Each is a first and a last index.
-fn covering(spans: impl Iterator<Item = (Index, Index)>) -> Option<(Index, Index)> {
+/// See [`RecoveryPlan::supplanted`].
+fn commits_supplanted_by<'a>(
+    kept: &Chain,
+    all: impl Iterator<Item = &'a MemberReport>,
+) -> Option<(Index, Index)> {
+    let spans = all.filter_map(|MemberReport { chain, answer, .. }| {
+        let fork = chain.shared(kept).filter(|&fork| fork != kept.end())?;
+        let is_past_fork = chain.contains(answer.commit) && fork.end < answer.commit.end;
+        is_past_fork.then_some((Index(fork.index.0 + 1), answer.commit.index))
+    });
     spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
 }
 
@@ -251,21 +259,6 @@ impl<'a> Remains<'a> {
 
     fn chain_from(&self, start: EntryId) -> Chain {
         Chain::piece_together(start, self.ranges.iter().copied())
-    }
-
-    /// See [`RecoveryPlan::supplanted`].
-    fn commits_supplanted_by(
-        &self,
-        kept: &Chain,
-        all: impl Iterator<Item = &'a MemberReport>,
-    ) -> Option<(Index, Index)> {
-        let supplanted = all.filter_map(|MemberReport { chain, answer, .. }| {
-            let fork = chain.shared(kept).filter(|&fork| fork != kept.end())?;
-            let is_past_fork = chain.contains(answer.commit) && fork.end < answer.commit.end;
-            (is_past_fork && self.admits(answer.commit))
-                .then_some((Index(fork.index.0 + 1), answer.commit.index))
-        });
-        covering(supplanted)
     }
 
     /// The states that can be rebuilt without any log, and whether each is on a disk.
