@@ -4,13 +4,13 @@
 //! on. In the end every node must serve, with a whole disk, and clients must be owed nothing.
 
 use super::dice::Dice;
-use super::fault_kinds::Kill;
+use super::fault_kinds::{DiskDamage, Kill};
 use super::outcome::{Check, Stop, require};
 use super::trace::note;
 use super::world::{Eras, World};
 use crate::nodes::{MAX_NODES, NodeId, NodeSet};
 use caulk_consensus::{EntryId, LeaderId, PLAUSIBLE_CLOCK};
-use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, RequestId, State};
+use caulk_node::{LossCause, Plan, RecoverError, RecoverReply, RecoverStep, RequestId, State};
 use std::time::Duration;
 
 /// For all the forced recoveries that hidden damage may call for, one after another.
@@ -88,14 +88,14 @@ impl World {
         Ok(self.eras().kept.clone())
     }
 
-    /// A run that is interrupted as soon as these members are fenced. Returns whether they all are.
+    /// A run that is interrupted as soon as it has fenced `told`, of those `present`. Returns whether they all are.
     #[cfg(test)]
-    pub fn fence(&mut self, present: NodeSet) -> Check<bool> {
+    pub fn fence(&mut self, present: NodeSet, told: NodeSet) -> Check<bool> {
         self.begin_judging_by_era();
         let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
         let Ok(plan) = Plan::new(&statements, 0) else { return Ok(false) };
         let plan = self.choose_branch(plan);
-        Ok(self.tell(present, &plan.fence(), &mut present.len())?.is_some())
+        Ok(self.tell(told, &plan.fence(), &mut told.len())?.is_some())
     }
 
     /// A run that gives the scrubbers no time first, and whose decision reaches only `told`.
@@ -156,12 +156,30 @@ impl World {
             if goal(self) && self.clients.newest_acknowledged_write() >= Some(start) {
                 return Ok(true);
             }
+            self.refill_stale_fences(present)?;
             let patience = self.draw_patience();
             if self.recover(present, present, usize::MAX, patience)? == Some(RecoverError::AllBlank) {
                 return Ok(false);
             }
         }
         Err(Stop::NeedlessRefusal(format!("recover brought no service back: {}", self.describe(present))))
+    }
+
+    /// As the runbook says, of a member that an interrupted run has halted, if the rest have gone on without it.
+    fn refill_stale_fences(&mut self, present: NodeSet) -> Check {
+        let leaders = self.those(|status| status.takes_writes).filter(|node| present.contains(node));
+        let Some(leader) = leaders.iter().next() else { return Ok(()) };
+        let fenced =
+            self.those(|status| status.loss.as_ref().is_some_and(|it| it.cause == LossCause::ForcedRecovery));
+        for node in fenced.filter(|node| present.contains(node)).iter() {
+            if self.eras().of_member.get(&node).copied() == self.eras().of_member.get(&leader).copied() {
+                self.tally.add("members refilled after an interrupted recover", 1);
+                self.kill(node, Kill::Crash)?;
+                self.damage_disk(node, DiskDamage::Wipe);
+                self.start_all(NodeSet::default().with(node))?;
+            }
+        }
+        Ok(())
     }
 
     fn note_refusal(&mut self, refusal: RecoverError) -> RecoverError {

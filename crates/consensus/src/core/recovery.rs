@@ -386,8 +386,10 @@ impl Consensus {
         }
     }
 
+    /// A fence is not passed on. The command fences everyone whom it counts, and if it was interrupted, the rest may rightly
+    /// have gone on without this node.
     fn spread_halt(&mut self, halt: Halt) {
-        if self.may_remind() {
+        if self.may_remind() && halt != Halt::Fenced {
             self.cx.note_to_all(Note::Halt(halt));
         }
     }

@@ -392,7 +392,7 @@ fn interrupted(fenced: usize, told: usize) -> Result<()> {
     story.start(&all)?;
     // A plan that reached anyone is carried out with no more help.
     if told == 0 {
-        story.expect_refusal(&all, "halted", |status| status.detail.contains("run it again"))?;
+        story.expect_refusal(&all[..fenced], "halted", |status| status.detail.contains("run it again"))?;
         accept_loss(&story)?;
     }
     story.expect_writes("an interrupted recover")?;

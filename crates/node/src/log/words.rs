@@ -161,7 +161,10 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
 pub fn with_next_step(loss: &Loss) -> String {
     match loss.cause {
         status::LossCause::ForcedRecovery => {
-            format!("{}; if that was interrupted, run it again", loss.reason)
+            format!(
+                "{}; if that was interrupted, run it again, or if the others take writes, start this one on an empty directory",
+                loss.reason
+            )
         }
         status::LossCause::OtherDirectories => {
             format!("{}; mount their own disks, or if those are gone see `caulk recover`", loss.reason)

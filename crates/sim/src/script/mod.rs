@@ -77,7 +77,10 @@ impl Story {
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),
             "verdict" => return Ok(self.verdict()),
-            "fence" => world.fence(nodes)?.then_some(()).ok_or("they were not fenced")?,
+            "fence" => {
+                let told = args.nodes_in("reaching", everyone).unwrap_or(nodes);
+                world.fence(nodes, told)?.then_some(()).ok_or("they were not fenced")?
+            }
             "recover" => return self.recover(nodes),
             "recover-partly" => {
                 world.recover_at_once(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
