@@ -4,6 +4,7 @@
 //! full, is noticed by the kernel (`net::tune`).
 
 use super::transport::Client;
+use crate::admission::Resource;
 use crate::net::Stream;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -70,12 +71,18 @@ impl Deadlines {
 }
 
 /// A connection that counts the bytes that it sends.
-pub(super) struct Counted(pub Box<dyn Stream>, pub Arc<Activity>);
+///
+/// Every request gets an answer, if only a refusal. So the last resort against a source that reads none is to end those
+/// of its connections whose sockets are full.
+pub(super) struct Counted(pub Box<dyn Stream>, pub Arc<Activity>, pub Arc<Client>);
 
 impl Counted {
     fn count(&self, poll: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = poll {
             self.1.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        } else if poll.is_pending() && self.2.is_past_refusing() {
+            self.2.account.report_shortage(Resource::AnswerBytes);
+            return Poll::Ready(Err(io::Error::other("it does not read its answers")));
         }
         poll
     }

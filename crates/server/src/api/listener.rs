@@ -258,9 +258,16 @@ impl Listener {
                 slot.establish();
             }
             let (listener, connection) = (self.clone(), connection.clone());
-            async move { Ok::<_, Infallible>(listener.answer(&connection, request).await) }
+            async move {
+                let mut response = listener.answer(&connection, request).await;
+                // Any other is charged through its body.
+                if http_body::Body::is_end_stream(response.body()) {
+                    connection.client.carry_in(response.headers_mut());
+                }
+                Ok::<_, Infallible>(response)
+            }
         });
-        let stream = TokioIo::new(Counted(stream, activity.clone()));
+        let stream = TokioIo::new(Counted(stream, activity.clone(), connection.client.clone()));
         let builder = self.ports[connection.routes as usize].http(connection.client.account.slicer.clone());
         let mut http = pin!(builder.serve_connection(stream, service));
         let mut missed = pin!(self.deadlines.missed(&activity, &connection.client));

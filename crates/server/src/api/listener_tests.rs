@@ -97,3 +97,31 @@ async fn a_listed_page_is_told_that_it_may_call_and_read() {
         );
     }
 }
+
+/// None of these answers has a body. A source may leave 49,152 unread, which is a little over what 12 connections ask for.
+#[tokio::test]
+async fn a_source_that_never_reads_its_refusals_loses_connections() {
+    for path in ["/no.Such/Call", "/etcdserverpb.KV/Put", "/etcdserverpb.Lease/LeaseKeepAlive"] {
+        let args = crate::settings::tests::parse("");
+        let (limits, handle) =
+            (ConnectionLimits::within(1024, 99).unwrap(), Handle::new(&args.roster().unwrap()));
+        let listener = Arc::new(Listener::new(&args, Settings::default(), limits, None, handle));
+        // In HPACK: POST, http, the path and the content type.
+        let head =
+            [&[0x83, 0x86, 4, path.len() as u8], path.as_bytes(), b"\x0f\x10\x10application/grpc"].concat();
+        let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        for stream in (1u32..).step_by(2).take(4000) {
+            bytes.extend([&[0, 0, head.len() as u8, 1, 5], &stream.to_be_bytes()[..], &head].concat());
+        }
+        let (mut connections, mut unread) = (tokio::task::JoinSet::new(), Vec::new());
+        for _ in 0..20 {
+            let (listener, (mut near, far)) = (listener.clone(), tokio::io::duplex(1024));
+            connections.spawn(async move { listener.serve_stream(far).await });
+            let _ = in_time(near.write_all(&bytes)).await;
+            unread.push(near);
+        }
+        while connections.len() > 14 {
+            in_time(connections.join_next()).await;
+        }
+    }
+}

@@ -10,6 +10,8 @@ use crate::admission::{Account, Claim, Resource};
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
 use caulk_node::Error;
+use http::header::CONTENT_LENGTH;
+use http::{HeaderMap, HeaderValue};
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -124,6 +126,24 @@ impl Client {
     /// For another form of an answer that was admitted.
     pub(crate) fn carry(self: &Arc<Self>, answer: Bytes) -> Bytes {
         self.charge(resource_for(answer.len()), answer.len()).carry(answer)
+    }
+
+    /// For headers or trailers that end an answer. HTTP/2 has no window for them, so they queue behind a full socket.
+    pub(crate) fn carry_in(self: &Arc<Self>, headers: &mut HeaderMap) {
+        let bytes = headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+        if headers.is_empty() {
+            headers.insert(CONTENT_LENGTH, 0.into());
+        }
+        let value = headers.values_mut().next().expect("there is one now");
+        let charged = self.charge(Resource::Calls, bytes).carry(Bytes::copy_from_slice(value.as_bytes()));
+        *value = HeaderValue::from_maybe_shared(charged).expect("they are the same bytes");
+        // Or the connection's table of headers would keep it, and the charge, after it has been sent.
+        value.set_sensitive(true);
+    }
+
+    /// Whether its source has left so many answers unread that not even refusals can be kept for it.
+    pub fn is_past_refusing(&self) -> bool {
+        !self.account.has_room(Resource::Calls, 0) && !self.account.may_overdraw(Resource::Calls)
     }
 
     /// Room for an answer that cannot be refused.

@@ -3,7 +3,7 @@
 use super::body::respond;
 use super::call::{Function, Messages, PREFIX_BYTES};
 use super::reader::Reader;
-use super::{Body, Transports};
+use super::{Body, Client, Transports};
 use crate::admission::Claim;
 use crate::api::services::Answer;
 use bytes::{Buf, Bytes};
@@ -11,6 +11,7 @@ use futures_util::{StreamExt, stream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body::Frame;
+use std::sync::Arc;
 use tonic::Status;
 
 const GRPC: &str = "application/grpc";
@@ -26,7 +27,7 @@ where
 {
     let name = request.uri().path().trim_start_matches('/');
     let Some(call) = transports.calls.iter().find(|call| call.name == name) else {
-        return Status::unimplemented(format!("caulk: {name} is not implemented")).into_http();
+        return Status::unimplemented(format!("caulk: {name:.200} is not implemented")).into_http();
     };
     let head = transports.head(request.headers(), &HAS_LEADER);
     let (reader, limit) = (transports.reader(request.into_body()), transports.max_message_bytes());
@@ -38,7 +39,7 @@ where
             }
         }
         Function::Stream(function) | Function::Duplex(function) => {
-            streamed(transports.stream(call, function, head, messages(reader, limit), Ok))
+            streamed(transports.stream(call, function, head, messages(reader, limit), Ok), &transports.client)
         }
     };
     respond(StatusCode::OK, GRPC, body)
@@ -97,12 +98,16 @@ fn framed_length(buffer: &[u8], limit: usize) -> Answer<Option<usize>> {
     }
 }
 
-fn streamed(responses: Messages) -> Body {
-    let frames = stream::unfold(Some(responses), |responses| async {
-        let mut responses = responses?;
+fn streamed(responses: Messages, client: &Arc<Client>) -> Body {
+    let frames = stream::unfold(Some((responses, client.clone())), |state| async {
+        let (mut responses, client) = state?;
         Some(match responses.next().await {
-            Some(Ok(response)) => (Frame::data(response), Some(responses)),
-            end => (Frame::trailers(trailers(end.and_then(Result::err))), None),
+            Some(Ok(response)) => (Frame::data(response), Some((responses, client))),
+            end => {
+                let mut trailers = trailers(end.and_then(Result::err));
+                client.carry_in(&mut trailers);
+                (Frame::trailers(trailers), None)
+            }
         })
     });
     Body { stream: Some(frames.fuse().boxed()), ..Body::default() }
