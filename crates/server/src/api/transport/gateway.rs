@@ -10,6 +10,7 @@ use super::{Body, Transports};
 use crate::admission::Claim;
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
+use caulk_node::kv::{self, Command};
 use futures_util::{StreamExt, stream};
 use http::{HeaderName, Method, Request, Response, StatusCode};
 use http_body::Frame;
@@ -28,6 +29,11 @@ const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
 const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
 /// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`offload`].
 const JSON_COST: usize = 16;
+
+/// A step of a transaction is two objects, with 16 fields at most. A request may have a few steps' worth more.
+const OBJECTS_PER_STEP: usize = 2;
+const VALUES_PER_STEP: usize = 16;
+const SPARE_STEPS: usize = 64;
 
 /// Loaded on first use: most nodes never see JSON.
 static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
@@ -59,9 +65,11 @@ where
     let head = transports.head(request.headers(), &HAS_LEADER);
     // Base64 makes a message a third longer.
     let (reader, limit) = (transports.reader(request.into_body()), 2 * transports.max_message_bytes());
+    let input =
+        Input { kind: method.input(), max_steps: Command::max_txn_steps(transports.settings.max_txn_ops) };
     let (function, requests) = match &call.function {
         Function::Unary(function) => {
-            let request = only_object(reader, method.input(), limit);
+            let request = only_object(reader, input, limit);
             let response = transports.unary(call, function, head, request).await?;
             let json =
                 offload(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
@@ -69,10 +77,10 @@ where
             return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {
-            let (request, _) = only_object(reader, method.input(), MAX_STREAMED_OBJECT_BYTES).await?;
+            let (request, _) = only_object(reader, input, MAX_STREAMED_OBJECT_BYTES).await?;
             (function, stream::iter([Ok(request)]).boxed())
         }
-        Function::Duplex(function) => (function, objects(reader, method.input())),
+        Function::Duplex(function) => (function, objects(reader, input)),
     };
     let line = move |response| to_json(method.output(), response, [r#"{"result":"#, "}\n"]);
     streamed(transports.stream(call, function, head, requests, line)).await
@@ -94,11 +102,7 @@ fn descriptor(call: &Call) -> MethodDescriptor {
     service.methods().find(|each| each.name() == method).expect("every call is in its service")
 }
 
-async fn only_object<B>(
-    mut reader: Reader<B>,
-    kind: MessageDescriptor,
-    limit: usize,
-) -> Answer<(Bytes, Claim)>
+async fn only_object<B>(mut reader: Reader<B>, input: Input, limit: usize) -> Answer<(Bytes, Claim)>
 where
     B: http_body::Body<Data = Bytes> + Unpin,
 {
@@ -109,20 +113,20 @@ where
     if json.trim_ascii().is_empty() {
         return Ok((Bytes::new(), claim));
     }
-    offload(JSON_COST * json.len(), move || Ok((from_json(kind, &json)?, claim))).await
+    offload(JSON_COST * json.len(), move || Ok((input.translate(&json)?, claim))).await
 }
 
-fn objects<B>(reader: Reader<B>, kind: MessageDescriptor) -> Messages
+fn objects<B>(reader: Reader<B>, input: Input) -> Messages
 where
     B: http_body::Body<Data = Bytes> + Send + Unpin + 'static,
 {
-    stream::try_unfold((reader, kind), |(mut reader, kind)| async move {
+    stream::try_unfold((reader, input), |(mut reader, input)| async move {
         loop {
             let mut values = serde_json::Deserializer::from_slice(&reader.buffer).into_iter::<IgnoredAny>();
             let unfinished = match values.next() {
                 Some(Ok(_)) => {
                     let json = reader.take(values.byte_offset());
-                    return Ok(Some((from_json(kind.clone(), &json)?, (reader, kind))));
+                    return Ok(Some((input.translate(&json)?, (reader, input))));
                 }
                 Some(Err(error)) if !error.is_eof() => return Err(malformed(error)),
                 Some(Err(unfinished)) => Some(unfinished),
@@ -155,11 +159,43 @@ async fn streamed(mut lines: Messages) -> Answer<Response<Body>> {
     Ok(respond(StatusCode::OK, "application/json", Body { stream: Some(lines.boxed()), ..Body::default() }))
 }
 
-fn from_json(kind: MessageDescriptor, json: &[u8]) -> Answer<Bytes> {
-    let options = DeserializeOptions::new().deny_unknown_fields(false);
-    let mut parser = serde_json::Deserializer::from_slice(json);
-    let message = DynamicMessage::deserialize_with_options(kind, &mut parser, &options).map_err(malformed)?;
-    Ok(message.encode_to_vec().into())
+/// What a call takes.
+struct Input {
+    kind: MessageDescriptor,
+    /// Those of the largest transaction. No other request has nearly as many parts.
+    max_steps: usize,
+}
+
+impl Input {
+    /// An empty object is three bytes of JSON, and a kilobyte once decoded. So the parts are counted first.
+    fn translate(&self, json: &[u8]) -> Answer<Bytes> {
+        let ((objects, values), steps) = (count_parts(json), self.max_steps.saturating_add(SPARE_STEPS));
+        if objects / OBJECTS_PER_STEP > steps || values / VALUES_PER_STEP > steps {
+            return Err(match self.kind.name() {
+                "TxnRequest" => errors::status(kv::Error::TooManyOps.into()),
+                _ => errors::etcd(Code::InvalidArgument, "request is too large"),
+            });
+        }
+        let options = DeserializeOptions::new().deny_unknown_fields(false);
+        let mut parser = serde_json::Deserializer::from_slice(json);
+        let message = DynamicMessage::deserialize_with_options(self.kind.clone(), &mut parser, &options);
+        Ok(message.map_err(malformed)?.encode_to_vec().into())
+    }
+}
+
+/// The objects, and no fewer than the values inside objects and arrays. What is malformed is left to the parser.
+fn count_parts(json: &[u8]) -> (usize, usize) {
+    let (mut objects, mut values, mut in_string, mut bytes) = (0, 0, false, json.iter());
+    while let Some(byte) = bytes.next() {
+        match (byte, in_string) {
+            (b'"', _) => in_string = !in_string,
+            (b'\\', true) => _ = bytes.next(),
+            (b'{', false) => (objects, values) = (objects + 1, values + 1),
+            (b'[' | b',', false) => values += 1,
+            _ => {}
+        }
+    }
+    (objects, values)
 }
 
 fn to_json(kind: MessageDescriptor, framed: Bytes, [before, after]: [&str; 2]) -> Answer<Bytes> {
@@ -204,6 +240,27 @@ fn http_status(error: &Status) -> StatusCode {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn input(name: &str) -> Input {
+        Input { kind: DESCRIPTORS.get_message_by_name(name).unwrap(), max_steps: 4096 }
+    }
+
+    #[test]
+    fn a_request_of_too_many_parts_is_refused_before_it_is_decoded() {
+        let list = |name, item, count| format!(r#"{{"{name}":[{}]}}"#, vec![item; count].join(","));
+        let verdict =
+            |name, json: String| input(name).translate(json.as_bytes()).map_err(|it| it.message().to_owned());
+        let refusal = verdict("etcdserverpb.TxnRequest", list("success", "{}", 10_000)).unwrap_err();
+        assert_eq!(refusal, "etcdserver: too many operations in txn request");
+        assert!(verdict("etcdserverpb.MemberAddRequest", list("peerURLs", r#""\"""#, 100_000)).is_err());
+
+        let range = r#"{"request_range":{"key":"YQ==","range_end":"","limit":1,"revision":1,"sort_order":0,
+            "sort_target":0,"serializable":true,"keys_only":true,"count_only":true,"min_mod_revision":1,
+            "max_mod_revision":1,"min_create_revision":1,"max_create_revision":1}}"#;
+        assert!(verdict("etcdserverpb.TxnRequest", list("success", range, 4096)).is_ok());
+        let name = format!(r#"{{"name":"\"{}"}}"#, "{,".repeat(100_000));
+        assert!(verdict("etcdserverpb.AuthenticateRequest", name).is_ok());
+    }
 
     #[test]
     fn every_call_has_the_shape_that_its_proto_gives_it() {
