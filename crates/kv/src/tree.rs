@@ -54,7 +54,7 @@ struct Branch<T: Item> {
 
 #[derive(Clone)]
 struct Child<T: Item> {
-    /// No key under this child is lower, unless it is the first of its whole level.
+    /// The lowest key under this child, unless it is the first of its whole level.
     separator: T::Separator,
     /// The separator's [`head`] after the shared bytes.
     head: u64,
@@ -383,7 +383,25 @@ impl<T: Item> Branch<T> {
         self.children[at].len -= count;
         if self.children[at].node.width() < WIDTH / 4 {
             self.merge(at.saturating_sub(1));
+            if at > 0 {
+                return;
+            }
         }
+        self.renew_separator(at);
+    }
+
+    /// A key that has been removed must not live on as a separator. It may be a megabyte that no quota counts.
+    fn renew_separator(&mut self, at: usize) {
+        let child = &mut self.children[at];
+        let old: &T::Key = child.separator.borrow();
+        child.separator = match &*child.node {
+            Node::Leaf(items) if items[0].1.key() != old => items[0].1.separator(),
+            Node::Branch(Branch { children, .. }) if children[0].separator.borrow() != old => {
+                children[0].separator.clone()
+            }
+            _ => return,
+        };
+        self.note_heads();
     }
 
     /// The child under which `key` belongs.
@@ -486,6 +504,23 @@ mod tests {
     #[test]
     fn so_it_does_with_keys_that_have_no_spelling() {
         compare_with_a_set(|number| (u64::from(number), LeaseId(0)), |_, _| ());
+    }
+
+    #[test]
+    fn a_key_that_was_removed_is_not_kept_as_a_separator() {
+        let (mut rng, mut tree) = (fastrand::Rng::with_seed(1), Tree::<Key>::default());
+        (0..20_000u32).for_each(|number| _ = tree.insert(number.to_be_bytes().into()));
+        while tree.len() > 100 {
+            let rank = rng.usize(..tree.len() - 50);
+            let removed = match rng.bool() {
+                true => tree.remove_ranks(rank..rank + rng.usize(..50)),
+                false => {
+                    let key = tree.leaf_from(rank)[0].1.clone();
+                    Vec::from_iter(tree.remove(&key))
+                }
+            };
+            assert!(removed.iter().all(|key| Arc::strong_count(key) == 1));
+        }
     }
 
     #[test]
