@@ -29,6 +29,9 @@ const AUTH: u8 = 4;
 /// In usual sizes. A damaged chunk is fetched whole, so this bounds what a flipped bit costs. Only a chunk of a single
 /// item is ever longer.
 const LONGEST_CHUNK: u64 = 3;
+/// No hash ends a chunk before it has this part of the usual size. Clients choose their keys, and could otherwise give
+/// each a chunk of its own, which takes a block of the disk and a line of the manifest.
+const SHORTEST_CHUNK_DIVISOR: u64 = 4;
 
 impl Store {
     /// Chunks of about `chunk_bytes`, made as they are asked for, from a snapshot taken now.
@@ -74,7 +77,7 @@ fn cut<T>(
     chunk_bytes: u64,
     encode: fn(&T, &mut Vec<u8>) -> u64,
 ) -> impl Iterator<Item = Vec<u8>> {
-    let mut items = items.peekable();
+    let (mut items, shortest) = (items.peekable(), chunk_bytes / SHORTEST_CHUNK_DIVISOR);
     std::iter::from_fn(move || {
         let mut chunk = Vec::with_capacity(chunk_bytes as usize);
         chunk.push(kind);
@@ -86,8 +89,9 @@ fn cut<T>(
                 break;
             }
             items.next();
-            // Each byte has the same chance of ending the chunk, whatever the size of the items.
-            if hash % chunk_bytes.max(1) < (chunk.len() - before) as u64 {
+            // Each byte beyond that has the same chance of ending the chunk, whatever the size of the items.
+            let bytes_beyond = (chunk.len() as u64).saturating_sub(shortest.max(before as u64));
+            if hash % (chunk_bytes - shortest).max(1) < bytes_beyond {
                 break;
             }
         }
@@ -149,4 +153,14 @@ impl Loader {
             == Some((self.store.lease_count(), self.store.key_count(), self.store.auth.count()));
         if whole { Ok(self.store) } else { Err(Malformed) }
     }
+}
+
+#[test]
+fn chosen_keys_do_not_make_short_chunks() {
+    let ends_a_chunk = |_: &u32, out: &mut Vec<u8>| {
+        out.extend([0; 20]);
+        0
+    };
+    let chunks: Vec<_> = cut(0..64_000, KEYS, 64 << 10, ends_a_chunk).collect();
+    assert!(chunks.iter().rev().skip(1).all(|chunk| chunk.len() >= 16 << 10), "{} chunks", chunks.len());
 }
