@@ -4,9 +4,10 @@
 //! [`Budget`]. A watcher that the budget does not cover becomes unsynced, just as if its stream were full, and
 //! waits for its turn to catch up. Too many watchers therefore make events late, and do not hold up the node.
 
-use super::index::Index;
+use super::index::{Index, count_candidacies};
 use super::{State, Watcher, Watchers};
 use crate::api::{Event, Keys, Revision};
+use crate::meter::BYTES_PER_VISIT;
 use crate::record::Change;
 use std::sync::Arc;
 
@@ -62,14 +63,17 @@ impl<'a> Budget<'a> {
         before > 0
     }
 
-    /// The same for all that a watcher of `keys` will get of a large revision.
+    /// The same for all of a large revision that a watcher of `keys` will be compared with, if it begins that.
     fn spend_large_events(&mut self, keys: &Keys) -> bool {
-        let first = self.large_keys.partition_point(|&key| key < &keys.key[..]);
-        let events = self.large_keys[first..].partition_point(|key| keys.contains(key));
+        let events = count_candidacies(keys, &self.large_keys) * looks_to_compare(keys);
         let before = self.large_events;
         self.large_events = before.saturating_sub(events);
         events <= 1 || before > 0
     }
+}
+
+fn looks_to_compare(keys: &Keys) -> usize {
+    1 + (keys.key.len() + keys.end.len()) / BYTES_PER_VISIT
 }
 
 impl Watcher {
@@ -78,6 +82,7 @@ impl Watcher {
         let filtered = if record.is_deletion() { watch.no_deletes } else { watch.no_puts };
         let wants = budget.revision >= self.next && !filtered && watch.keys.contains(record.key());
         let looks = if wants && self.gathered.0.is_empty() { LOOKS_PER_MESSAGE } else { 1 };
+        let looks = looks * looks_to_compare(&watch.keys);
         let goes_on = if wants { Verdict::Show } else { Verdict::Skip };
         if self.has_begun(budget.revision) {
             goes_on

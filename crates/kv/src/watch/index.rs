@@ -1,11 +1,14 @@
 //! Finds the watchers of a key without asking each of them.
 //!
 //! A range is filed under a prefix that all its keys share. Most ranges *are* prefixes, and in practice those
-//! have few different lengths, so a key costs one look-up for each length in use.
+//! have few different lengths, so a key costs one look-up for each length in use. No budget counts those,
+//! so a prefix is cut at [`LONGEST_PREFIX`]. The watchers that then share one are candidates, which are counted.
 
 use crate::api::Keys;
 use bytes::Bytes;
 use std::collections::BTreeMap;
+
+const LONGEST_PREFIX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Index {
@@ -58,6 +61,13 @@ impl Index {
     }
 }
 
+/// For how many of the `sorted` keys a watcher of `keys` is a candidate.
+pub(super) fn count_candidacies(keys: &Keys, sorted: &[&[u8]]) -> usize {
+    let prefix = prefix(keys);
+    let rest = &sorted[sorted.partition_point(|&key| key < &prefix[..])..];
+    rest.partition_point(|&key| if keys.is_single() { key == prefix } else { key.starts_with(&prefix) })
+}
+
 fn prefix(keys: &Keys) -> Bytes {
     let Keys { key, end } = keys;
     if keys.is_single() {
@@ -70,5 +80,17 @@ fn prefix(keys: &Keys) -> Bytes {
     // The keys from "ab…" up to "ac" all begin with "ab".
     let one_more = end.len() == shared + 1
         && key.get(shared).is_some_and(|&byte| end[shared].checked_sub(1) == Some(byte));
-    key.slice(..shared + usize::from(one_more))
+    key.slice(..LONGEST_PREFIX.min(shared + usize::from(one_more)))
+}
+
+#[test]
+fn prefixes_of_many_lengths_cost_a_key_few_look_ups() {
+    let mut index = Index::default();
+    for length in 1..1000 {
+        let [key, end] = ["b", "c"].map(|last| ("a".repeat(length) + last).into());
+        index.insert(&Keys { key, end }, length as u64);
+    }
+    assert!(index.ranges.len() <= LONGEST_PREFIX);
+    let is_watched = |last| index.watches(("a".repeat(500) + last).as_bytes());
+    assert_eq!(["a", "b", "bb", "c"].map(is_watched), [false, true, true, false]);
 }
