@@ -417,6 +417,8 @@ pub struct Watch {
     pub progress_notify: bool,
     /// Who asks. The watch lasts only for as long as they may read `keys`.
     pub credential: Credential,
+    /// Streams with the same number here share a limit on what they have unsent.
+    pub client: u64,
 }
 
 /// One message from the client of a watch stream.

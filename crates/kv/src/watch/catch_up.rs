@@ -83,12 +83,18 @@ impl Watchers {
 
     /// Whether another `advance` would help watchers that the last had no budget for.
     pub fn has_more_to_do(&self) -> bool {
-        !self.waiting.is_empty() && self.ready.len() < MAX_READY
+        self.ready.len() < MAX_READY && (!self.waiting.is_empty() || self.room.unblocked().next().is_some())
     }
 
     pub(super) fn catch_up_from_memory(&mut self, store: &Store, recent: &Recent) {
         let oldest = store.oldest_event();
-        while self.has_more_to_do() {
+        let room_in_line = MAX_READY.saturating_sub(self.ready.len() + self.waiting.len());
+        for id in Vec::from_iter(self.room.unblocked().take(room_in_line.max(1))) {
+            let stream = self.streams.get_mut(&id).expect("a stream that ends leaves the line");
+            self.room.leave_line(stream);
+            self.waiting.extend(std::mem::take(&mut stream.blocked));
+        }
+        while !self.waiting.is_empty() && self.ready.len() < MAX_READY {
             self.ready.extend(self.waiting.pop_front().filter(|number| self.watchers.contains_key(number)));
         }
         for number in std::mem::take(&mut self.ready) {
@@ -102,8 +108,8 @@ impl Watchers {
             }
             // Revision 1 is the empty store, and no entry is to be found for it.
             watcher.next = watcher.next.max(Revision(2));
-            if stream.unsent >= self.window {
-                stream.blocked.insert(number);
+            if self.room.is_full(stream) {
+                self.room.block(stream_id, stream, number);
             } else {
                 self.ready.insert(number);
             }

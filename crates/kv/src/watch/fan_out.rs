@@ -122,10 +122,10 @@ impl Watchers {
             for number in index.candidates(change.record.key()) {
                 let watcher = self.watchers.get_mut(&number).expect("an index has only those that exist");
                 let stream = self.streams.get_mut(&watcher.stream).expect("a watcher ends with its stream");
-                match watcher.judge(change, stream.unsent >= self.window, &mut budget) {
+                match watcher.judge(change, self.room.is_full(stream), &mut budget) {
                     Verdict::Skip => continue,
                     Verdict::Postpone => self.waiting.push_back(number),
-                    Verdict::Block => _ = stream.blocked.insert(number),
+                    Verdict::Block => self.room.block(watcher.stream, stream, number),
                     Verdict::Show => {
                         if watcher.gathered.1 >= self.window / 4 && !watcher.has_begun(revision) {
                             self.out.extend(watcher.take_message(self.revision));
@@ -135,7 +135,7 @@ impl Watchers {
                         }
                         let weight =
                             if watcher.watch.prev_kv { change.bytes() } else { change.record.bytes() };
-                        stream.unsent += weight;
+                        self.room.take(stream, weight);
                         watcher.gathered.1 += weight;
                         let make = || change.to_event(self.compacted, changes.clone()).into();
                         watcher.gathered.0.push(event.get_or_insert_with(make).clone());

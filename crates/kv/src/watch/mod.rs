@@ -8,6 +8,7 @@
 mod catch_up;
 mod fan_out;
 mod index;
+mod room;
 
 pub use catch_up::CatchUp;
 
@@ -17,6 +18,7 @@ use crate::recent::Recent;
 use crate::store::Store;
 use bytes::Bytes;
 use index::Index;
+use room::Room;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -41,6 +43,7 @@ pub struct Delivery {
 pub struct Watchers {
     /// A stream with this much unsent is given no further revision.
     window: u64,
+    room: Room,
     /// Synced watchers have been shown every change up to here.
     revision: Revision,
     compacted: Revision,
@@ -69,6 +72,10 @@ struct Stream {
     watchers: BTreeMap<WatchId, u64>,
     next_id: i64,
     unsent: u64,
+    /// That of its first watch.
+    client: u64,
+    /// Its place in its client's line for room.
+    ticket: Option<u64>,
     /// The watchers that are `Unsynced` and wait for room.
     blocked: BTreeSet<u64>,
 }
@@ -98,6 +105,7 @@ impl Watchers {
     pub fn new(window: u64) -> Watchers {
         Watchers {
             window,
+            room: Room::new(window),
             revision: Revision(0),
             compacted: Revision(0),
             auth: Arc::default(),
@@ -160,6 +168,11 @@ impl Watchers {
         let known = self.streams.entry(stream).or_default();
         match request {
             WatchRequest::Create(watch) => {
+                if known.watchers.is_empty() {
+                    let unsent = self.room.leave(known);
+                    known.client = watch.client;
+                    self.room.take(known, unsent);
+                }
                 if let Err(why) = self.auth.grants(&watch.credential).require_read(&watch.keys) {
                     self.send(stream, WatchNews::Denied(None, why));
                 } else if let Err(reason) = self.create(stream, watch) {
@@ -179,7 +192,7 @@ impl Watchers {
     /// A message has left the process, which makes room in its stream's window. Call `advance` afterwards.
     pub fn handle_sent(&mut self, stream: u64, weight: u64) {
         if let Some(stream) = self.streams.get_mut(&stream) {
-            stream.unsent = stream.unsent.saturating_sub(weight);
+            self.room.give_back(stream, weight);
             if stream.unsent <= self.window / 2 {
                 self.waiting.extend(std::mem::take(&mut stream.blocked));
             }
@@ -190,11 +203,9 @@ impl Watchers {
     pub fn close(&mut self, stream: u64) {
         self.out.retain(|delivery| delivery.stream != stream);
         self.asking.remove(&stream);
-        for number in
-            self.streams.remove(&stream).into_iter().flat_map(|stream| stream.watchers.into_values())
-        {
-            self.remove(number);
-        }
+        let Some(mut stream) = self.streams.remove(&stream) else { return };
+        self.room.leave(&mut stream);
+        stream.watchers.into_values().for_each(|number| self.remove(number));
     }
 
     /// Tells the watchers that asked for it, and have had no events since the last call, how far they are.
@@ -317,7 +328,7 @@ impl Watchers {
     }
 
     fn send(&mut self, stream: u64, news: WatchNews) {
-        self.streams.entry(stream).or_default().unsent += MESSAGE_WEIGHT;
+        self.room.take(self.streams.entry(stream).or_default(), MESSAGE_WEIGHT);
         let response = WatchResponse { revision: self.revision, news };
         self.out.push_back(Delivery { stream, response, weight: MESSAGE_WEIGHT });
     }

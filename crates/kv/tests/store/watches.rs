@@ -90,6 +90,7 @@ impl Watching {
             no_puts: random.one_in(6),
             no_deletes: random.one_in(6),
             progress_notify: false,
+            client: 0,
         };
         let next = if watch.start.0 > 0 { watch.start } else { Revision(self.run.model.revision().0 + 1) };
         self.watchers.handle_request(stream, WatchRequest::Create(watch.clone()));
@@ -212,7 +213,9 @@ fn progress_is_told_only_to_quiet_watchers_and_never_while_one_starts_in_the_fut
 fn events_in_each_pass(cluster: &mut Cluster, count: u64, watch: Watch, op: Op) -> Vec<usize> {
     let mut watchers = Watchers::new(4 << 20);
     watchers.advance(&cluster.follower, &cluster.recent);
-    (0..count).for_each(|stream| watchers.handle_request(stream, WatchRequest::Create(watch.clone())));
+    // Each has a client of its own, so that only the budget of a pass holds it back.
+    let create = |client| WatchRequest::Create(Watch { client, ..watch.clone() });
+    (0..count).for_each(|stream| watchers.handle_request(stream, create(stream)));
     while watchers.poll().is_some() {}
     cluster.op(op).unwrap();
     let mut passes = Vec::new();
@@ -285,4 +288,45 @@ fn a_pass_counts_the_keys_that_a_watcher_is_only_compared_with_and_their_length(
         let passes = events_in_each_pass(&mut cluster, count, watch, delete("k", "l"));
         assert!(passes.len() > 1 && passes.iter().sum::<usize>() == count as usize, "{passes:?}");
     }
+}
+
+#[test]
+fn a_clients_unread_streams_share_a_limit_and_lose_nothing() {
+    const WINDOW: u64 = 1 << 20;
+    const OTHERS_STREAM: u64 = 2000;
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+    (0..8).for_each(|_| _ = cluster.op(put("a", vec![0; 100_000])));
+    let deliver = |watchers: &mut Watchers| {
+        watchers.advance(&cluster.follower, &cluster.recent);
+        for _ in 0..100 {
+            if watchers.has_more_to_do() {
+                watchers.advance(&cluster.follower, &cluster.recent);
+            }
+        }
+        assert!(!watchers.has_more_to_do() && watchers.start_catch_up().is_none());
+        Vec::from_iter(std::iter::from_fn(|| watchers.poll()))
+    };
+    let (mut unread, mut events) = (Vec::new(), BTreeMap::<u64, usize>::new());
+    deliver(&mut watchers);
+    for stream in 0..=OTHERS_STREAM {
+        let (start, client) = (Revision(2), stream / OTHERS_STREAM);
+        watchers.handle_request(
+            stream,
+            WatchRequest::Create(Watch { keys: keys("a", ""), start, client, ..Watch::default() }),
+        );
+        unread.extend(deliver(&mut watchers));
+    }
+    let is_for_other = |it: &&Delivery| it.stream == OTHERS_STREAM;
+    assert!(unread.iter().filter(is_for_other).map(|it| it.weight).sum::<u64>() > 800_000);
+    while !unread.is_empty() {
+        assert!(unread.iter().map(|it| it.weight).sum::<u64>() < 34 * WINDOW);
+        for Delivery { stream, response, weight } in std::mem::take(&mut unread) {
+            if let WatchNews::Events { events: some, .. } = response.news {
+                *events.entry(stream).or_default() += some.len();
+            }
+            watchers.handle_sent(stream, weight);
+        }
+        unread = deliver(&mut watchers);
+    }
+    assert!(events.len() == 2001 && events.values().all(|&count| count == 8));
 }

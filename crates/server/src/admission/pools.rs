@@ -13,13 +13,15 @@ use super::{Refusals, Source};
 use caulk_node::OverloadCause;
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::{Notify, Semaphore};
 
 /// How many passwords a node hashes at a time. One source may have as many at the front of that queue.
 pub(crate) const HASHING_THREADS: usize = 2;
+
+static ACCOUNTS: AtomicU64 = AtomicU64::new(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Resource {
@@ -92,6 +94,8 @@ struct Pool {
 /// What one source holds. It lasts as long as any of its connections or claims, so reconnecting does not clear it.
 pub(crate) struct Account {
     source: Source,
+    /// By this the node tells one source's watches from another's.
+    pub number: u64,
     pools: Arc<Pools>,
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
@@ -124,8 +128,10 @@ impl Pools {
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released) = Default::default();
             let (in_node, slicer) = (NodeRoom::new(), self.slicers.for_new_source());
+            let number = ACCOUNTS.fetch_add(1, Relaxed);
             let (pools, hashing_turns) = (self.clone(), Semaphore::new(HASHING_THREADS));
-            let account = Arc::new(Account { source, pools, held, released, in_node, hashing_turns, slicer });
+            let account =
+                Arc::new(Account { source, number, pools, held, released, in_node, hashing_turns, slicer });
             accounts.insert(source, Arc::downgrade(&account));
             account
         })

@@ -110,6 +110,6 @@ impl Backend {
                 Err(error) => return Err(errors::status(error)),
             }
         }
-        Ok(Some((WatchRequest::Create(Watch { credential, ..watch }), claim)))
+        Ok(Some((WatchRequest::Create(Watch { credential, client: self.account.number, ..watch }), claim)))
     }
 }
