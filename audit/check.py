@@ -269,7 +269,7 @@ def check_recovery(ops, history, recovery, judge):
             deleted = key in history.doubtful or any(rev > cut and not kv for rev, kv in history.changes[key].items())
             judge(promise, not got and deleted, began, f"recover kept revision {cut}, but not {wanted}")
     gone = [op for op in ops if op.wrote and op.puts and not op.lease and op.rev > cut]
-    named = "Given up     Entr" in plan or "Maybe lost" in plan
+    named = any(words in plan for words in ("Given up     Entr", "Given up     All that", "Maybe lost"))
     judge(promise, named or not gone, began, f"recover gave up {len(gone)} acknowledged writes, and did not say so")
     if all_survive:
         judge("P1 P32", not gone, began, f"recover gave up {len(gone)} acknowledged writes, all of which had an intact copy")

@@ -437,11 +437,14 @@ def backup(c):
     c.found()
     c.expect("P42", c.caulk("backup", "take", "--dir", c.root / "backups").returncode == 0, "no backup can be taken")
     file, node = next((c.root / "backups").glob("*.caulk")), c.machines[-1]
-    c.expect("P42", c.caulk("restore", file, "--data-dir", node.data, "--name", node.name).returncode == 0, "restore fails")
+    done = c.caulk("restore", file, "--data-dir", node.data, "--name", node.name, "--run-dir", node.memory)
+    c.expect("P42", done.returncode == 0, "restore fails")
     node.peers = [node]
     c.start([node])
     c.expect("P42", until(node.ready, 30), "the restored cluster does not serve")
-    c.do(c.client.read(ALL, "backup", node=node.number))
+    read, revision = c.do(c.client.read(ALL, "backup", node=node.number)), int(file.stem.rsplit("-r", 1)[1])
+    if c.expect("P42", read.rev >= revision, f"the restored cluster is at revision {read.rev}, below the backup's: {read.error}"):
+        read.rev, read.views = revision, ((ALL, revision, read.views[0][2]),)  # its own revision has jumped
     patch(file, file.stat().st_size // 2, b"damage")
     c.expect("P42", c.caulk("restore", file, "--data-dir", c.root / "again").returncode, "a damaged backup is restored")
 
@@ -494,7 +497,10 @@ def slow_learner(c):
     _, images = c.images(voters)
     sleep(1)
     c.quiet()
-    c.stage(until(lambda: learner.find(c.board.last_id.decode()), 20), "the learner did not get the last write")
+    sleep(8)  # the leases end, which makes commits too
+    last = c.do(c.client.read(("/a/probe/0", ""), node=c.leader().number)).rev
+    c.stage(last and until(lambda: c.do(c.client.read(("/a/probe/0", ""), "stale", node=learner.number)).rev >= last, 20),
+            "the learner did not get the last write")
     c.pause([learner])
     c.power_off(voters)
     for node in voters:
