@@ -98,6 +98,13 @@ impl World {
         Ok(self.tell(told, &plan.fence(), &mut told.len())?.is_some())
     }
 
+    /// Whether a run would stop to ask which branch to keep.
+    #[cfg(test)]
+    pub fn recover_would_ask(&mut self, present: NodeSet) -> Check<bool> {
+        let statements = self.tell(present, &RecoverStep::Ask, &mut 0)?.unwrap_or_default();
+        Ok(Plan::new(&statements, 0).is_ok_and(|plan| plan.is_undecided()))
+    }
+
     /// A run that gives the scrubbers no time first, and whose decision reaches only `told`.
     #[cfg(test)]
     pub fn recover_at_once(&mut self, present: NodeSet, told: NodeSet) -> Check {

@@ -82,6 +82,10 @@ impl Story {
                 world.fence(nodes, told)?.then_some(()).ok_or("they were not fenced")?
             }
             "recover" => return self.recover(nodes),
+            "plan-recovery" => {
+                let asks = world.recover_would_ask(nodes)?;
+                return Ok(format!("recover asks {}", if asks { "which branch to keep" } else { "nothing" }));
+            }
             "recover-partly" => {
                 world.recover_at_once(nodes, args.nodes_in("reaching", everyone).ok_or("reaching whom?")?)?
             }
