@@ -8,7 +8,7 @@ use crate::api;
 use crate::api::listener::{Listener, Routes};
 use crate::handle::{Handle, Input};
 use crate::host::process::{self, StopSignals};
-use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, RunDir};
+use crate::host::{Budget, Jobs, MeteredDisk, Monotonic, Naps, RunDir, data_dir};
 use crate::net::Port;
 use crate::peer::Handshaker;
 use crate::restoring::{Note, Restoring};
@@ -32,7 +32,8 @@ const TASKS_PER_POLL: u32 = 256;
 
 /// Runs a node until SIGTERM or Ctrl-C. It reaches its data directory through what `wrap_disk` returns.
 ///
-/// It takes over the process: the logger, the signals, the umask, and what a panic does.
+/// It takes over the process: the logger, the signals, the umask, and what a panic does. If the data directory's path
+/// comes to lead elsewhere, it runs the program afresh in this process, with the same command line.
 pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
     take_over_process(&args)?;
     let limits = connection_limits(&args)?;
@@ -40,7 +41,7 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
     // the clearer.
     let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
-    let note = existing.as_deref().and_then(Note::read);
+    let note = existing.as_deref().and_then(|directory| Note::read(directory));
     if let Some(note) = note.as_ref().filter(|_| data_dir.join(PACKED_BACKUP).exists()) {
         note.impose(&mut args)?;
     }
@@ -56,6 +57,8 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     let ports = bind(&args.addresses.listen_peer_urls)?;
     let run_dir = RunDir::open(args.run_dir.as_deref())?;
     let directory = existing.map_or_else(|| open_data_dir(&data_dir), Ok)?;
+
+    let replaced = data_dir::watch(directory.clone(), open_data_dir).context("cannot start a thread")?;
 
     let handle = Handle::new(&roster);
     let metrics = handle.0.metrics.clone();
@@ -98,10 +101,18 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     if let Some(settings) = auto_compaction {
         runtime.spawn(crate::auto_compaction::run(node_thread.handle.clone(), settings));
     }
-    let result = run(node_thread, listener, &runtime);
+    let result = run(node_thread, listener, &runtime, replaced);
     // Dropping the runtime would wait for its jobs, and one may hang in the disk.
     std::mem::forget(runtime);
-    result.with_context(|| format!("cannot run on {}", data_dir.display()))
+    match result.with_context(|| format!("cannot run on {}", data_dir.display()))? {
+        End::Stopped => Ok(()),
+        End::DirectoryReplaced => Err(process::start_afresh()).context("cannot start afresh"),
+    }
+}
+
+enum End {
+    Stopped,
+    DirectoryReplaced,
 }
 
 fn take_over_process(args: &ServeArgs) -> Result<()> {
@@ -132,7 +143,7 @@ fn log_start(args: &ServeArgs, roster: &Roster) {
 }
 
 /// Opens a data directory, making it if need be, and locks it against other processes.
-pub fn open_data_dir(path: &Path) -> Result<Arc<dyn Disk>> {
+pub fn open_data_dir(path: &Path) -> Result<Arc<Directory>> {
     ensure!(
         !holds_only_etcds_data(path),
         "{} is an etcd data directory, which caulk cannot read; nothing was changed. Give caulk a directory of its \
@@ -211,7 +222,12 @@ fn runtime(threads: usize, naps: Arc<Naps>) -> std::io::Result<Runtime> {
     builder.event_interval(TASKS_PER_POLL).on_thread_park(move || naps.take()).enable_all().build()
 }
 
-fn run(node_thread: NodeThread, listener: Arc<Listener>, runtime: &Arc<Runtime>) -> Result<()> {
+fn run(
+    node_thread: NodeThread,
+    listener: Arc<Listener>,
+    runtime: &Arc<Runtime>,
+    replaced: oneshot::Receiver<()>,
+) -> Result<End> {
     let (handle, standby) =
         (node_thread.handle.clone(), Arc::new(StandbyThread::new(node_thread.naps.clone())));
     let signals = runtime.block_on(async { StopSignals::catch() })?;
@@ -222,7 +238,7 @@ fn run(node_thread: NodeThread, listener: Arc<Listener>, runtime: &Arc<Runtime>)
     std::thread::Builder::new()
         .name("node".into())
         .spawn(move || finish.send(node_thread.run(&shared.0, &shared.1)))?;
-    standby.run_until(runtime, async move { supervise(handle, &listener, signals, finished).await })
+    standby.run_until(runtime, async move { supervise(handle, &listener, signals, finished, replaced).await })
 }
 
 async fn supervise(
@@ -230,11 +246,13 @@ async fn supervise(
     listener: &Listener,
     mut signals: StopSignals,
     mut finished: oneshot::Receiver<Result<()>>,
-) -> Result<()> {
+    replaced: oneshot::Receiver<()>,
+) -> Result<End> {
     // Ready means that it answers `/status`. To wait for a quorum would hang the start of the first member.
     process::notify_systemd("READY=1");
     tokio::select! {
-        result = &mut finished => return result?,
+        result = &mut finished => return result?.map(|()| End::Stopped),
+        Ok(()) = replaced => return Ok(End::DirectoryReplaced),
         () = signals.next() => {}
     }
     process::notify_systemd("STOPPING=1");
@@ -247,7 +265,7 @@ async fn supervise(
         _ = stop => tracing::info!("stopped"),
         () = signals.next() => tracing::info!("stopped at once, on a second signal"),
     }
-    Ok(())
+    Ok(End::Stopped)
 }
 
 /// Before a clean stop: transfers the leadership, and waits until the pending requests are answered.

@@ -2,14 +2,20 @@
 //!
 //! I/O bypasses the page cache, for two reasons. A read that verifies must see what the device holds. And after a
 //! failed sync, the cache would go on showing bytes that the device never got.
+//!
+//! A path can come to lead elsewhere, as when a disk is mounted there. So files are reached only through the handle that
+//! holds the lock. And since the next start will go by the path, a sync fails once that no longer leads here.
 
+use crate::failure::displaced;
 use crate::{Disk, File, Origin, aside};
 use caulk_consensus::Batch;
-use rustix::fs::{Advice, FlockOperation, OFlags};
-use std::fs::{self, DirBuilder, OpenOptions};
+use rustix::fs::{Advice, AtFlags, Dir, FileType, FlockOperation, Mode, OFlags, Stat};
+use rustix::io::Errno;
+use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -22,11 +28,44 @@ const LONGEST_RELEASE_PAUSE: Duration = Duration::from_millis(32);
 
 /// A real directory, locked against other processes.
 pub struct Directory {
+    place: Arc<Place>,
+    /// How many files are being removed at this moment.
+    removals: AtomicU32,
+}
+
+struct Place {
     path: PathBuf,
     /// Holds the lock, which is on the directory itself so that there is no lock file to lose.
     handle: fs::File,
-    /// How many files are being removed at this moment.
-    removals: AtomicU32,
+}
+
+impl Place {
+    fn is_displaced(&self) -> io::Result<bool> {
+        is_other_than(rustix::fs::stat(&self.path), &self.handle)
+    }
+
+    fn check(&self) -> io::Result<()> {
+        if self.is_displaced()? {
+            return Err(displaced(format!("{} is no longer the same directory", self.path.display())));
+        }
+        Ok(())
+    }
+
+    fn open(&self, name: &str, flags: OFlags) -> rustix::io::Result<fs::File> {
+        let (flags, mode) = (flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+        rustix::io::retry_on_intr(|| rustix::fs::openat(&self.handle, name, flags, mode)).map(fs::File::from)
+    }
+}
+
+/// Whether a name that was looked up led to nothing, or to something other than `open`.
+fn is_other_than(named: rustix::io::Result<Stat>, open: &fs::File) -> io::Result<bool> {
+    match named {
+        Err(Errno::NOENT | Errno::NOTDIR) => Ok(true),
+        named => {
+            let (named, open) = (named?, rustix::fs::fstat(open)?);
+            Ok((named.st_dev, named.st_ino) != (open.st_dev, open.st_ino))
+        }
+    }
 }
 
 impl Directory {
@@ -40,7 +79,17 @@ impl Directory {
         }
         let handle = fs::File::open(&path)?;
         rustix::fs::flock(&handle, FlockOperation::NonBlockingLockExclusive)?;
-        Ok(Directory { path, handle, removals: AtomicU32::new(0) })
+        Ok(Directory { place: Arc::new(Place { path, handle }), removals: AtomicU32::new(0) })
+    }
+
+    /// The absolute path by which it was opened.
+    pub fn path(&self) -> &Path {
+        &self.place.path
+    }
+
+    /// Whether that now leads to another directory, or to none.
+    pub fn is_displaced(&self) -> io::Result<bool> {
+        self.place.is_displaced()
     }
 
     /// The batches in an `aside-*` file, with a `None` for each block that is damaged. This takes no lock, so the node
@@ -48,7 +97,11 @@ impl Directory {
     pub fn read_aside(path: &Path) -> io::Result<impl Iterator<Item = Option<Batch>>> {
         let file = fs::File::open(path)?;
         let length = file.metadata()?.len();
-        Ok(aside::read_aside(Box::new(RealFile { file, direct: false }), length, BLOCK_BYTES as u64))
+        Ok(aside::read_aside(
+            Box::new(RealFile { file, direct: false, place: None }),
+            length,
+            BLOCK_BYTES as u64,
+        ))
     }
 
     /// Shrinks an unlinked file step by step. A disk may discard blocks as they are freed, and serve no sync
@@ -70,17 +123,12 @@ impl Directory {
         Ok(())
     }
 
-    fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let mut options = OpenOptions::new();
-        options.read(true).write(true).create(create).mode(0o600);
-        let path = self.path.join(name);
-        match options.clone().custom_flags(OFlags::DIRECT.bits() as i32).open(&path) {
-            Ok(file) => Ok(Box::new(RealFile { file, direct: true })),
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                Ok(Box::new(RealFile { file: options.open(&path)?, direct: false }))
-            }
-            Err(error) => Err(error),
-        }
+    fn open_file(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+        let (file, direct) = match self.place.open(name, flags | OFlags::DIRECT) {
+            Err(Errno::INVAL) => (self.place.open(name, flags)?, false),
+            opened => (opened?, true),
+        };
+        Ok(Box::new(RealFile { file, direct, place: Some(self.place.clone()) }))
     }
 }
 
@@ -90,16 +138,23 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        rustix::fs::fstatvfs(&self.handle).ok().map(|found| found.f_bavail.saturating_mul(found.f_frsize))
+        rustix::fs::fstatvfs(&self.place.handle)
+            .ok()
+            .map(|found| found.f_bavail.saturating_mul(found.f_frsize))
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        // A start begins with a listing, so it writes nothing to a directory that has been displaced.
+        self.place.check()?;
         let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
+        for entry in Dir::read_from(&self.place.handle)? {
             let entry = entry?;
+            let Ok(name) = entry.file_name().to_str() else { continue };
             // A file may be removed by another thread between being listed and being measured.
-            if let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) {
-                files.extend(metadata.is_file().then_some((name, metadata.len())));
+            if let Ok(found) = rustix::fs::statat(&self.place.handle, name, AtFlags::SYMLINK_NOFOLLOW)
+                && FileType::from_raw_mode(found.st_mode).is_file()
+            {
+                files.push((name.to_owned(), found.st_size as u64));
             }
         }
         files.sort();
@@ -107,30 +162,30 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, false)
+        self.open_file(name, OFlags::RDWR)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, true)
+        self.open_file(name, OFlags::RDWR | OFlags::CREATE)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))
+        Ok(rustix::fs::renameat(&self.place.handle, from, &self.place.handle, to)?)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        let path = self.path.join(name);
-        let file = OpenOptions::new().write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&path);
-        fs::remove_file(path)?;
+        let file = self.place.open(name, OFlags::WRONLY | OFlags::NOFOLLOW);
+        rustix::fs::unlinkat(&self.place.handle, name, AtFlags::empty())?;
         self.removals.fetch_add(1, Relaxed);
         // Whatever is left of it goes when it is closed.
-        _ = file.and_then(|file| self.release_gently(&file));
+        _ = file.map(|file| self.release_gently(&file));
         self.removals.fetch_sub(1, Relaxed);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.place.handle.sync_all()?;
+        self.place.check()
     }
 }
 
@@ -138,6 +193,8 @@ struct RealFile {
     file: fs::File,
     /// False on a file system that has no direct I/O.
     direct: bool,
+    /// `None` for a file that is only read.
+    place: Option<Arc<Place>>,
 }
 
 /// A buffer with room for `length` more bytes, which will be aligned in memory as direct I/O requires.
@@ -183,7 +240,8 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data()?;
+        self.place.as_deref().map_or(Ok(()), Place::check)
     }
 
     fn origin(&self) -> io::Result<Origin> {

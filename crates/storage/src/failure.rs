@@ -6,7 +6,7 @@ use std::io;
 /// The disk did not do as it was told. What it holds is then unknown, so it must be opened and read again.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
-    /// Any call but a sync failed.
+    /// Any call but a sync failed, or what was synced is not where the next start would look for it.
     #[error("a write failed: {0}")]
     Write(#[from] io::Error),
     /// A sync failed. It is never retried: the kernel may have dropped the writes, and a second sync would then
@@ -21,12 +21,27 @@ impl Failure {
         let (Failure::Write(error) | Failure::Sync(error)) = self;
         matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
     }
+
+    fn of_sync(error: io::Error) -> Failure {
+        let was_synced = error.get_ref().is_some_and(|cause| cause.is::<Displaced>());
+        if was_synced { Failure::Write(error) } else { Failure::Sync(error) }
+    }
+}
+
+/// A name no longer leads to what is open. The disk has forgotten nothing, so the memo stays: it may be all that shows
+/// what the files that are there now lack.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Displaced(String);
+
+pub fn displaced(what: String) -> io::Error {
+    io::Error::other(Displaced(what))
 }
 
 pub fn sync_file(file: &dyn File) -> Result<(), Failure> {
-    file.sync().map_err(Failure::Sync)
+    file.sync().map_err(Failure::of_sync)
 }
 
 pub fn sync_names(disk: &dyn Disk) -> Result<(), Failure> {
-    disk.sync().map_err(Failure::Sync)
+    disk.sync().map_err(Failure::of_sync)
 }

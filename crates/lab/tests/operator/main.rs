@@ -8,6 +8,7 @@ mod guarded_recovery;
 mod init_if_blank;
 mod members;
 mod monitoring;
+mod mounts;
 mod old_certificates;
 mod scrubbing;
 mod starting;

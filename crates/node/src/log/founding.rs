@@ -9,7 +9,7 @@ use crate::api::{Founding, FoundingError, Level};
 use crate::packet::Packet;
 use crate::veil::veil_number;
 use caulk_consensus::{Configuration, DirectoryId, Introduction, Member, Members, PerMember, Time, Version};
-use caulk_storage::ClusterId;
+use caulk_storage::{ClusterId, Storage};
 
 /// What a node without data has heard from its peers.
 #[derive(Default)]
@@ -68,6 +68,13 @@ impl Replica {
     /// One of the two phases of `caulk init`. It first reserves every member, and founds them only if all are blank. So
     /// it can be interrupted, and run again.
     pub fn handle_founding(&mut self, founding: Founding) -> Result<Introduction, FoundingError> {
+        // Files may have been put in the directory since it was found empty.
+        let Context { config, machine, .. } = &self.context;
+        if matches!(self.life, Life::Blank(_))
+            && Storage::cluster_of(&*machine.disk, &config.storage().owner).is_some()
+        {
+            _ = self.open_disk(Occasion::Start);
+        }
         if let Life::Failed { error, .. } = &self.life {
             return Err(FoundingError::Disk(error.clone()));
         }
@@ -113,6 +120,7 @@ impl Replica {
         }
         match &self.life {
             Life::Failed { error, .. } => Err(FoundingError::Disk(error.clone())),
+            Life::Open(open) if open.storage.cluster() != cluster => Err(FoundingError::AlreadyFounded),
             _ => Ok(()),
         }
     }

@@ -357,7 +357,9 @@ impl Replica {
         }
         match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback) {
             Ok(Some(mut boot)) => {
-                if let Occasion::Founding(_, configuration) = occasion {
+                if let Occasion::Founding(cluster, configuration) = occasion
+                    && boot.storage.cluster() == cluster
+                {
                     boot.found = boot.found.founding(configuration.clone());
                 }
                 let mut open = Box::new(Open::new(&mut self.context, boot, &self.links));

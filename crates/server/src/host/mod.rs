@@ -2,6 +2,7 @@
 //! nodes share.
 
 mod budget;
+pub(crate) mod data_dir;
 mod jobs;
 mod metered;
 mod nap;

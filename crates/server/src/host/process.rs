@@ -5,6 +5,8 @@ use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -42,6 +44,16 @@ pub(crate) fn abort_on_panic() {
         report(panic);
         std::process::abort();
     }));
+}
+
+/// Runs this program again in this process, with the same command line. To the node that is a crash and a start. It
+/// returns only if that fails.
+pub(crate) fn start_afresh() -> io::Error {
+    // The process takes its name from the path. That is gone if an upgrade has replaced the file.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut words = std::env::args_os();
+    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    command.arg0(words.next().unwrap_or_default()).args(words).exec()
 }
 
 /// SIGTERM and Ctrl-C, caught from the moment that this is made.

@@ -1,7 +1,8 @@
 //! The real disk.
 
 use super::{Node, open, settings};
-use crate::{Directory, Disk, Settings};
+use crate::failure::{sync_file, sync_names};
+use crate::{Directory, Disk, Failure, Settings};
 use std::{fs, io};
 
 const BLOCK: usize = 4096;
@@ -93,4 +94,31 @@ fn a_sync_reaches_the_kernel_and_reports_its_failure() {
     assert_eq!(file.sync().map_err(|error| error.kind()), Err(io::ErrorKind::InvalidInput));
     let directory = Directory::open("/proc/self".as_ref()).unwrap();
     assert_eq!(directory.sync().map_err(|error| error.kind()), Err(io::ErrorKind::InvalidInput));
+}
+
+#[test]
+fn a_directory_that_takes_its_path_is_left_alone_and_no_sync_succeeds_meanwhile() {
+    let root = tempfile::tempdir().unwrap();
+    let [path, hidden, other] = ["data", "hidden", "other"].map(|name| root.path().join(name));
+    let disk = Directory::open(&path).unwrap();
+    let file = disk.create("a").unwrap();
+    fs::rename(&path, &hidden).unwrap();
+    assert!(disk.is_displaced().unwrap());
+    fs::create_dir(&path).unwrap();
+    fs::write(path.join("a"), "theirs").unwrap();
+
+    // Not `Failure::Sync`, which would revoke the memo.
+    assert!(matches!(sync_file(&*file), Err(Failure::Write(_))));
+    assert!(matches!(sync_names(&disk), Err(Failure::Write(_))));
+    assert!(disk.list().is_err());
+    disk.open("a").unwrap().write(0, &[1; BLOCK]).unwrap();
+    disk.create("b").unwrap();
+    disk.rename("b", "a").unwrap();
+    disk.remove("a").unwrap();
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 1);
+    assert_eq!(fs::read(path.join("a")).unwrap(), b"theirs");
+
+    fs::rename(&path, other).unwrap();
+    fs::rename(hidden, &path).unwrap();
+    disk.sync().unwrap();
 }
