@@ -150,11 +150,13 @@ impl Disk for Directory {
         for entry in Dir::read_from(&self.place.handle)? {
             let entry = entry?;
             let Ok(name) = entry.file_name().to_str() else { continue };
-            // A file may be removed by another thread between being listed and being measured.
-            if let Ok(found) = rustix::fs::statat(&self.place.handle, name, AtFlags::SYMLINK_NOFOLLOW)
-                && FileType::from_raw_mode(found.st_mode).is_file()
-            {
-                files.push((name.to_owned(), found.st_size as u64));
+            match rustix::fs::statat(&self.place.handle, name, AtFlags::empty()) {
+                Ok(found) if FileType::from_raw_mode(found.st_mode).is_file() => {
+                    files.push((name.to_owned(), found.st_size as u64))
+                }
+                // A file may be removed by another thread between being listed and being measured.
+                Ok(_) | Err(Errno::NOENT) => {}
+                Err(error) => return Err(io::Error::new(error.kind(), format!("{name}: {error}"))),
             }
         }
         files.sort();

@@ -11,7 +11,7 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> Option<u64> {
         None
     }
-    /// Every file's name and length, sorted by name.
+    /// Every file's name and length, sorted by name. It fails rather than leave one out.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
     /// Opens a file that exists, for reading and writing.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
@@ -69,5 +69,15 @@ pub(crate) fn open_with_retry(disk: &dyn Disk, name: &str) -> io::Result<Box<dyn
     match disk.open(name) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => disk.open(name),
         opened => opened,
+    }
+}
+
+/// For a name under which entries are kept. A file that has it, though the last listing showed none, may hold the last
+/// copy of one. The error has the directory opened, and so listed, again.
+pub(crate) fn rename_to_unused(disk: &dyn Disk, from: &str, to: &str) -> io::Result<()> {
+    match open_with_retry(disk, to) {
+        Ok(_) => Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("{to} has appeared"))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.rename(from, to),
+        Err(error) => Err(error),
     }
 }

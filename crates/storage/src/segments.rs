@@ -4,7 +4,7 @@
 //! the log's bytes it holds. If its file is recycled, the name also says which it held before.
 
 use crate::blank::Blank;
-use crate::disk::open_with_retry;
+use crate::disk::{open_with_retry, rename_to_unused};
 use crate::failure::Failure;
 use crate::{ClusterId, Disk, File};
 use caulk_consensus::{DirectoryId, Offset};
@@ -97,7 +97,7 @@ impl Segments {
         for name in files.iter().filter_map(|(name, _)| parse_name(name)) {
             if self.has_place_for(&name) {
                 let own = Name { directory: self.directory, ..name.clone() };
-                self.disk.rename(&name.to_string(), &own.to_string())?;
+                rename_to_unused(&*self.disk, &name.to_string(), &own.to_string())?;
                 self.insert(own);
             }
         }

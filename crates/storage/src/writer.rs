@@ -10,6 +10,7 @@
 use crate::File;
 use crate::cluster::WORD;
 use crate::cursor::Cursor;
+use crate::disk::rename_to_unused;
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
@@ -237,7 +238,7 @@ impl Writer {
         );
         let Segments { cluster, directory, .. } = self.segments;
         let name = Name { span: spare.span, cluster, directory, recycled_from: spare.recycled_from };
-        self.segments.disk.rename(&spare.name, &name.to_string())?;
+        rename_to_unused(&*self.segments.disk, &spare.name, &name.to_string())?;
         self.segments.insert(name);
         sync_names(&*self.segments.disk)
     }

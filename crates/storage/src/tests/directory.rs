@@ -122,3 +122,11 @@ fn a_directory_that_takes_its_path_is_left_alone_and_no_sync_succeeds_meanwhile(
     fs::rename(hidden, &path).unwrap();
     disk.sync().unwrap();
 }
+
+#[test]
+fn a_file_that_cannot_be_measured_fails_the_listing() {
+    let root = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("circle", root.path().join("circle")).unwrap();
+    let error = Directory::open(root.path()).unwrap().list().unwrap_err();
+    assert!(error.to_string().starts_with("circle: "), "{error}");
+}

@@ -218,3 +218,18 @@ fn a_checkpoint_from_a_peer_reuses_chunks_refuses_wrong_ones_and_ends_up_the_sam
     let name = checkpoint::name(new);
     assert_eq!(node.disk.state().files[&name], source.disk.state().files[&name]);
 }
+
+#[test]
+fn a_segment_that_the_start_did_not_see_is_never_replaced() {
+    let mut node = Node::new();
+    let batch = node.append(&[10, 20]);
+    node.save();
+    let name = node.segment(0);
+    let bytes = node.disk.state().files.remove(&name).unwrap();
+    node.storage = reopen(&node.disk).storage;
+    node.disk.state().files.insert(name.clone(), bytes.clone());
+
+    assert!(node.write(Write::Cut(batch.range.last.end)).is_err());
+    assert!(node.disk.state().files[&name] == bytes);
+    assert_eq!(reopen(&node.disk).found.holdings, node.metadata.holdings);
+}
