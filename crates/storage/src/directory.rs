@@ -4,7 +4,8 @@
 //! failed sync, the cache would go on showing bytes that the device never got.
 //!
 //! A path can come to lead elsewhere, as when a disk is mounted there. So files are reached only through the handle that
-//! holds the lock. And since the next start will go by the path, a sync fails once that no longer leads here.
+//! holds the lock. And since the next start will go by the path, a sync fails once that no longer leads here. So
+//! does the sync of a file that has lost its name.
 
 use crate::failure::displaced;
 use crate::{Disk, File, Origin, aside};
@@ -128,7 +129,7 @@ impl Directory {
             Err(Errno::INVAL) => (self.place.open(name, flags)?, false),
             opened => (opened?, true),
         };
-        Ok(Box::new(RealFile { file, direct, place: Some(self.place.clone()) }))
+        Ok(Box::new(RealFile { file, direct, place: Some((self.place.clone(), name.into())) }))
     }
 }
 
@@ -195,8 +196,8 @@ struct RealFile {
     file: fs::File,
     /// False on a file system that has no direct I/O.
     direct: bool,
-    /// `None` for a file that is only read.
-    place: Option<Arc<Place>>,
+    /// With the name by which it was opened. `None` for a file that is only read.
+    place: Option<(Arc<Place>, String)>,
 }
 
 /// A buffer with room for `length` more bytes, which will be aligned in memory as direct I/O requires.
@@ -243,7 +244,12 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()?;
-        self.place.as_deref().map_or(Ok(()), Place::check)
+        let Some((place, name)) = &self.place else { return Ok(()) };
+        // Its count of links would not show this, if it was moved away or a backup has linked it.
+        if is_other_than(rustix::fs::statat(&place.handle, name, AtFlags::empty()), &self.file)? {
+            return Err(displaced(format!("{name} has been removed or replaced")));
+        }
+        place.check()
     }
 
     fn origin(&self) -> io::Result<Origin> {

@@ -33,7 +33,8 @@ pub trait File: Send + Sync {
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
     /// Cuts the file, or extends it with zeros.
     fn set_len(&self, bytes: u64) -> io::Result<()>;
-    /// Makes every earlier write durable. After a failure, what the file holds is unknown.
+    /// Makes every earlier write durable. After a failure, what the file holds is unknown. It may fail if the file no
+    /// longer has the name by which it was opened.
     fn sync(&self) -> io::Result<()>;
     /// Which file this is.
     fn origin(&self) -> io::Result<Origin>;

@@ -22,9 +22,13 @@ impl Failure {
         matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
     }
 
+    /// Whether the disk works, but somebody has removed or replaced what was open.
+    pub fn is_displacement(&self) -> bool {
+        matches!(self, Failure::Write(error) if is_displacement(error))
+    }
+
     fn of_sync(error: io::Error) -> Failure {
-        let was_synced = error.get_ref().is_some_and(|cause| cause.is::<Displaced>());
-        if was_synced { Failure::Write(error) } else { Failure::Sync(error) }
+        if is_displacement(&error) { Failure::Write(error) } else { Failure::Sync(error) }
     }
 }
 
@@ -33,6 +37,10 @@ impl Failure {
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Displaced(String);
+
+fn is_displacement(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Displaced>())
+}
 
 pub fn displaced(what: String) -> io::Error {
     io::Error::other(Displaced(what))

@@ -206,6 +206,15 @@ impl Writer {
         self.stored.metadata.configurations.newest().is_some_and(|newest| newest.configuration.is_lone())
     }
 
+    /// Writes the copies again if their files have all gone.
+    pub fn restore(&mut self, disk: &dyn Disk) -> Result<(), Failure> {
+        let files = disk.list()?;
+        if self.has_saved && (0..COPIES).all(|copy| file_length(&files, &name(copy)).is_none()) {
+            self.scrub(disk)?;
+        }
+        Ok(())
+    }
+
     /// Reads the copies back and rewrites the bad ones. Returns how many those were.
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<usize, Failure> {
         let sound = |copy: &Copy| {

@@ -68,6 +68,8 @@ pub struct Replica {
     /// The most that this process may have acknowledged, carried from one opening of the disk to the next (R6). What
     /// the disk shows after a failure is a looser bound. It holds only for the same directory.
     known_bound: Option<(DirectoryId, AckBound)>,
+    /// What was open when files were taken from under it, until the disk is opened again.
+    displaced: Option<Storage>,
     overheard: Option<Overheard>,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
@@ -178,6 +180,7 @@ impl Replica {
             links: PerMember::default(),
             lost: None,
             known_bound: None,
+            displaced: None,
             overheard: None,
             heard_at: PerMember::default(),
         };
@@ -241,7 +244,7 @@ impl Replica {
     pub fn step(&mut self) {
         match &self.life {
             Life::Blank(_) => self.step_blank(),
-            Life::Failed { retry_at, .. } if *retry_at <= self.now() => _ = self.open_disk(Occasion::Start),
+            Life::Failed { retry_at, .. } if *retry_at <= self.now() => self.retry_disk(),
             Life::Failed { .. } | Life::Open(_) => {}
         }
         self.with_open(Open::step);
@@ -322,11 +325,28 @@ impl Replica {
                     unreachable!("it was open a moment ago")
                 };
                 self.known_bound = open.known_bound();
-                let failure = open.storage.close(failure, &mut *self.context.machine.memory);
-                self.fail(&failure);
+                self.close(open.storage, failure);
                 None
             }
         }
+    }
+
+    fn close(&mut self, storage: Storage, mut failure: Failure) {
+        if failure.is_displacement() {
+            self.displaced = Some(storage);
+        } else {
+            failure = storage.close(failure, &mut *self.context.machine.memory);
+        }
+        self.fail(&failure);
+    }
+
+    fn retry_disk(&mut self) {
+        if let Some(mut storage) = self.displaced.take()
+            && let Err(failure) = storage.restore_metadata()
+        {
+            return self.close(storage, failure);
+        }
+        _ = self.open_disk(Occasion::Start);
     }
 
     fn fail(&mut self, failure: &dyn std::error::Error) {

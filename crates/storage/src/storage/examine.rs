@@ -63,6 +63,12 @@ impl Storage {
         Ok(gone.chain(scan::short_parts(segments, &files)).collect())
     }
 
+    /// After a failure that [`Failure::is_displacement`], and just before the directory is opened again. If it has been
+    /// emptied, it would otherwise pass for a new one, although this process still knows its id and all that it promised.
+    pub fn restore_metadata(&mut self) -> Result<(), Failure> {
+        self.metadata.restore(&*self.log.segments.disk)
+    }
+
     /// Rewrites the bad copies of the metadata. Returns whether there were any.
     pub fn repair_metadata(&mut self) -> Result<bool, Failure> {
         Ok(self.metadata.scrub(&*self.log.segments.disk)? > 0)

@@ -1,8 +1,10 @@
 //! The real disk.
 
-use super::{Node, open, settings};
+use super::{LEADER, Node, configuration, open, settings};
 use crate::failure::{sync_file, sync_names};
 use crate::{Directory, Disk, Failure, Settings};
+use caulk_consensus::Write;
+use std::path::Path;
 use std::{fs, io};
 
 const BLOCK: usize = 4096;
@@ -129,4 +131,29 @@ fn a_file_that_cannot_be_measured_fails_the_listing() {
     std::os::unix::fs::symlink("circle", root.path().join("circle")).unwrap();
     let error = Directory::open(root.path()).unwrap().list().unwrap_err();
     assert!(error.to_string().starts_with("circle: "), "{error}");
+}
+
+#[test]
+fn nothing_is_synced_into_a_segment_that_was_removed_moved_or_replaced() {
+    let harms: [fn(&Path, &Path) -> io::Result<()>; 3] = [
+        |segment, _| fs::remove_file(segment),
+        |segment, elsewhere| fs::rename(segment, elsewhere),
+        |segment, elsewhere| {
+            fs::rename(segment, elsewhere).and_then(|()| fs::copy(elsewhere, segment)).map(drop)
+        },
+    ];
+    for harm in harms {
+        let root = tempfile::tempdir().unwrap();
+        let settings = Settings { segment_bytes: 16 * BLOCK as u64, ..settings() };
+        let mut node =
+            Node::found((), open(Directory::open(root.path()).unwrap(), settings).unwrap().storage);
+        node.append(&[10]);
+        let mut files = fs::read_dir(&root).unwrap().map(Result::unwrap);
+        let segment = files.find(|file| file.file_name().to_string_lossy().starts_with("log-")).unwrap();
+        harm(&segment.path(), &root.path().join("elsewhere")).unwrap();
+
+        let mut draft = node.storage.draft(node.metadata.synced_to.end(), LEADER, configuration().into());
+        draft.push(b"never acknowledged");
+        assert!(matches!(node.write(Write::Put(draft.finish())), Err(Failure::Write(_))));
+    }
 }
