@@ -125,6 +125,7 @@ impl Config {
             may_lie: !self.fsync_window.is_zero() || self.strict_recovery,
             is_unpacking: false,
             effort: if self.verify_on_start == VerifyOnStart::Full { Effort::Full } else { Effort::Quick },
+            gives_up_unreadable: false,
         }
     }
 

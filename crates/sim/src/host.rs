@@ -30,6 +30,8 @@ pub struct HostState {
     pub sync_time: Duration,
     /// Blocks, as inode and offset, that cannot be read until they are written.
     pub unreadable: Vec<(u64, u64)>,
+    /// Files can be listed, opened and written, but every read of one fails.
+    pub reads_no_block: bool,
     /// Segments that were removed under the running process, which may go on writing to them.
     pub unlinked: Vec<(String, Box<dyn File>)>,
     /// The next sync of a file whose name begins so fails.
@@ -89,6 +91,7 @@ impl Host {
             faults: Faults { dropped_syncs, ..Faults::default() },
             sync_time: setup.timing.sync,
             unreadable: Vec::new(),
+            reads_no_block: false,
             unlinked: Vec::new(),
             bad_file: None,
             stuck_file: None,
@@ -191,7 +194,8 @@ impl HostState {
             };
         }
         if let Call::Read { inode, offset, bytes } = call
-            && self.unreadable.iter().any(|&block| overlaps(block, inode, offset..offset + bytes))
+            && (self.reads_no_block
+                || self.unreadable.iter().any(|&block| overlaps(block, inode, offset..offset + bytes)))
         {
             return Fate::Refused(io::ErrorKind::Other);
         }

@@ -89,7 +89,7 @@ pub fn read_aside(file: Box<dyn File>, length: u64, block_bytes: u64) -> impl It
     let mut offset = 0;
     std::iter::from_fn(move || {
         (offset < length).then(|| {
-            let bytes = envelope::read(&*file, offset, block_bytes).unwrap_or_default();
+            let bytes = envelope::read(&*file, offset, block_bytes).ok().flatten().unwrap_or_default();
             let batch = envelope::open(Purpose::Aside, &bytes);
             offset += if batch.is_some() { bytes.len() as u64 } else { block_bytes };
             batch

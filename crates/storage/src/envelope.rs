@@ -12,6 +12,7 @@ use crate::{ClusterId, File};
 use caulk_consensus::Version;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::io;
 
 const MAGIC: &[u8; 7] = b"caulk\0\0";
 const HASH_BYTES: usize = 16;
@@ -115,16 +116,21 @@ pub fn open_any<T: DeserializeOwned>(purpose: Purpose, bytes: &[u8]) -> Option<(
     Some((Version(bytes[VERSION_AT]), postcard::from_bytes(&bytes[RECORD_AT..]).ok()?))
 }
 
-/// The bytes of the envelope at `offset` in `file`, unchecked.
-pub fn read(file: &dyn File, offset: u64, block_bytes: u64) -> Option<Vec<u8>> {
-    let mut bytes = read_exactly(file, offset, block_bytes)?;
-    let rest = length(&bytes)?.checked_sub(block_bytes)?;
-    bytes.extend(read_exactly(file, offset + block_bytes, rest)?);
-    Some(bytes)
+/// The bytes of the envelope at `offset` in `file`, unchecked. `None` if none is there.
+pub fn read(file: &dyn File, offset: u64, block_bytes: u64) -> io::Result<Option<Vec<u8>>> {
+    let Some(first) = read_unless_short(file, offset, block_bytes)? else { return Ok(None) };
+    let Some(rest) = length(&first).and_then(|length| length.checked_sub(block_bytes)) else {
+        return Ok(None);
+    };
+    Ok(read_unless_short(file, offset + block_bytes, rest)?.map(|rest| [first, rest].concat()))
 }
 
 /// `None` if the read fails, or the file is too short.
 pub fn read_exactly(file: &dyn File, offset: u64, length: u64) -> Option<Vec<u8>> {
+    read_unless_short(file, offset, length).ok()?
+}
+
+fn read_unless_short(file: &dyn File, offset: u64, length: u64) -> io::Result<Option<Vec<u8>>> {
     let mut bytes = vec![0; length as usize];
-    (length == 0 || file.read(offset, &mut bytes).ok()? == bytes.len()).then_some(bytes)
+    Ok((length == 0 || file.read(offset, &mut bytes)? == bytes.len()).then_some(bytes))
 }

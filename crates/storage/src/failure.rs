@@ -1,4 +1,4 @@
-//! Failed writes and syncs. A failed read is not among them: it counts as damage to the bytes that were being read.
+//! Failed writes and syncs. A failed read mostly counts as damage instead, to the bytes that were being read.
 
 use crate::{Disk, File};
 use std::io;
@@ -13,12 +13,19 @@ pub enum Failure {
     /// succeed and mean nothing. Like a power loss, it may have cost any write that was not yet synced.
     #[error("a sync failed: {0}")]
     Sync(io::Error),
+    /// A start could not read this, though the disk otherwise works. To take it for damage would do lasting harm if the
+    /// error passed, so that is done only under [`crate::Settings::gives_up_unreadable`].
+    #[error("{0} cannot be read, and will count as damaged if that lasts")]
+    Unreadable(&'static str),
+    /// Nor could it read back what it had just written, so the fault is not in those blocks.
+    #[error("reads of this disk fail: {0}")]
+    Read(io::Error),
 }
 
 impl Failure {
     /// Whether freeing some space could cure it.
     pub fn is_disk_full(&self) -> bool {
-        let (Failure::Write(error) | Failure::Sync(error)) = self;
+        let (Failure::Write(error) | Failure::Sync(error)) = self else { return false };
         matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
     }
 

@@ -84,21 +84,35 @@ pub fn name(copy: usize) -> String {
     format!("meta-{copy}")
 }
 
-/// Tries twice. An error may pass, and a start that finds no copy writes new ones over them.
+/// `None` if the copy is missing, damaged or unreadable.
 pub fn read(disk: &dyn Disk, copy: usize) -> Option<Copy> {
-    read_once(disk, copy).or_else(|| read_once(disk, copy))
+    try_read(disk, copy).ok()?
 }
 
-fn read_once(disk: &dyn Disk, copy: usize) -> Option<Copy> {
-    let file = disk.open(&name(copy)).ok()?;
-    let bytes = envelope::read(&*file, 0, disk.block_bytes())?;
-    let (version, stored): (_, MetadataFile) = envelope::open_any(Purpose::MetadataFile { copy }, &bytes)?;
-    let copied = file.origin().ok() != Some(stored.origin);
+/// `None` if the copy is missing or damaged. An error may pass, so this tries twice.
+pub fn try_read(disk: &dyn Disk, copy: usize) -> io::Result<Option<Copy>> {
+    match read_once(disk, copy) {
+        Ok(None) | Err(_) => read_once(disk, copy),
+        found => found,
+    }
+}
+
+fn read_once(disk: &dyn Disk, copy: usize) -> io::Result<Option<Copy>> {
+    let file = match disk.open(&name(copy)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened?,
+    };
+    let bytes = envelope::read(&*file, 0, disk.block_bytes())?.unwrap_or_default();
+    let Some((version, stored)) = envelope::open_any::<MetadataFile>(Purpose::MetadataFile { copy }, &bytes)
+    else {
+        return Ok(None);
+    };
+    let copied = file.origin()? != stored.origin;
     let overlong = match file.read(bytes.len() as u64, &mut [0]) {
         Ok(read) => read > 0,
         Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(bytes.len() as u64)),
     };
-    Some(Copy { number: copy, version, stored, copied, overlong, length: bytes.len() as u64 })
+    Ok(Some(Copy { number: copy, version, stored, copied, overlong, length: bytes.len() as u64 }))
 }
 
 /// Writes the copies, and knows what each holds.

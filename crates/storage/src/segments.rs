@@ -9,9 +9,10 @@ use crate::failure::Failure;
 use crate::{ClusterId, Disk, File};
 use caulk_consensus::{DirectoryId, Offset};
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// Stands in for bytes that cannot be read. It is neither fill nor padding, so every check fails on it.
 pub const UNREADABLE: u8 = 0xEE;
@@ -27,6 +28,7 @@ pub struct Segments {
     /// Each segment's name, by its start. No segment is empty, none overlap, and both ends are on block boundaries.
     names: Arc<BTreeMap<Offset, Name>>,
     bytes_read: Arc<AtomicU64>,
+    has_failed_a_read: Arc<AtomicBool>,
 }
 
 /// What a segment's name says.
@@ -74,8 +76,8 @@ impl Segments {
         directory: DirectoryId,
         files: &[(String, u64)],
     ) -> Segments {
-        let mut segments =
-            Segments { disk, cluster, directory, names: Arc::default(), bytes_read: Arc::default() };
+        let (names, bytes_read, has_failed_a_read) = Default::default();
+        let mut segments = Segments { disk, cluster, directory, names, bytes_read, has_failed_a_read };
         segments.relist(files);
         segments
     }
@@ -118,6 +120,18 @@ impl Segments {
 
     pub fn bytes_read(&self) -> u64 {
         self.bytes_read.load(Relaxed)
+    }
+
+    /// Whether some bytes have appeared as [`UNREADABLE`] because of an error, and not because they are missing.
+    pub fn has_failed_a_read(&self) -> bool {
+        self.has_failed_a_read.load(Relaxed)
+    }
+
+    fn unless_failed<T>(&self, result: io::Result<T>) -> Option<T> {
+        if result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+            self.has_failed_a_read.store(true, Relaxed);
+        }
+        result.ok()
     }
 
     /// The name of a segment that exists.
@@ -193,7 +207,9 @@ impl Segments {
         into.resize(base + (span.end - span.start) as usize, UNREADABLE);
         for segment in self.within(span.clone()) {
             let (start, end) = (span.start.max(segment.start), span.end.min(segment.end));
-            let Ok(file) = open_with_retry(&*self.disk, &self.name(&segment)) else { continue };
+            let Some(file) = self.unless_failed(open_with_retry(&*self.disk, &self.name(&segment))) else {
+                continue;
+            };
             let part = &mut into[base + (start - span.start) as usize..base + (end - span.start) as usize];
             self.read_what_can_be_read(&*file, start - segment.start, part);
             self.bytes_read.fetch_add(end - start, Relaxed);
@@ -207,7 +223,7 @@ impl Segments {
         match file.read(offset, into) {
             Ok(read) => into[read..].fill(UNREADABLE),
             Err(_) if into.len() <= block => {
-                let read = file.read(offset, into).unwrap_or(0);
+                let read = self.unless_failed(file.read(offset, into)).unwrap_or(0);
                 into[read..].fill(UNREADABLE);
             }
             Err(_) => {

@@ -91,7 +91,8 @@ pub fn refuse_later(
     }
     places.retain(|(name, ..)| file_length(files, name) > Some(0));
     places.into_iter().try_for_each(|(file, purpose, offset)| {
-        let bytes = disk.open(&file).ok().and_then(|open| envelope::read(&*open, offset, disk.block_bytes()));
+        let bytes =
+            disk.open(&file).ok().and_then(|open| envelope::read(&*open, offset, disk.block_bytes()).ok()?);
         let bytes = bytes.unwrap_or_default();
         let Some(version) = envelope::version(purpose, &bytes) else { return Ok(()) };
         check(&file, version)?;

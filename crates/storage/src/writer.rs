@@ -314,10 +314,13 @@ impl Writer {
     }
 
     /// Finishes a write through the repair journal that was interrupted.
-    pub fn replay_journal(&mut self) -> Result<(), Failure> {
+    pub fn replay_journal(&mut self, must_read: bool) -> Result<(), Failure> {
         let disk = self.segments.disk.clone();
         let journal = disk.create(REPAIR_JOURNAL)?;
-        let blocks = envelope::read(&*journal, 0, disk.block_bytes());
+        let blocks = match envelope::read(&*journal, 0, disk.block_bytes()) {
+            Err(_) if must_read => return Err(Failure::Unreadable("the repair journal")),
+            read => read.ok().flatten(),
+        };
         let blocks: Option<Vec<(Offset, Bytes)>> =
             blocks.and_then(|bytes| envelope::open(Purpose::RepairJournal(self.segments.cluster), &bytes));
         let size = disk.block_bytes();

@@ -53,6 +53,8 @@ use work::{Checkpointer, Room};
 
 /// The shortest pause between two searches of the disk, while a loss is reported.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// How long a start tries blocks that cannot be read, on a disk that otherwise works, before they count as damaged.
+const TRY_UNREADABLE_FOR: Duration = Duration::from_secs(10);
 
 /// One member's copy of the log, in whatever state its disk is.
 pub struct Replica {
@@ -70,6 +72,9 @@ pub struct Replica {
     known_bound: Option<(DirectoryId, AckBound)>,
     /// What was open when files were taken from under it, until the disk is opened again.
     displaced: Option<Storage>,
+    /// Since when every opening of the disk has met [`Failure::Unreadable`]. It is kept until the log is whole, or each
+    /// second look would wait afresh.
+    unreadable_since: Option<Time>,
     overheard: Option<Overheard>,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
@@ -181,6 +186,7 @@ impl Replica {
             lost: None,
             known_bound: None,
             displaced: None,
+            unreadable_since: None,
             overheard: None,
             heard_at: PerMember::default(),
         };
@@ -248,6 +254,9 @@ impl Replica {
             Life::Failed { .. } | Life::Open(_) => {}
         }
         self.with_open(Open::step);
+        self.unreadable_since.take_if(|_| {
+            matches!(&self.life, Life::Open(open) if open.consensus.is_proven() && open.consensus.log().is_whole())
+        });
         self.follow_committed_version();
         self.save_guard();
         self.look_again();
@@ -375,7 +384,16 @@ impl Replica {
         if let Occasion::SecondLook(_) = occasion {
             settings.effort = Effort::SecondLook;
         }
-        match Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback) {
+        let mut open = |settings| {
+            Storage::open(machine.disk.clone(), &mut *machine.memory, settings, rng.draw(), fallback)
+        };
+        let (mut opened, now) = (open(settings.clone()), machine.clock.now());
+        let is_unreadable = matches!(opened, Err(storage::OpenError::Disk(Failure::Unreadable(_))));
+        self.unreadable_since = self.unreadable_since.or(Some(now)).filter(|_| is_unreadable);
+        if self.unreadable_since.is_some_and(|since| now - since >= TRY_UNREADABLE_FOR) {
+            opened = open(storage::Settings { gives_up_unreadable: true, ..settings });
+        }
+        match opened {
             Ok(Some(mut boot)) => {
                 if let Occasion::Founding(cluster, configuration) = occasion
                     && boot.storage.cluster() == cluster

@@ -79,7 +79,11 @@ impl Story {
                     files.clone().filter(|name| args.get("twice").is_some_and(|it| name.starts_with(it)));
                 world[member].host.state().flaky_files = files.chain(again).collect();
             }
-            "readable" => world[member].host.state().unreadable.clear(),
+            "blocks-fail" => world[member].host.state().reads_no_block = true,
+            "readable" => {
+                let mut state = world[member].host.state();
+                (state.unreadable, state.reads_no_block) = Default::default();
+            }
             "unwrite" => {
                 let (entry, _) = self.entry(args)?;
                 self.world.oracle.unwrite(member, entry);

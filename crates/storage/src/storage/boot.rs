@@ -2,6 +2,9 @@
 //!
 //! The only writes are those that are right whatever the cluster decides: finishing an interrupted repair, zeroing
 //! padding, and syncing what a crashed process left. Nothing is cut here, not even a torn tail.
+//!
+//! A read error mostly counts as damage, since a second look finds whatever was missed. But some of what a start
+//! concludes is saved for good. Where a read error would decide that, the start fails with [`Failure::Unreadable`].
 
 use super::{Effort, Settings, Storage, forget_on_failed_sync};
 use crate::checkpoint::{self, Checkpoints};
@@ -12,10 +15,11 @@ use crate::memo::StoredMemo;
 use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
-use crate::writer::Writer;
+use crate::writer::{REPAIR_JOURNAL, Writer};
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
-    Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng, Stage, Version,
+    AckBound, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng, Stage,
+    Version,
 };
 use std::sync::Arc;
 
@@ -61,6 +65,20 @@ impl Storage {
     pub fn open(
         disk: Arc<dyn Disk>,
         memory: &mut dyn Memory,
+        settings: Settings,
+        seed: u64,
+        fallback: Fallback,
+    ) -> Result<Option<Boot>, OpenError> {
+        let opened = Storage::identify_and_boot(disk.clone(), memory, settings, seed, fallback);
+        if let Err(OpenError::Disk(Failure::Unreadable(_))) = opened {
+            try_a_new_block(&*disk)?;
+        }
+        opened
+    }
+
+    fn identify_and_boot(
+        disk: Arc<dyn Disk>,
+        memory: &mut dyn Memory,
         mut settings: Settings,
         seed: u64,
         fallback: Fallback,
@@ -71,7 +89,7 @@ impl Storage {
         if !settings.is_unpacking && scan::file_length(&files, identify::PACKED_BACKUP).is_some() {
             return Err(Refusal::Packed.into());
         }
-        let copies: Vec<Copy> = (0..COPIES).filter_map(|copy| metadata::read(&*disk, copy)).collect();
+        let copies = read_metadata(&*disk, &settings)?;
         let memo = StoredMemo::load(memory, &settings.owner, settings.versions);
         let cluster = identify::cluster(&files, &copies);
         version::refuse_later(&*disk, &files, &copies, cluster, settings.versions).map_err(Refusal::from)?;
@@ -230,7 +248,8 @@ impl Storage {
         metadata: Option<&Metadata>,
         term_may_be_old: bool,
     ) -> Result<Scan, Failure> {
-        self.log.replay_journal()?;
+        let is_patient = !self.settings.gives_up_unreadable;
+        self.log.replay_journal(is_patient && scan::file_length(files, REPAIR_JOURNAL) > Some(0))?;
         self.restore_lengths(files)?;
         let io_unit = self.settings.io_unit_bytes;
         let quick = Depth { newest_bytes: 8 * io_unit, blank_bytes: io_unit };
@@ -246,6 +265,14 @@ impl Storage {
         };
         let term = metadata.filter(|_| !term_may_be_old).map(|metadata| metadata.hard_state.term);
         let scan = scan::scan(segments, metadata, term, files, depth);
+        // With no metadata the bound is saved at once, and an open-ended one is once the node has a target.
+        let sets_bound = metadata.is_none_or(|metadata| {
+            scan.tail.acked_at_most == AckBound::OPEN_ENDED
+                && metadata.acked_at_most != Some(AckBound::OPEN_ENDED)
+        });
+        if is_patient && sets_bound && segments.has_failed_a_read() {
+            return Err(Failure::Unreadable("the log"));
+        }
         self.log.found_written_to(scan.written_to);
         // What a crashed process wrote may be readable, and yet not durable.
         let mut unlisted = scan.unlisted.iter().chain(scan.unchained.ranges());
@@ -331,6 +358,26 @@ impl Storage {
         }
         Checkpoint { at: known.at, stage: if bad.is_empty() { Stage::Written } else { Stage::Lacking(bad) } }
     }
+}
+
+/// The first save overwrites the copies that could not be read. Of any two that can, one has the newest term and vote.
+fn read_metadata(disk: &dyn Disk, settings: &Settings) -> Result<Vec<Copy>, Failure> {
+    let reads: Vec<_> = (0..COPIES).map(|copy| metadata::try_read(disk, copy)).collect();
+    let has_failed = reads.iter().any(Result::is_err);
+    let copies: Vec<Copy> = reads.into_iter().flatten().flatten().collect();
+    if has_failed && copies.len() < 2 && !settings.gives_up_unreadable {
+        return Err(Failure::Unreadable("the metadata"));
+    }
+    Ok(copies)
+}
+
+/// Tells bad blocks, which only a write will cure, from a disk that can read nothing for the time being.
+fn try_a_new_block(disk: &dyn Disk) -> Result<(), Failure> {
+    let (name, mut block) = (format!("{TEMPORARY}trial"), vec![1; disk.block_bytes() as usize]);
+    disk.create(&name)?.write(0, &block)?;
+    let read = disk.open(&name).and_then(|file| file.read(0, &mut block));
+    disk.remove(&name)?;
+    read.map(drop).map_err(Failure::Read)
 }
 
 fn newest(copies: &[Copy]) -> Option<&Copy> {

@@ -44,6 +44,8 @@ pub struct Settings {
     pub is_unpacking: bool,
     /// How much a boot reads.
     pub effort: Effort,
+    /// Whether a boot takes for damage even what would otherwise be [`Failure::Unreadable`].
+    pub gives_up_unreadable: bool,
 }
 
 /// How much a boot reads.

@@ -17,6 +17,8 @@ pub struct State {
     pub tears_after: Option<usize>,
     /// So many reads will fail.
     pub read_errors: usize,
+    /// Reads fail in every file whose name begins so.
+    pub unreadable: Option<&'static str>,
     pub syncs_fail: bool,
     /// The files that have been synced.
     pub synced: BTreeSet<String>,
@@ -102,6 +104,9 @@ impl Drop for TestFile {
 impl File for TestFile {
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let mut state = self.disk.state();
+        if state.unreadable.is_some_and(|prefix| self.name.starts_with(prefix)) {
+            return Err(io::Error::other("unreadable"));
+        }
         if state.read_errors > 0 {
             state.read_errors -= 1;
             return Err(io::Error::other("unreadable"));

@@ -10,6 +10,7 @@ mod members;
 mod recycling;
 mod repair;
 mod tail;
+mod unreadable;
 mod version_1;
 mod versions;
 
@@ -57,6 +58,7 @@ fn settings() -> Settings {
         may_lie: true,
         is_unpacking: false,
         effort: Effort::Full,
+        gives_up_unreadable: false,
     }
 }
 
