@@ -51,6 +51,14 @@ pub struct Origin {
     pub born_nanos: u64,
 }
 
+impl Origin {
+    /// A time that is unknown is no evidence. Btrfs can lose a file's in a power cut, and a sandbox can hide them all.
+    pub fn may_be(self, other: Origin) -> bool {
+        let times = [self.born_nanos, other.born_nanos];
+        self.inode == other.inode && (times[0] == times[1] || times.contains(&0))
+    }
+}
+
 /// Where the memo is kept (R6). It outlives the process, and is gone after a power loss, so a node can tell which of
 /// the two it has been through.
 pub trait Memory: Send {

@@ -82,7 +82,8 @@ impl StoredMemo {
     /// cut entries that the memo still names.
     fn is_superseded_by(&self, copies: &[Copy], Copy { stored, copied, .. }: &Copy) -> bool {
         let (origin, sequence) = self.written;
-        let is_same_disk = !copied && copies.iter().any(|copy| !copy.copied && copy.stored.origin == origin);
+        let is_same_disk =
+            !copied && copies.iter().any(|copy| !copy.copied && copy.stored.origin.may_be(origin));
         let has_run_since = stored.sequence > sequence && !self.is_of(stored.run_id);
         let has_had_a_target =
             stored.metadata.acked_at_most.is_none() || stored.metadata.refilling != AckBound::default();

@@ -107,7 +107,7 @@ fn read_once(disk: &dyn Disk, copy: usize) -> io::Result<Option<Copy>> {
     else {
         return Ok(None);
     };
-    let copied = file.origin()? != stored.origin;
+    let copied = !file.origin()?.may_be(stored.origin);
     let overlong = match file.read(bytes.len() as u64, &mut [0]) {
         Ok(read) => read > 0,
         Err(_) => disk.list().is_ok_and(|files| file_length(&files, &name(copy)) > Some(bytes.len() as u64)),

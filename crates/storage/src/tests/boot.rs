@@ -7,7 +7,7 @@ use super::{
 use crate::cursor::Cursor;
 use crate::entry::Header;
 use crate::metadata::{self, COPIES};
-use crate::{Disk, Effort, OpenError, Owner, Refusal, Settings, Storage, verify};
+use crate::{Disk, Effort, OpenError, Origin, Owner, Refusal, Settings, Storage, verify};
 use caulk_consensus::{AckBound, Batch, EntryId, EntryRange, MemoFile, Metadata, Records, Write};
 use proptest::prelude::*;
 use proptest::sample::Index as Pick;
@@ -276,4 +276,21 @@ fn where_fill_is_trusted_a_start_empties_the_spare_that_the_last_one_left() {
     let honest = crate::Settings { may_lie: false, ..settings() };
     Storage::open(Arc::new(node.disk.clone()), &mut node.memory, honest, 2, FALLBACK).unwrap();
     assert!(node.disk.list().unwrap().iter().all(|(name, length)| !name.starts_with("tmp-") || *length == 0));
+}
+
+#[test]
+fn a_birth_time_shows_a_copy_only_if_it_is_known_both_times() {
+    let file = |inode, born_nanos| Origin { inode, born_nanos };
+    for (written_to, found_in, is_copy) in [
+        (file(1, 5), file(1, 0), false),
+        (file(1, 0), file(1, 5), false),
+        (file(1, 5), file(1, 6), true),
+        (file(1, 5), file(2, 0), true),
+    ] {
+        let mut node = Node::new();
+        node.disk.state().origin = written_to;
+        node.save();
+        node.disk.state().origin = found_in;
+        assert_eq!(reopen(&node.disk).found.copied, is_copy, "{written_to:?}, {found_in:?}");
+    }
 }

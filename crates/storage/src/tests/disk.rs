@@ -20,6 +20,8 @@ pub struct State {
     /// Reads fail in every file whose name begins so.
     pub unreadable: Option<&'static str>,
     pub syncs_fail: bool,
+    /// Of every file.
+    pub origin: Origin,
     /// The files that have been synced.
     pub synced: BTreeSet<String>,
     pub has_unsynced_renames: bool,
@@ -142,7 +144,7 @@ impl File for TestFile {
     }
 
     fn origin(&self) -> io::Result<Origin> {
-        Ok(Origin::default())
+        Ok(self.disk.state().origin)
     }
 
     fn has_other_links(&self) -> io::Result<bool> {
