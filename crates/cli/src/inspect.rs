@@ -6,6 +6,7 @@ use caulk_server::units::format_size;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 #[derive(clap::Args)]
 pub struct Inspect {
@@ -21,7 +22,7 @@ impl Inspect {
     pub fn run(self) -> Result<ExitCode> {
         let path = self.data_dir.display();
         ensure!(self.data_dir.is_dir(), "there is no directory {path}");
-        let disk = caulk_server::open_data_dir(&self.data_dir)?;
+        let disk = Arc::new(caulk_server::open_data_dir(&self.data_dir)?.for_reading());
         let mut found = storage::inspect(disk.clone(), caulk_node::Versions::SUPPORTED)
             .with_context(|| format!("cannot read {path}"))?;
         if let Err(error) = caulk_server::check_restored(&*disk, &self.data_dir) {

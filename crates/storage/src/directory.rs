@@ -30,6 +30,8 @@ const LONGEST_RELEASE_PAUSE: Duration = Duration::from_millis(32);
 /// A real directory, locked against other processes.
 pub struct Directory {
     place: Arc<Place>,
+    /// How files that exist are opened.
+    access: OFlags,
     /// How many files are being removed at this moment.
     removals: AtomicU32,
 }
@@ -80,7 +82,16 @@ impl Directory {
         }
         let handle = fs::File::open(&path)?;
         rustix::fs::flock(&handle, FlockOperation::NonBlockingLockExclusive)?;
-        Ok(Directory { place: Arc::new(Place { path, handle }), removals: AtomicU32::new(0) })
+        Ok(Directory {
+            place: Arc::new(Place { path, handle }),
+            access: OFlags::RDWR,
+            removals: AtomicU32::new(0),
+        })
+    }
+
+    /// The same directory, under the same lock, for a caller that only reads, and may not be allowed more.
+    pub fn for_reading(&self) -> Directory {
+        Directory { place: self.place.clone(), access: OFlags::RDONLY, removals: AtomicU32::new(0) }
     }
 
     /// The absolute path by which it was opened.
@@ -165,7 +176,7 @@ impl Disk for Directory {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, OFlags::RDWR)
+        self.open_file(name, self.access)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -2,6 +2,7 @@
 
 use crate::checkpoint::{self, Checkpoints};
 use crate::cursor::Cursor;
+use crate::disk::open_with_retry;
 use crate::identify;
 use crate::metadata::{self, COPIES, Copy};
 use crate::scan::{self, Depth, Scan};
@@ -50,10 +51,17 @@ pub struct Inspection {
     pub damage: Vec<String>,
 }
 
-/// Verifies every byte that a node would rely on. Fails if the files cannot be listed, or are of a later version than
+/// Verifies every byte that a node would rely on. Fails if the files cannot be listed or opened, or are of a later version than
 /// those `supported`.
 pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspection> {
     let files = disk.list()?;
+    let is_read =
+        |name: &str| ["meta-", "log-", checkpoint::PREFIX].iter().any(|ours| name.starts_with(ours));
+    for (name, _) in files.iter().filter(|(name, _)| is_read(name)) {
+        // A file that this user may not open is not thereby damaged.
+        open_with_retry(&*disk, name)
+            .map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))?;
+    }
     let mut report = Inspection::default();
     let copies = report.read_metadata(&*disk, &files);
     let cluster = identify::cluster(&files, &copies);

@@ -109,6 +109,20 @@ fn status_of_a_fleet_puts_the_worst_first() -> Result<()> {
     Ok(())
 }
 
+/// Root may write whatever a file's mode is, so this asks the kernel how the files were opened.
+#[test]
+fn inspect_needs_no_right_to_write() -> Result<()> {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    cluster[0].stop();
+    let events = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC)?;
+    inotify::add_watch(&events, &cluster[0].data_dir, WatchFlags::CLOSE_WRITE)?;
+    cluster[0].inspect()?;
+    let read = rustix::io::read(&events, &mut [0; 1024]);
+    ensure!(read == Err(rustix::io::Errno::AGAIN), "a file was opened for writing");
+    Ok(())
+}
+
 #[test]
 fn inspect_leaves_alone_what_it_cannot_verify() -> Result<()> {
     let cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
