@@ -36,6 +36,11 @@ impl PrivateDir {
         }
     }
 
+    /// Whether it is on tmpfs or ramfs.
+    pub fn is_in_memory(&self) -> bool {
+        fs::fstatfs(&self.0).is_ok_and(|found| matches!(found.f_type as u32, 0x0102_1994 | 0x8584_58f6))
+    }
+
     pub fn read(&self, name: &str) -> io::Result<File> {
         self.file(name, OFlags::RDONLY)
     }

@@ -1,5 +1,9 @@
 //! `--run-dir`: memory that outlasts a process, but not a power loss. A node keeps its memo here, and so can tell the
 //! two apart (R6).
+//!
+//! A disk can go back in time while its machine stays up, and an old memo would then vouch for equally old data. So if the
+//! folder is on a disk, the memo lies in the default folder instead. This one then holds only a random *tag* without which
+//! the memo does not count, so that emptying it is still a power loss.
 
 use super::private_dir::PrivateDir;
 use anyhow::{Context, Result, ensure};
@@ -24,10 +28,13 @@ pub(crate) struct RunDir {
     pub boot: u64,
 }
 
+fn default_path() -> PathBuf {
+    format!("/dev/shm/caulk-{}", rustix::process::geteuid().as_raw()).into()
+}
+
 impl RunDir {
     pub fn open(path: Option<&Path>) -> Result<RunDir> {
-        let user = rustix::process::geteuid().as_raw();
-        let default = PathBuf::from(format!("/dev/shm/caulk-{user}"));
+        let default = default_path();
         let chosen = path.unwrap_or(&default);
         let unusable = || format!("cannot use --run-dir {}", chosen.display());
         let directory = Arc::new(Mutex::new(PrivateDir::open(chosen).with_context(unusable)?));
@@ -58,8 +65,55 @@ impl RunDir {
             last_at_address: None,
             _claim: claim,
             run_dir: self.clone(),
+            keeper: self.keeper(),
             file: None,
         })
+    }
+
+    fn keeper(&self) -> Keeper {
+        if self.directory.lock().is_in_memory() {
+            return Keeper::RunDir;
+        }
+        let on_disk = format!("--run-dir {} is not in memory", self.path.display());
+        match RunDir::open(None).ok().filter(|default| default.directory.lock().is_in_memory()) {
+            Some(default) => {
+                tracing::info!("{on_disk}, so the memo is kept in {}", default.path.display());
+                Keeper::Default(default)
+            }
+            None => {
+                tracing::warn!(
+                    "{on_disk}, and /dev/shm cannot be used, so every restart counts as a power loss"
+                );
+                Keeper::Nobody
+            }
+        }
+    }
+
+    fn read(&self, name: &str) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        self.directory.lock().read(name).ok()?.read_to_end(&mut bytes).ok()?;
+        Some(bytes)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match self.directory.lock().remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// What one of this folder's files is called in the default one.
+    fn name_elsewhere(&self, name: &str) -> String {
+        format!("{name}-{:032x}", xxh3_128(self.path.as_os_str().as_bytes()))
+    }
+
+    fn tag(&self, name: &str) -> Option<[u8; 16]> {
+        self.read(name)?.first_chunk().copied()
+    }
+
+    fn new_tag(&self, name: &str) -> io::Result<[u8; 16]> {
+        let tag: [u8; 16] = rand::random();
+        self.file(name)?.write_all_at(&tag, 0).map(|()| tag)
     }
 
     /// The bytes of a file that only this user can read.
@@ -82,9 +136,29 @@ impl RunDir {
     }
 }
 
-/// One node's memo file: the boot id, and then whatever the node stored.
+/// The folder in memory that holds the memo.
+enum Keeper {
+    RunDir,
+    Default(RunDir),
+    Nobody,
+}
+
+/// A file in memory, and what it must begin with to count: the boot id, and its tag if it has one.
+struct Kept {
+    file: File,
+    prefix: Vec<u8>,
+}
+
+impl Kept {
+    fn write(&self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(&[&self.prefix, bytes].concat(), 0)
+    }
+}
+
+/// One node's memo file.
 pub(crate) struct Memo {
     run_dir: RunDir,
+    keeper: Keeper,
     name: String,
     /// The file that names the memo which was last used at this node's peer address.
     last_at_address: Option<String>,
@@ -92,7 +166,7 @@ pub(crate) struct Memo {
     _claim: File,
     /// Kept open, since the memo is written before each vote or acknowledgement that changes it. If someone empties the
     /// directory meanwhile, the next start finds no memo and takes that for a power loss, which is safe.
-    file: Option<File>,
+    file: Option<Kept>,
 }
 
 impl Memo {
@@ -106,13 +180,31 @@ impl Memo {
     }
 
     fn read(&self, name: &str) -> Option<Vec<u8>> {
-        let mut bytes = Vec::new();
-        self.run_dir.directory.lock().read(name).ok()?.read_to_end(&mut bytes).ok()?;
-        Some(bytes.strip_prefix(&self.run_dir.boot.to_le_bytes())?.into())
+        let Memo { run_dir, keeper, .. } = self;
+        let (bytes, tag) = match keeper {
+            Keeper::RunDir => (run_dir.read(name)?, Vec::new()),
+            Keeper::Default(default) => {
+                (default.read(&run_dir.name_elsewhere(name))?, run_dir.tag(name)?.into())
+            }
+            Keeper::Nobody => return None,
+        };
+        Some(bytes.strip_prefix(&self.prefix(&tag)[..])?.into())
     }
 
-    fn write(&self, file: &File, bytes: &[u8]) -> io::Result<()> {
-        file.write_all_at(&[&self.run_dir.boot.to_le_bytes(), bytes].concat(), 0)
+    fn open(&self, name: &str) -> io::Result<Kept> {
+        let Memo { run_dir, keeper, .. } = self;
+        match keeper {
+            Keeper::RunDir => Ok(Kept { file: run_dir.file(name)?, prefix: self.prefix(&[]) }),
+            Keeper::Default(default) => {
+                let tag = run_dir.tag(name).map_or_else(|| run_dir.new_tag(name), Ok)?;
+                Ok(Kept { file: default.file(&run_dir.name_elsewhere(name))?, prefix: self.prefix(&tag) })
+            }
+            Keeper::Nobody => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+
+    fn prefix(&self, tag: &[u8]) -> Vec<u8> {
+        [&self.run_dir.boot.to_le_bytes(), tag].concat()
     }
 }
 
@@ -131,12 +223,12 @@ impl Memory for Memo {
 
     fn store(&mut self, memo: &[u8]) -> io::Result<()> {
         if let Some(file) = &self.file {
-            return self.write(file, memo);
+            return file.write(memo);
         }
-        let file = self.run_dir.file(&self.name)?;
-        self.write(&file, memo)?;
+        let file = self.open(&self.name)?;
+        file.write(memo)?;
         if let Some(pointer) = &self.last_at_address {
-            self.write(&self.run_dir.file(pointer)?, self.name.as_bytes())?;
+            self.open(pointer)?.write(self.name.as_bytes())?;
         }
         self.file = Some(file);
         Ok(())
@@ -144,9 +236,10 @@ impl Memory for Memo {
 
     fn delete(&mut self) -> io::Result<()> {
         self.file = None;
-        match self.run_dir.directory.lock().remove(&self.name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
+        match &self.keeper {
+            Keeper::RunDir => self.run_dir.remove(&self.name),
+            Keeper::Default(default) => default.remove(&self.run_dir.name_elsewhere(&self.name)),
+            Keeper::Nobody => Ok(()),
         }
     }
 }
@@ -194,6 +287,25 @@ mod tests {
         assert_eq!(open("first", "here").load().unwrap(), b"two");
         open("first", "here").store(b"new").unwrap();
         assert_eq!(open("first", "here").load().unwrap(), b"new");
+    }
+
+    #[test]
+    fn a_folder_on_a_disk_that_goes_back_in_time_brings_no_old_memo_back() {
+        // Beside this program, since the usual place for temporary files may be in memory.
+        let root = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        if rustix::fs::statfs(root.path()).unwrap().f_type == rustix::fs::statfs("/dev/shm").unwrap().f_type {
+            return;
+        }
+        let run = root.path().join("run");
+        let open = || RunDir::open(Some(&run)).unwrap().memory(root.path()).unwrap().at_address("", "here");
+        open().store(b"old").unwrap();
+        let paths = fs::read_dir(&run).unwrap().map(|file| file.unwrap().path());
+        let earlier: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+        open().store(b"new").unwrap();
+        earlier.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        assert_eq!(open().load().unwrap(), b"new");
+        open().delete().unwrap();
+        assert_eq!(open().load(), None);
     }
 
     #[test]
