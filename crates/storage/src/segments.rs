@@ -32,7 +32,7 @@ pub struct Segments {
 }
 
 /// What a segment's name says.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Name {
     pub span: Range<Offset>,
     pub cluster: ClusterId,
@@ -104,6 +104,21 @@ impl Segments {
             }
         }
         Ok(self.names.len() > known)
+    }
+
+    /// The log as it would be with each file that was passed over because another is in its place.
+    pub fn alternatives(&self, files: &[(String, u64)]) -> Vec<Segments> {
+        let is_passed_over = |name: &Name| {
+            let is_used = self.names.get(&name.span.start).is_some_and(|used| used == name);
+            !is_used && name.cluster == self.cluster && self.is_aligned(&name.span)
+        };
+        let with = |name: Name| {
+            let mut other = self.clone();
+            self.within(name.span.clone()).for_each(|segment| other.remove(&segment));
+            other.insert(name);
+            other
+        };
+        files.iter().filter_map(|(name, _)| parse_name(name)).filter(is_passed_over).map(with).collect()
     }
 
     fn has_place_for(&self, Name { span, cluster, .. }: &Name) -> bool {

@@ -34,7 +34,7 @@ const READ_ATTEMPTS: usize = 3;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Content {
     Entries,
-    /// Fill or padding. Neither is worth failing for, so a shared block that cannot be read is skipped, and left to
+    /// Fill, padding, or entries that another file has too. None is worth failing for, so a shared block that cannot be read is skipped, and left to
     /// the scrubber.
     Blank,
 }
@@ -203,6 +203,12 @@ impl Writer {
     pub fn restore_missing(&mut self, span: Range<Offset>) -> Result<(), Failure> {
         self.flush()?;
         self.write(span.start, &vec![UNREADABLE; (span.end - span.start) as usize], Content::Blank)
+    }
+
+    /// Writes entries into segments that exist, before the log's end is known.
+    pub fn restore_entries(&mut self, start: Offset, bytes: &[u8]) -> Result<(), Failure> {
+        self.flush()?;
+        self.write(start, bytes, Content::Blank)
     }
 
     /// Creates the segments for the log to grow to `end`, and for the fill after it, which will prove where it ends.

@@ -1,7 +1,8 @@
 //! Opens a node's files, whatever state they are in, and reports what was found.
 //!
 //! The only writes are those that are right whatever the cluster decides: finishing an interrupted repair, zeroing
-//! padding, and syncing what a crashed process left. Nothing is cut here, not even a torn tail.
+//! padding, copying lost entries from a second file of their segment, and syncing what a crashed process left.
+//! Nothing is cut here, not even a torn tail.
 //!
 //! A read error mostly counts as damage, since a second look finds whatever was missed. But some of what a start
 //! concludes is saved for good. Where a read error would decide that, the start fails with [`Failure::Unreadable`].
@@ -18,8 +19,8 @@ use crate::segments::{Segments, TEMPORARY};
 use crate::writer::{REPAIR_JOURNAL, Writer};
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
-    AckBound, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng, Stage,
-    Version,
+    AckBound, Chain, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng,
+    Stage, Version,
 };
 use std::sync::Arc;
 
@@ -145,7 +146,9 @@ impl Storage {
         // A copy that is left alone may be the one that rested through the last elections.
         let term_may_be_old = copies.len() == 1 && storage.settings.may_lie
             || metadata.is_some_and(|metadata| metadata.term_may_be_old);
-        let scan = storage.scan_log(&segments, &files, metadata, term_may_be_old)?;
+        let remembered = memo.as_ref().filter(|it| it.is_same_directory).and_then(|it| it.file.memo.as_ref());
+        let chains = [remembered.map(|memo| &memo.chain), metadata.map(|metadata| &metadata.synced_to)];
+        let scan = storage.scan_log(&segments, &files, metadata, chains, term_may_be_old)?;
         // Only these two take blank space as proof that nothing follows it.
         let known = metadata.and_then(|metadata| metadata.configurations.newest());
         let is_lone = known.into_iter().chain(&scan.configurations).any(|it| it.configuration.is_lone());
@@ -246,6 +249,7 @@ impl Storage {
         segments: &Segments,
         files: &[(String, u64)],
         metadata: Option<&Metadata>,
+        chains: [Option<&Chain>; 2],
         term_may_be_old: bool,
     ) -> Result<Scan, Failure> {
         let is_patient = !self.settings.gives_up_unreadable;
@@ -264,7 +268,12 @@ impl Storage {
             Effort::Full => Depth::FULL,
         };
         let term = metadata.filter(|_| !term_may_be_old).map(|metadata| metadata.hard_state.term);
-        let scan = scan::scan(segments, metadata, term, files, depth);
+        let mut scan = scan::scan(segments, metadata, term, files, depth);
+        for chain in chains.into_iter().flatten() {
+            if self.salvage(files, chain, &scan)? {
+                scan = scan::scan(segments, metadata, term, &segments.disk.list()?, depth);
+            }
+        }
         // With no metadata the bound is saved at once, and an open-ended one is once the node has a target.
         let sets_bound = metadata.is_none_or(|metadata| {
             scan.tail.acked_at_most == AckBound::OPEN_ENDED

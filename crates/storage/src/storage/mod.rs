@@ -3,6 +3,7 @@
 
 mod boot;
 mod examine;
+mod salvage;
 
 pub use boot::{Boot, Fallback, OpenError};
 

@@ -276,3 +276,18 @@ fn a_put_that_begins_and_ends_within_a_block_leaves_the_rest_of_it_blank() {
     drop(storage);
     assert_eq!(start_on(root.path()).found.tail.end, second.last.end);
 }
+
+#[test]
+fn a_segment_that_is_put_back_beside_its_replacement_gives_back_the_entries_of_the_chain() {
+    let mut node = Node::recycling(&[10]);
+    let kept = node.append(&[10, 200, 10]);
+    node.save();
+    let held = node.metadata.holdings.clone();
+    // The metadata does not name this one, so it may have been cut since.
+    node.append(&[10]);
+    let name = parse_name(&node.segment(kept.range.after.end)).unwrap();
+    let replacement = Name { recycled_from: None, ..name }.to_string();
+    node.disk.state().files.insert(replacement, vec![0; SEGMENT as usize]);
+
+    assert_eq!(reopen(&node.disk).found.holdings, held);
+}

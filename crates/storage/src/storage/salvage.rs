@@ -1,0 +1,48 @@
+//! Repairs the log from a second file for the same segment.
+//!
+//! A node makes a new file for a segment that is missing. If the old one is then put back, it may have another name, and
+//! only one of the two is used. The other may have the last copy of an entry.
+
+use super::Storage;
+use crate::cursor::Cursor;
+use crate::failure::Failure;
+use crate::scan::Scan;
+use crate::segments::Segments;
+use caulk_consensus::{Chain, EntryRange};
+
+impl Storage {
+    /// Copies in those entries of `chain` that `scan` did not find, and returns whether there were any. Nothing else is
+    /// taken, since the file may be old, and hold entries that were cut.
+    pub(super) fn salvage(
+        &mut self,
+        files: &[(String, u64)],
+        chain: &Chain,
+        scan: &Scan,
+    ) -> Result<bool, Failure> {
+        let (used, mut has_copied) = (self.log.segments.clone(), false);
+        for other in used.alternatives(files) {
+            let cursor = &mut Cursor::new(&other);
+            for hole in scan.holdings.lacking(chain) {
+                let mut rest = hole.span();
+                while let Some(batch) = cursor.batch_in(&hole, rest.clone(), self.settings.io_unit_bytes) {
+                    if has_room_for(&batch.range, &used, scan) {
+                        self.log.restore_entries(batch.range.after.end, &batch.bytes)?;
+                        has_copied = true;
+                    }
+                    rest.start = batch.range.last.end;
+                }
+            }
+        }
+        Ok(has_copied)
+    }
+}
+
+/// The chain may be out of date. If a later leader's entry has taken the place, even its ruins are evidence.
+fn has_room_for(range: &EntryRange, used: &Segments, scan: &Scan) -> bool {
+    let (span, cursor) = (range.span(), &mut Cursor::new(used));
+    let mut intact = scan.holdings.ranges().iter().chain(scan.unchained.ranges());
+    let mut starts = cursor.starts(span.clone());
+    used.unbroken_to(span.start) >= span.end
+        && !intact.any(|other| other.touches(&span))
+        && !starts.any(|at| cursor.header(at).is_some_and(|header| !range.contains(header.id)))
+}
