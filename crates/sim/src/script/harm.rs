@@ -2,7 +2,7 @@
 
 use super::args::{Args, Result};
 use super::story::Story;
-use crate::disk::damage::{Files, Harm, Spot};
+use crate::disk::damage::{Files, Harm, Spot, find};
 use crate::disk::{Faults, MemoryDisk, Remains};
 use crate::fault_kinds::{DiskDamage, Kill};
 use crate::nodes::NodeId;
@@ -16,6 +16,15 @@ impl Story {
         };
         let damages = match args.0.name.as_str() {
             "flip" => at_each(Harm::Flip(0))?,
+            // In every fifth value that `fill` wrote. No two of five nodes lose the same.
+            "scatter-flips" => {
+                let values = find(&*self.world[member].host.disk, Files::Segments, b">....")?.into_iter();
+                values
+                    .skip(member.position())
+                    .step_by(5)
+                    .map(|spot| DiskDamage::At(Harm::Flip(0), spot))
+                    .collect()
+            }
             "zero" => at_each(Harm::Zero)?,
             "truncate" => at_each(Harm::Truncate)?,
             "unreadable" => self.aim(member, args)?.into_iter().map(DiskDamage::Unreadable).collect(),

@@ -30,6 +30,8 @@ const JOBS_PER_FILE_CHECK: u64 = 32;
 /// A pass that is in a hurry takes few jobs, however long the log, so that it ends soon even if each is slow to start.
 const UNITS_PER_JOB: u64 = 32;
 const JOBS_PER_LOG: u64 = 16;
+/// The most that the node's own thread reads because a reader has met damage. It is as much as a boot reads.
+const UNITS_PER_BOUT: u64 = 8;
 
 pub struct Scrubber {
     place: Place,
@@ -117,9 +119,13 @@ impl Open {
         if now < pacing.due_at() {
             return None;
         }
-        // The whole cluster waits for a leader that has yet to load its state.
+        // The whole cluster waits for a leader that has yet to load its state. But if the disk is damaged, the loading
+        // waits for the scrubber: by itself it would stop at each damaged entry in turn.
         let leads = self.consensus.leader().is_some_and(|(leader, _)| leader == context.roster.me());
-        if !context.loaded && (leads || now < pacing.calm_since() + WAIT_FOR_STATE) {
+        if !context.loaded
+            && !pacing.has_met_damage()
+            && (leads || now < pacing.calm_since() + WAIT_FOR_STATE)
+        {
             pacing.put_off_until(now + config.heartbeat_interval);
             return None;
         }
@@ -276,7 +282,7 @@ impl Open {
     /// Reads the suspect again on the node's own thread, where no write can be under way.
     pub(super) fn examine(&mut self, context: &mut Context, suspect: Suspect) -> Result<(), Failure> {
         match suspect {
-            Suspect::Log(offset) => self.examine_log(context, offset..offset + 1),
+            Suspect::Log(offset) => self.examine_bout(context, offset),
             Suspect::Checkpoint { at, chunk } => {
                 if self.storage.checkpoints().is_bad(at, chunk) {
                     self.scrubber.pacing.on_damage(context.now());
@@ -285,6 +291,22 @@ impl Open {
                 self.flush(context)
             }
         }
+    }
+
+    /// Damage comes in bouts, and the reader will want what follows. So this reads on for as long as it finds more.
+    fn examine_bout(&mut self, context: &mut Context, offset: Offset) -> Result<(), Failure> {
+        let size = context.config.io_unit_bytes;
+        let units = (0..UNITS_PER_BOUT).map(|unit| offset + unit * size..offset + (unit + 1) * size);
+        self.flush(context)?;
+        for span in std::iter::once(offset..offset + 1).chain(units) {
+            let held = self.consensus.log().holdings().bytes();
+            self.report_damage_in(context, span)?;
+            if self.consensus.log().holdings().bytes() == held {
+                break;
+            }
+            self.flush(context)?;
+        }
+        self.flush(context)
     }
 
     fn examine_log(&mut self, context: &mut Context, span: Range<Offset>) -> Result<(), Failure> {

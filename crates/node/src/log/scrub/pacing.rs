@@ -35,6 +35,7 @@ pub struct Pacing {
     /// About how many I/O units this pass has still to read. It is not kept up during the first.
     units_left: u64,
     calm_since: Time,
+    has_met_damage: bool,
 }
 
 impl Pacing {
@@ -47,6 +48,7 @@ impl Pacing {
             passes: 0,
             units_left: 0,
             calm_since: now,
+            has_met_damage: false,
         }
     }
 
@@ -60,6 +62,10 @@ impl Pacing {
 
     pub fn calm_since(&self) -> Time {
         self.calm_since
+    }
+
+    pub fn has_met_damage(&self) -> bool {
+        self.has_met_damage
     }
 
     /// Whether more than the interval has gone by since a pass last ended.
@@ -104,7 +110,7 @@ impl Pacing {
     }
 
     pub fn on_damage(&mut self, now: Time) {
-        self.calm_since = now;
+        (self.calm_since, self.has_met_damage) = (now, true);
         if self.due_at != Time::MAX {
             self.due_at = self.due_at.min(now + REST.least);
         }
