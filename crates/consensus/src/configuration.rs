@@ -152,7 +152,7 @@ pub struct Configuration {
     /// The new voters in `Announce`, the old ones in `Switch`, and otherwise the same.
     other_voters: Members,
     step: Step,
-    /// The most recently removed members, oldest first.
+    /// The most recently removed members, oldest first. One that is added again stays here, so that a full list stays full.
     removed: Vec<Member>,
 }
 
@@ -229,7 +229,12 @@ impl Configuration {
 
     /// Whether `member` has lately been removed, and not added again.
     pub fn was_removed(&self, member: Member) -> bool {
-        self.removed.contains(&member)
+        self.removed.contains(&member) && self.get(member).is_none()
+    }
+
+    /// Once the list is full, that may be so of anybody who is not a member.
+    pub(crate) fn may_have_removed(&self, member: Member) -> bool {
+        self.was_removed(member) || self.removed.len() == MAX_REMOVED && self.get(member).is_none()
     }
 
     /// Whether `own` is a member's named directory, and gives another name or rack than the one on record.
@@ -243,13 +248,8 @@ impl Configuration {
 
     /// The same, after `old`: whoever was a member of that and is none of this counts as removed. The version stays.
     pub(crate) fn replacing(self, old: &Configuration) -> Configuration {
-        let gone = old
-            .removed
-            .iter()
-            .copied()
-            .chain(old.everyone().iter())
-            .filter(|&member| self.get(member).is_none());
-        gone.fold(self.at_least_at(old.version), |next, member| next.without_member(member))
+        let next = Configuration { removed: old.removed.clone(), ..self.at_least_at(old.version) };
+        old.everyone().except(self.everyone()).iter().fold(next, |next, member| next.without_member(member))
     }
 
     pub(crate) fn everyone(&self) -> Members {
@@ -263,7 +263,6 @@ impl Configuration {
 
     pub(crate) fn with_learner(&self, address: String, promote: bool) -> Result<Configuration, ChangeError> {
         let mut next = self.clone();
-        next.removed.retain(|&member| member != Member::at(&address));
         next.members.push(MemberInfo { name: String::new(), address, rack: None, directory: None, promote });
         next.checked()
     }
@@ -272,6 +271,7 @@ impl Configuration {
     pub(crate) fn without_member(&self, member: Member) -> Configuration {
         let mut next = self.clone();
         next.members.retain(|info| info.member() != member);
+        next.removed.retain(|&earlier| earlier != member);
         next.removed.push(member);
         next.removed.drain(..next.removed.len().saturating_sub(MAX_REMOVED));
         next.checked().expect("only a learner is taken out in one step")
@@ -320,7 +320,6 @@ impl Configuration {
         let voters = Members::default().with(own.member());
         let mut next = Configuration { voters, other_voters: voters, ..self.clone() };
         *next.members.iter_mut().find(|info| info.member() == old)? = own.clone().into();
-        next.removed.retain(|&member| member != own.member());
         next.checked().ok().filter(|_| self.is_lone())
     }
 

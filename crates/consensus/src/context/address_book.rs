@@ -65,8 +65,9 @@ impl AddressBook {
             .flat_map(|logged| logged.configuration.members())
             .map(|info| &info.address);
         // Nor does it take away an address that the operator listed. That member may have been added again since.
-        let is_removed =
-            |address| own.committed().is_some_and(|it| it.configuration.was_removed(Member::at(address)));
+        let is_removed = |address| {
+            own.committed().is_some_and(|it| it.configuration.may_have_removed(Member::at(address)))
+        };
         let mut entries = Vec::<(Member, String)>::new();
         for address in on_record.chain(config.seeds.iter().filter(|address| !is_removed(address))) {
             let member = Member::at(address);

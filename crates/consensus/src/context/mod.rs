@@ -22,7 +22,7 @@ use crate::{
     Config, Configuration, Configurations, EntryId, Event, HardState, Index, LeaderId, Log, Member, Members,
     Message, Rng, Term, Time, Versions,
 };
-use address_book::AddressBook;
+pub use address_book::AddressBook;
 use ageing::LogAgeing;
 use outbox::Outbox;
 use peers::Peers;

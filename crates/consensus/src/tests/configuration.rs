@@ -1,7 +1,10 @@
 //! R11: the steps of a change, and which configuration is in force.
 
-use super::{chain, e, founded, founders, logged, members, n};
-use crate::{ChangeError, Configuration, EntryId, LeaderId, LoggedConfiguration, Members, Term};
+use super::{chain, config, e, founded, founders, logged, members, n};
+use crate::context::AddressBook;
+use crate::{
+    ChangeError, Config, Configuration, Configurations, EntryId, LeaderId, LoggedConfiguration, Members, Term,
+};
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 
@@ -14,6 +17,23 @@ fn a_voter_leaves_in_three_steps_and_is_then_known_to_be_removed() {
     let finished = announced.switch().finish();
     assert!(finished.voter_sets() == [four; 2] && finished.get(n(5)).is_none() && finished.was_removed(n(5)));
     assert!(!finished.with_learner("n5".into(), false).unwrap().was_removed(n(5)));
+}
+
+#[test]
+fn a_removed_founder_is_no_peer_however_many_are_removed_after_it() {
+    let add = |known: Configuration, number| known.with_learner(format!("n{number}"), false).unwrap();
+    let mut known = founders(3).announce(members(&[1, 2])).unwrap().switch().finish();
+    for number in 10..40 {
+        known = add(known, number).without_member(n(number));
+        let again = add(known.clone(), number);
+        let recovered = again.clone().replacing(&again);
+        for configuration in [known.clone(), again, recovered] {
+            let mut book = AddressBook::default();
+            let config = Config { seeds: vec!["n2".into(), "n3".into()], ..config() };
+            book.update(&Configurations::starting_with(logged(9, configuration)), &config);
+            assert!(book.members().contains(n(2)) && !book.members().contains(n(3)), "after n{number}");
+        }
+    }
 }
 
 #[test]
