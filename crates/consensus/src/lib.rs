@@ -63,7 +63,7 @@ mod source;
 mod tests;
 mod version;
 
-pub use self::core::Consensus;
+pub use self::core::{Card, Consensus, Standing};
 pub use answer::{Grounds, Loss, LossCause};
 pub use config::Config;
 pub use configuration::{

@@ -45,6 +45,16 @@ impl Node {
         self.replica.handle_caller(caller);
     }
 
+    /// What to show a peer that refuses this node as no member. It goes to that peer's [`Node::handle_card`].
+    pub fn card(&self) -> Option<Vec<u8>> {
+        self.replica.card()
+    }
+
+    /// Takes any bytes, from a caller that was refused as no member, and has a certificate for its `address`.
+    pub fn handle_card(&mut self, address: &str, card: &[u8]) {
+        self.replica.handle_card(address, card);
+    }
+
     /// Takes a client's request. It gets exactly one [`Output::Reply`].
     pub fn handle_request(&mut self, id: RequestId, credential: Credential, request: Request) {
         self.service.handle_request(id, credential, request, &mut self.replica);

@@ -4,11 +4,14 @@
 //! node's disk) and `forced` (from an operator). `recovery` has the steps by which a node's health changes, and `members`
 //! those that concern the configuration.
 
+mod cards;
 mod disk;
 mod forced;
 mod members;
 mod messages;
 mod recovery;
+
+pub use cards::{Card, Standing};
 
 use crate::context::Context;
 use crate::forced::Fence;

@@ -2,6 +2,7 @@
 
 use super::{chain, config, e, founded, founders, logged, members, n};
 use crate::context::AddressBook;
+use crate::{Card, Standing};
 use crate::{
     ChangeError, Config, Configuration, Configurations, EntryId, LeaderId, LoggedConfiguration, Members, Term,
 };
@@ -33,6 +34,34 @@ fn a_removed_founder_is_no_peer_however_many_are_removed_after_it() {
             book.update(&Configurations::starting_with(logged(9, configuration)), &config);
             assert!(book.members().contains(n(2)) && !book.members().contains(n(3)), "after n{number}");
         }
+    }
+}
+
+fn card(index: u64, configuration: &Configuration) -> Card {
+    Card { era: LeaderId::default(), committed: logged(index, configuration.clone()) }
+}
+
+#[test]
+fn a_card_is_believed_only_if_it_is_later_lists_both_and_is_no_removed_members() {
+    let own = card(5, &founders(3).announce(members(&[1, 2])).unwrap().switch().finish());
+    let weigh = |theirs: Card, caller, me| theirs.weigh(caller, me, Some(&own));
+    let four = founders(4);
+    assert_eq!(weigh(card(6, &four), "n4", "n1"), Some(Standing::Behind));
+    assert_eq!(weigh(card(5, &four), "n4", "n1"), None);
+    assert_eq!(weigh(card(6, &four), "n3", "n1"), None);
+    assert_eq!(weigh(card(6, &four), "n9", "n1"), None);
+    assert_eq!(weigh(card(6, &four), "n4", "n9"), None);
+    let era = LeaderId { term: Term(7), nonce: 0 };
+    assert_eq!(weigh(Card { era, ..card(6, &four) }, "n4", "n1"), None);
+}
+
+#[test]
+fn a_lone_voter_is_outgrown_by_a_member_that_it_never_had_and_by_none_that_it_removed() {
+    let (two, mut lone) = (founders(2), founders(1));
+    assert_eq!(card(5, &two).weigh("n2", "n1", Some(&card(9, &lone))), Some(Standing::Outgrown));
+    for number in 2..40 {
+        lone = lone.with_learner(format!("n{number}"), false).unwrap().without_member(n(number));
+        assert_eq!(card(5, &two).weigh("n2", "n1", Some(&card(9, &lone))), None);
     }
 }
 

@@ -43,3 +43,58 @@ fn init_is_refused_by_a_node_that_a_cluster_has_called() -> Result<()> {
     cluster.crash(&[1, 2]);
     fails(&format!("init --endpoints {}", cluster[0].endpoint()), "a cluster already has a member").map(drop)
 }
+
+fn add_voter(cluster: &mut Cluster, through: usize) -> Result<usize> {
+    let new = cluster.add_machine()?;
+    let request = format!(r#"{{"peerURLs":["http://{}"]}}"#, cluster[new].peer_address);
+    eventually(&cluster[through], "/v3/cluster/member/add", &request)?;
+    cluster.start(&[new])?;
+    cluster.wait_for(&[new], "its vote", PROMISED_RECOVERY, |it| it.counts && it.change.is_none())?;
+    poll(PROMISED_RECOVERY, || cluster[new].is_ready().then_some(())).context("it is never ready")?;
+    Ok(new)
+}
+
+/// With honest disks, so that the three that are left need not wait for the two.
+#[test]
+fn a_member_that_was_down_while_others_joined_goes_on_with_them_alone() -> Result<()> {
+    let options = Options { nodes: 3, args: vec!["--fsync-window=0".into()], ..Options::default() };
+    let mut cluster = Cluster::found(&options)?;
+    cluster.wait_until_whole()?;
+    cluster.crash(&[2]);
+    let (fourth, _) = (add_voter(&mut cluster, 0)?, add_voter(&mut cluster, 0)?);
+    eventually(&cluster[fourth], "/v3/kv/put", PUT)?;
+    cluster.crash(&[0, 1]);
+    cluster.start(&[2])?;
+    ensure!(has_the_key(&cluster[2])?);
+    eventually(&cluster[2], "/v3/kv/put", PUT).map(drop)
+}
+
+#[test]
+fn a_lone_voter_from_before_its_cluster_grew_stops_serving_when_it_is_called() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    eventually(&cluster[0], "/v3/kv/put", PUT)?;
+    cluster.power_loss(&[0])?;
+    let files = std::fs::read_dir(&cluster[0].data_dir)?.map(|file| {
+        let path = file?.path();
+        Ok((std::fs::read(&path)?, path))
+    });
+    let image = files.collect::<Result<Vec<_>>>()?;
+    cluster.start(&[0])?;
+    (0..2).try_for_each(|_| add_voter(&mut cluster, 0).map(drop))?;
+
+    // Over the same files, so that it cannot be told from a power loss.
+    cluster.power_loss(&[0])?;
+    for file in std::fs::read_dir(&cluster[0].data_dir)? {
+        let path = file?.path();
+        if image.iter().all(|(_, old)| *old != path) {
+            std::fs::remove_file(path)?;
+        }
+    }
+    image.iter().try_for_each(|(bytes, path)| std::fs::write(path, bytes))?;
+    cluster.start(&[0])?;
+    wait_for_words(&cluster[0].log, "its disk is out of date")?;
+    let serializable = r#"{"key":"YQ==","serializable":true}"#;
+    ensure!(post(&cluster[0].endpoint(), "/v3/kv/range", serializable).is_err());
+    ensure!(post(&cluster[0].endpoint(), "/v3/kv/put", PUT).is_err());
+    eventually(&cluster[1], "/v3/kv/put", PUT).map(drop)
+}

@@ -6,7 +6,9 @@
 
 use super::{Life, Replica};
 use crate::api::{Level, Output};
-use caulk_consensus::{Member, Time};
+use caulk_consensus::{Card, Member, Standing, Time};
+use caulk_storage::ClusterId;
+use sha2::{Digest, Sha256};
 use std::time::Duration;
 
 /// For this long a node relies on the members that it knows, before it looks to a caller for news.
@@ -24,13 +26,15 @@ pub struct Caller {
 pub struct Door {
     /// The last such caller. It is never forgotten, since that cluster is still there when it falls silent.
     pub last_caller: Option<Caller>,
-    /// When the process began.
+    /// The caller whose card showed that this node is [`Standing::Outgrown`].
+    pub outgrown_by: Option<String>,
+    /// When it last had a leader, or else when the process began.
     in_touch_at: Time,
 }
 
 impl Door {
     pub fn new(now: Time) -> Door {
-        Door { last_caller: None, in_touch_at: now }
+        Door { last_caller: None, outgrown_by: None, in_touch_at: now }
     }
 }
 
@@ -51,7 +55,69 @@ impl Replica {
         }
     }
 
+    /// What to show a member that says that it has never heard of this node.
+    pub fn card(&self) -> Option<Vec<u8>> {
+        let open = self.opened()?;
+        Some(seal(open.storage.cluster(), postcard::to_stdvec(&open.consensus.card()?).ok()?))
+    }
+
+    pub fn handle_card(&mut self, caller: &str, sealed: &[u8]) {
+        let is_cut_off = self.is_cut_off();
+        let Life::Open(open) = &mut self.life else { return };
+        let card = unseal(open.storage.cluster(), sealed).map(postcard::from_bytes::<Card>);
+        let Some(Ok(card)) = card else { return };
+        match card.weigh(caller, &self.context.config.address, open.consensus.card().as_ref()) {
+            Some(Standing::Behind) if is_cut_off => open.consensus.believe(card),
+            Some(Standing::Outgrown) => {
+                let error = format!("it is from before the cluster had the member {caller}");
+                let text = format!("this node serves no more, since its disk is out of date: {error}");
+                self.context.notice(Level::Error, text);
+                self.door.outgrown_by = Some(caller.into());
+                self.life = Life::Failed { error, retry_at: Time::MAX };
+            }
+            // A node that has a leader hears of every member from that.
+            Some(Standing::Behind) | None => {}
+        }
+    }
+
+    pub(super) fn step_door(&mut self) {
+        if self.leader().is_some() {
+            self.door.in_touch_at = self.now();
+        }
+    }
+
     fn is_cut_off(&self) -> bool {
         self.now() >= self.door.in_touch_at + PATIENCE
+    }
+}
+
+const SEAL_BYTES: usize = 32;
+
+/// Only members know the cluster's id in full. It comes last, so that a seal cannot be extended to a longer text.
+fn seal_of(cluster: ClusterId, text: &[u8]) -> [u8; SEAL_BYTES] {
+    Sha256::new_with_prefix("card").chain_update(text).chain_update(cluster.0.to_le_bytes()).finalize().into()
+}
+
+fn seal(cluster: ClusterId, mut text: Vec<u8>) -> Vec<u8> {
+    text.extend(seal_of(cluster, &text));
+    text
+}
+
+fn unseal(cluster: ClusterId, sealed: &[u8]) -> Option<&[u8]> {
+    let (text, seal) = sealed.split_last_chunk::<SEAL_BYTES>()?;
+    // The time that this takes does not say how many bytes were right.
+    let difference = seal_of(cluster, text).iter().zip(seal).fold(0, |so_far, (a, b)| so_far | (a ^ b));
+    (difference == 0).then_some(text)
+}
+
+#[test]
+fn a_card_can_be_neither_made_nor_altered_without_the_clusters_id() {
+    let (ours, sealed) = (ClusterId(7), seal(ClusterId(7), b"members".into()));
+    assert_eq!(unseal(ours, &sealed), Some(&b"members"[..]));
+    assert_eq!(unseal(ClusterId(7 | 1 << 127), &sealed), None);
+    for at in 0..sealed.len() {
+        let mut altered = sealed.clone();
+        altered[at] ^= 1;
+        assert_eq!([unseal(ours, &altered), unseal(ours, &sealed[..at])], [None, None]);
     }
 }

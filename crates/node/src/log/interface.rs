@@ -20,9 +20,10 @@ impl Replica {
         self.consensus().map_or(self.context.era, Era::of)
     }
 
-    /// The cluster has reported a loss.
+    /// The cluster has reported a loss, or this node has found that its history is not the cluster's.
     pub fn is_lost(&self) -> bool {
-        self.consensus().is_some_and(|consensus| matches!(consensus.condition(), Condition::Lost(_)))
+        self.door.outgrown_by.is_some()
+            || self.consensus().is_some_and(|consensus| matches!(consensus.condition(), Condition::Lost(_)))
     }
 
     /// Who leads, as far as this node knows; it may be this node.

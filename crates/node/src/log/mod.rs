@@ -258,6 +258,7 @@ impl Replica {
             matches!(&self.life, Life::Open(open) if open.consensus.is_proven() && open.consensus.log().is_whole())
         });
         self.follow_committed_version();
+        self.step_door();
         self.save_guard();
         self.look_again();
         if self.context.roster.let_go(self.now()) {

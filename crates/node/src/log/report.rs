@@ -42,6 +42,15 @@ impl Replica {
                 open.describe(&self.context, &mut status);
                 status.scrub_overdue = open.scrubber.is_overdue(self.now());
             }
+            Life::Failed { error, .. } if self.door.outgrown_by.is_some() => {
+                status.state = State::Lost;
+                status.detail = format!("its disk is out of date: {error}");
+                status.misplaced = Some(format!(
+                    "Start {} on its right disk, or on an empty directory with the present --initial-cluster. Keep the \
+                     old one: writes that it took meanwhile are only there.",
+                    config.name
+                ));
+            }
             Life::Failed { error, .. } => {
                 status.state = State::Repairing;
                 status.detail = format!("the disk cannot be used ({error}); the node keeps trying it");

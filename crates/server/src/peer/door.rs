@@ -20,10 +20,15 @@ pub(super) async fn listen(links: Rc<Links>) {
 }
 
 impl Links {
-    pub(super) fn hear_claim(&self, Claim { address, has_our_settings }: Claim) {
-        if self.handshaker.roster.members.iter().all(|(_, listed)| *listed != address) {
-            let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
-            self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
+    pub(super) fn hear_claim(&self, claim: Claim) {
+        let listed = &self.handshaker.roster.members;
+        match claim {
+            Claim::Cluster { address, .. } if listed.iter().any(|(_, url)| *url == address) => {}
+            Claim::Cluster { address, has_our_settings } => {
+                let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
+                self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
+            }
+            Claim::Card { address, card } => self.events.post(Event::Card(address, card)),
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::tls::{Credentials, Tls};
 use caulk_node::{Outage, Versions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -63,10 +64,12 @@ pub(super) struct Caller {
     pub process: u64,
 }
 
-/// A caller has a certificate for `address` and this node's token, and is of a cluster.
-pub(super) struct Claim {
-    pub address: Url,
-    pub has_our_settings: bool,
+/// What a caller says for itself. It has a certificate for `address`, and this node's token.
+pub(super) enum Claim {
+    /// It is of a cluster.
+    Cluster { address: Url, has_our_settings: bool },
+    /// Its answer to being told that it is no member.
+    Card { address: String, card: Vec<u8> },
 }
 
 /// Why a caller is turned away. Both ends log it. Later variants say more about where the caller stands.
@@ -111,6 +114,8 @@ pub(crate) struct Handshaker {
     allowed_names: Vec<String>,
     /// Tells this process from earlier ones of the same member.
     process: u64,
+    /// The node's, for peers that have not heard of it.
+    pub(super) card: RefCell<Option<Vec<u8>>>,
 }
 
 impl Handshaker {
@@ -120,7 +125,7 @@ impl Handshaker {
         tls: Option<Arc<Tls>>,
         allowed_names: Vec<String>,
     ) -> Handshaker {
-        Handshaker { roster, handle, tls, allowed_names, process: rand::random() }
+        Handshaker { roster, handle, tls, allowed_names, process: rand::random(), card: RefCell::default() }
     }
 
     /// If this node refuses the one that answers, the error is `PermissionDenied`.
@@ -141,6 +146,10 @@ impl Handshaker {
         };
         send(&mut stream, &self.hello(url.to_string(), lane)).await?;
         let answer: Result<Welcome, Refusal> = receive(&mut stream).await?;
+        if let Err(Refusal::NotAMember { .. }) = answer {
+            let card = self.card.borrow().clone();
+            _ = send(&mut stream, &card).await;
+        }
         Ok(answer.map(|welcome| (stream, welcome)))
     }
 
@@ -173,7 +182,13 @@ impl Handshaker {
                 let line =
                     format_args!("refused a peer at {from}, which claims to be {address:?}: {refusal}");
                 self.handle.refusals().connection(refusal.kind(), line);
-                send(&mut stream, &Err::<Welcome, _>(refusal)).await.map(|()| None)
+                send(&mut stream, &Err::<Welcome, _>(&refusal)).await?;
+                if let Refusal::NotAMember { .. } = refusal
+                    && let Ok(Some(card)) = receive(&mut stream).await
+                {
+                    hear(Claim::Card { address: hello.address, card });
+                }
+                Ok(None)
             }
         }
     }
@@ -183,7 +198,7 @@ impl Handshaker {
         let names_a_cluster = hello.cluster != 0 && hello.token == xxh3_128(self.roster.token.as_bytes());
         let is_an_address = hello.address.len() <= 255 && !hello.address.contains(char::is_control);
         (names_a_cluster && is_an_address)
-            .then(|| Claim { address, has_our_settings: self.check_settings(hello).is_ok() })
+            .then(|| Claim::Cluster { address, has_our_settings: self.check_settings(hello).is_ok() })
     }
 
     /// Whether the operator has said which certificates are members', or else lets anybody pose as one.

@@ -50,6 +50,8 @@ pub(crate) enum Event {
     Message(Member, Bytes),
     Link(Member, Link),
     Caller(Caller),
+    /// From the caller at this address.
+    Card(String, Vec<u8>),
 }
 
 pub(crate) struct Links {
@@ -126,6 +128,10 @@ impl Links {
         {
             peer.metrics.sent_failures.add(1);
         }
+    }
+
+    pub fn set_card(&self, card: Option<Vec<u8>>) {
+        self.handshaker.card.replace(card);
     }
 
     /// The peer that a caller claims to be. The whole address is compared, since a `Member` is only a short hash of it.

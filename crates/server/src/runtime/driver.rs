@@ -127,6 +127,7 @@ impl Driver {
                 Event::Message(from, message) => self.node.handle_message(from, message),
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
                 Event::Caller(caller) => self.node.handle_caller(caller),
+                Event::Card(address, card) => self.node.handle_card(&address, &card),
             }
         }
         let arrived = Monotonic.now();
@@ -158,6 +159,7 @@ impl Driver {
     }
 
     fn publish_status(&mut self) {
+        self.links.set_card(self.node.card());
         let mut status = self.node.status();
         self.links.explain_silence(&mut status);
         let advice = if status.removed { Some(REMOVED) } else { status.misplaced.as_deref() };

@@ -1,0 +1,20 @@
+# H6: a member that was down refuses those who joined meanwhile
+
+**Status: fixed.**
+
+**How it showed.** n5 was down while n1 and n2 were replaced by n6 and n7. Then n3 and n4 failed, and n5 started. Three healthy
+voters took no write, until n5's flags were edited.
+
+**Cause.** A node heard of new members only from those that it knew already.
+
+**Fix.** A caller that is refused as no member shows its committed configuration, sealed with the cluster's secret id. A node that has
+had no leader for 5 s takes it as hearsay, if it is later than its own, of the same era, lists both, and is not a removed member's.
+The same card shows a lone voter that its disk is from before the cluster grew, and it then stops serving.
+
+**Cost.** Such an outage lasts 5 s longer than it must. A removed member knows the secret, so one that lies can forge a card until its
+certificate is revoked; only a secret that changes with each removal would close that. The lone voter serves until the first call
+reaches it, after each start.
+
+**Test.** `a_member_that_was_down_while_others_joined_goes_on_with_them_alone` and
+`a_lone_voter_from_before_its_cluster_grew_stops_serving_when_it_is_called`, in `crates/lab/tests/operator/unknown_callers.rs`.
+The tests of cards in `crates/consensus/src/tests/configuration.rs` have those that are not believed.
