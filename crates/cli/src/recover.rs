@@ -26,6 +26,9 @@ pub struct Recover {
     /// Without it, this command then prints each branch, with its name and its keys, and changes nothing
     #[arg(long, value_name = "BRANCH")]
     keep: Option<String>,
+    /// Go on although authentication may then be off, because the entry that turned it on may be given up
+    #[arg(long)]
+    accept_auth_off: bool,
     /// Go by the disks alone, and give up what is only in the members' memory. For when they cannot write that out
     #[arg(long)]
     without_memory: bool,
@@ -83,6 +86,11 @@ impl Recover {
             )?);
         }
 
+        ensure!(
+            self.accept_auth_off || !inquiry.plan.may_turn_authentication_off(),
+            "authentication may be off afterwards. Nothing was changed. Keep clients away until you have turned it on \
+             again, and add --accept-auth-off."
+        );
         let unfinished = "recover did not finish, and the cluster may be halted; run it again";
         inquiry.fence(self.timeout).await.context(unfinished)?;
         inquiry.plan.recovery.partial_checkpoints.clear();
@@ -166,13 +174,23 @@ fn list_keys(
     text
 }
 
-fn describe_given_up(given_up @ GivenUp { keys, members, .. }: &GivenUp, keys_shown: usize) -> String {
+fn describe_given_up(
+    given_up @ GivenUp { keys, access, members, .. }: &GivenUp,
+    keys_shown: usize,
+) -> String {
     let mut text = String::new();
     if !keys.is_empty() {
         text =
             list_keys("Keys", "The given-up entries that can be read put or deleted", given_up, keys_shown);
     }
     let mut say = |label: &str, words: String| text += &line(label, words);
+    if !access.is_empty() {
+        say(
+            "Access",
+            "The given-up entries that can be read changed these, so check them afterwards:".into(),
+        );
+        access.iter().for_each(|what| say("", format!("  {}", what.escape_debug())));
+    }
     if let Some(most) = members.iter().map(|(_, preview)| preview.bytes).max().filter(|&most| most > 0) {
         let most = format_size(most);
         say(
@@ -245,6 +263,10 @@ fn describe(plan: &Plan) -> String {
     if !recovery.absent.is_empty() {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&recovery.absent)));
+    }
+    if plan.may_turn_authentication_off() {
+        let text = "Authentication has been on, and may be off afterwards. Anybody could then read and write every key.";
+        say("Maybe open", text.into());
     }
     if !recovery.moved.is_empty() {
         let text = "no member that knows of this recovery counts the old machine or directory again.";

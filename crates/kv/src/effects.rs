@@ -99,6 +99,19 @@ impl Effects {
         &self.action
     }
 
+    /// What it changes of users, roles or authentication, in a word or two for a person.
+    pub fn changed_access(&self) -> Option<String> {
+        let Action::Auth(change) = &self.action else { return None };
+        let name = String::from_utf8_lossy(change.key());
+        match change {
+            auth::Change::Enable => Some("auth enable".into()),
+            auth::Change::Disable => Some("auth disable".into()),
+            auth::Change::PutUser(_) | auth::Change::DeleteUser(_) => Some(format!("user {name}")),
+            auth::Change::PutRole(_) | auth::Change::DeleteRole(_) => Some(format!("role {name}")),
+            auth::Change::PutToken(_) => None,
+        }
+    }
+
     /// Which call the entry came from.
     pub fn write_tag(&self) -> WriteTag {
         self.write_tag

@@ -4,6 +4,7 @@ use crate::{endpoints, fails, post, succeeds};
 use anyhow::{Result, ensure};
 use caulk_lab::cluster::{Cluster, Options, PROMISED_RECOVERY};
 use caulk_node::State;
+use caulk_sim::disk::damage::{Files, Harm};
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
@@ -63,4 +64,31 @@ fn the_memo_of_an_empty_directory_knows_of_authentication() -> Result<()> {
     cluster.start(&[0])?;
     cluster.wait_for(&[0], "waiting", PROMISED_RECOVERY, |status| status.state == State::Waiting)?;
     fails(&format!("recover --endpoints {}", cluster[0].endpoint()), REFUSAL).map(drop)
+}
+
+#[test]
+fn recover_does_not_turn_authentication_off_unasked() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    let all = cluster.all();
+    post(
+        &cluster[cluster.wait_for_leader()?].endpoint(),
+        "/v3/kv/put",
+        r#"{"key": "YQ==", "value": "RE9PTUVE"}"#,
+    )?;
+    turn_authentication_on(&cluster, &all)?;
+    cluster.power_loss(&all)?;
+    for &node in &all {
+        let spots = cluster[node].locate(Files::Segments, b"DOOMED")?;
+        spots.iter().try_for_each(|spot| cluster[node].harm(&Harm::Flip(0), spot))?;
+    }
+    cluster.start(&all)?;
+    cluster.wait_for(&all, "lost", PROMISED_RECOVERY, |status| status.state == State::Lost)?;
+
+    let recover = format!("recover --accept-loss {} {}", endpoints(&cluster), share_secret(&cluster, &all)?);
+    let printed = fails(&recover, "--accept-auth-off")?;
+    ensure!(
+        ["Maybe open", "auth enable", "user root", "role root"].iter().all(|it| printed.contains(it)),
+        "{printed}"
+    );
+    succeeds(&format!("{recover} --accept-auth-off")).map(drop)
 }

@@ -21,6 +21,8 @@ pub struct Preview {
     pub room: Option<u64>,
     /// The keys that this page's entries put or deleted.
     pub keys: BTreeSet<Bytes>,
+    /// What they changed of users, roles and authentication, such as `user root`.
+    pub access: BTreeSet<String>,
     /// Where in the log the next page begins, if there is one.
     pub next: Option<Offset>,
 }
@@ -59,16 +61,17 @@ impl Open {
         let start = first_from(from).unwrap_or(Offset::MAX);
         let page = start..start.saturating_add(UNITS_PER_PAGE * context.config.io_unit_bytes);
         let batches = ranges.iter().flat_map(|range| reader.intact_in(range, page.clone()));
-        let mut keys = BTreeSet::new();
+        let (mut keys, mut access) = (BTreeSet::new(), BTreeSet::new());
         for entry in batches.flat_map(|batch| entries(&batch)) {
             if let Content::Data(payload) = &entry.content
                 && let Ok(effects) = Effects::decode(payload)
             {
+                access.extend(effects.changed_access());
                 keys.extend(effects.changes().iter().map(|(record, _)| Bytes::copy_from_slice(record.key())));
             }
         }
         let bytes = ranges.iter().map(EntryRange::bytes).sum();
-        Preview { bytes, room: self.storage.room_to_set_aside(), keys, next: first_from(page.end) }
+        Preview { bytes, room: self.storage.room_to_set_aside(), keys, access, next: first_from(page.end) }
     }
 
     /// Carries out the writes with which this node enters the era of `recovery`, and keeps all that they discard.

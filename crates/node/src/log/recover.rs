@@ -10,7 +10,7 @@ use caulk_consensus::{
     MAX_PEERS, Manifest, MemberReport, Members, Offset, RecoveryPlan, Version,
 };
 use caulk_kv::{Revision, Store};
-use caulk_storage::{ClusterId, Unsupported};
+use caulk_storage::{ClusterId, Guard, Unsupported};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -84,6 +84,8 @@ pub struct RecoverReply {
     /// The answer to [`RecoverStep::Preview`] or [`RecoverStep::Keys`].
     pub preview: Option<Preview>,
     outlook: Outlook,
+    /// What it knows of authentication.
+    guard: Guard,
     /// Those whose answers its survey waits for.
     awaited: Members,
     /// `None` from a blank node.
@@ -245,6 +247,18 @@ impl Plan {
     /// Whether the disks leave several branches open, and nobody has said which to keep.
     pub fn is_undecided(&self) -> bool {
         self.recovery.branches.len() > 1 && self.wishes.keep.is_none()
+    }
+
+    /// Whether authentication has been on, and nothing shows that it is on in what is kept.
+    pub fn may_turn_authentication_off(&self) -> bool {
+        let RecoveryPlan { forced_recovery, supplanted, .. } = &self.recovery;
+        match self.replies.iter().map(|reply| reply.guard).max().unwrap_or_default() {
+            Guard::Never => false,
+            Guard::Once => true,
+            Guard::Since(on) => {
+                on > forced_recovery.chain.end().index || supplanted.is_some_and(|(first, _)| on >= first)
+            }
+        }
     }
 
     /// The first step that changes anything.
@@ -440,6 +454,7 @@ impl Replica {
             seeds: self.context.config.initial_cluster.clone(),
             clock: None,
             preview,
+            guard: self.context.guard,
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             awaited: match self.consensus().map(Consensus::condition) {
                 Some(Condition::Waiting(members)) => members,

@@ -25,6 +25,8 @@ const MAX_KEYS_LISTED: usize = 1_000_000;
 pub struct GivenUp {
     /// Those that the entries put or deleted, as far as any member can read them.
     pub keys: BTreeSet<Bytes>,
+    /// See [`Preview::access`].
+    pub access: BTreeSet<String>,
     /// The reading was stopped, for time or because there are so many.
     pub has_more_keys: bool,
     /// How much each member would set aside, and has room for.
@@ -106,6 +108,7 @@ impl Inquiry {
         let mut all = GivenUp::default();
         for (name, mut preview) in previews.into_iter().collect::<Result<Vec<_>>>()? {
             all.keys.append(&mut preview.keys);
+            all.access.append(&mut preview.access);
             all.has_more_keys |= preview.next.is_some();
             all.members.push((name, preview));
         }
@@ -119,14 +122,15 @@ impl Inquiry {
         page: &dyn Fn(u64) -> RecoverStep,
         timeout: Duration,
     ) -> Result<(String, Preview)> {
-        let (began, mut keys, mut from) = (Instant::now(), BTreeSet::new(), 0);
+        let (began, mut keys, mut access, mut from) = (Instant::now(), BTreeSet::new(), BTreeSet::new(), 0);
         loop {
             let reply = take_step(&self.dialer, url, &page(from), timeout).await?;
             let mut page = reply.preview.unwrap_or_default();
             keys.append(&mut page.keys);
+            access.append(&mut page.access);
             match page.next.filter(|_| keys.len() < MAX_KEYS_LISTED && began.elapsed() < timeout) {
                 Some(next) => from = next,
-                None => return Ok((reply.own.name, Preview { keys, ..page })),
+                None => return Ok((reply.own.name, Preview { keys, access, ..page })),
             }
         }
     }
