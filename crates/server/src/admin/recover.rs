@@ -9,6 +9,8 @@ use bytes::Bytes;
 use caulk_node::storage::Unsupported;
 use caulk_node::{Plan, Preview, RecoverError, RecoverReply, RecoverStep, Status, Versions};
 use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use hyper::Method;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -16,6 +18,8 @@ use std::time::{Duration, Instant, SystemTime};
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 /// A cluster that refuses only for a moment, as its members start, has moved on after this.
 const SECOND_LOOK: Duration = Duration::from_secs(1);
+/// How long a leader that no majority answers is given to step down.
+const STEP_DOWN_TIME: Duration = Duration::from_secs(30);
 
 /// A preview stops reading once it has found this many keys.
 const MAX_KEYS_LISTED: usize = 1_000_000;
@@ -46,13 +50,29 @@ pub struct Inquiry {
 impl Inquiry {
     /// Asks the members, and changes nothing. Fails unless the cluster cannot go on by itself.
     pub async fn open(dialer: Dialer, endpoints: &[Url]) -> Result<Inquiry> {
-        let mut retry = Retry::within(4 * SECOND_LOOK);
+        let (mut retry, mut patience) = (Retry::within(4 * SECOND_LOOK), Retry::within(STEP_DOWN_TIME));
         loop {
-            match Inquiry::look_twice(dialer.clone(), endpoints).await {
-                // A node that has just started, or just joined, takes a moment to find out whom it must wait for.
-                Err(error)
-                    if error.downcast_ref() == Some(&RecoverError::Repairing) && retry.again().await => {}
-                result => return result,
+            let error = match Inquiry::look_twice(dialer.clone(), endpoints).await {
+                Ok(inquiry) => return Ok(inquiry),
+                Err(error) => error,
+            };
+            // A leader takes an election timeout to notice that it has lost its majority.
+            let is_in_doubt = match error.downcast_ref() {
+                Some(RecoverError::InService) => !has_quorum(&dialer, endpoints).await,
+                Some(RecoverError::Repairing) => {
+                    has_leader(&dialer, endpoints).await && !has_quorum(&dialer, endpoints).await
+                }
+                _ => return Err(error),
+            };
+            if is_in_doubt {
+                ensure!(
+                    patience.again().await,
+                    "a member still leads, but no majority answers it; try again"
+                );
+                retry = Retry::within(4 * SECOND_LOOK);
+            // A node that has just started, or just joined, takes a moment to find out whom it must wait for.
+            } else if error.downcast_ref() != Some(&RecoverError::Repairing) || !retry.again().await {
+                return Err(error);
             }
         }
     }
@@ -168,6 +188,24 @@ impl Inquiry {
         let told = self.present.iter().map(|url| take_step(&self.dialer, url, step, timeout));
         join_all(told).await.into_iter().collect()
     }
+}
+
+async fn has_leader(dialer: &Dialer, endpoints: &[Url]) -> bool {
+    let statuses = join_all(endpoints.iter().map(|url| dialer.status(url, ANSWER_TIME))).await;
+    statuses.into_iter().flatten().any(|status| status.leader.is_some())
+}
+
+/// Whether some member can make a read that a quorum confirms.
+async fn has_quorum(dialer: &Dialer, endpoints: &[Url]) -> bool {
+    let path = "/readyz/linearizable_read";
+    let read = |url| dialer.exchange(1 << 16, url, Method::GET, path, Bytes::new(), ANSWER_TIME);
+    let mut answers = FuturesUnordered::from_iter(endpoints.iter().map(read));
+    while let Some(answer) = answers.next().await {
+        if answer.is_ok_and(|(code, _)| code.is_success()) {
+            return true;
+        }
+    }
+    false
 }
 
 /// In microseconds since 1970.
