@@ -30,7 +30,8 @@ pub struct Config {
     pub heartbeat_interval: Duration,
     /// Raft's.
     pub election_timeout: Duration,
-    /// How long a request may wait for an answer.
+    /// How long a request may wait for an answer, apart from the time that commits take to age. See
+    /// [`Config::call_timeout`].
     pub request_timeout: Duration,
     /// A busy leader starts at most one batch in this time, on average.
     pub batch_interval: Duration,
@@ -63,6 +64,17 @@ pub struct Config {
 impl Config {
     /// Twice etcd's. It has room for a million keys of 2 kB.
     pub const DEFAULT_QUOTA_BYTES: u64 = 4 << 30;
+
+    /// What ageing can add to a call (R13). In a failover among three nodes the permits, the new leader's first entry and
+    /// the write itself age one after another.
+    pub fn longest_ageing(&self) -> Duration {
+        3 * self.fsync_window
+    }
+
+    /// How long anything may wait that needs a commit.
+    pub fn call_timeout(&self) -> Duration {
+        self.request_timeout + self.longest_ageing()
+    }
 
     /// A checkpoint's snapshot keeps alive the versions that later entries replace. Where that may be more than this,
     /// memory counts for more than time. The usual state is smaller.

@@ -122,6 +122,7 @@ fn take_over_process(args: &ServeArgs) -> Result<()> {
     crate::logging::start(&args.logging);
     args.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     args.auth.warning().inspect(|warning| tracing::warn!("{warning}"));
+    args.window_warning().inspect(|warning| tracing::warn!("{warning}"));
     Ok(())
 }
 

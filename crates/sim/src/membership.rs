@@ -107,7 +107,7 @@ impl World {
             let learners: Members = settled.learners();
             learners.iter().take(1).for_each(|learner| self.ask_any_voter(Change::Remove(learner)));
             // By then no disk can forget it, and no request for another change is still on its way.
-            self.run_quietly_for(self.setup.config.request_timeout + self.patience())?;
+            self.run_quietly_for(self.setup.config.call_timeout() + self.patience())?;
             if learners.is_empty()
                 && self.configuration() == Some(settled)
                 && self.clients.changes_pending() == 0

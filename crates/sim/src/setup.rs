@@ -118,8 +118,6 @@ impl Setup {
             }
             racks => racks,
         };
-        // While only three answer, a write takes a whole fsync window.
-        config.request_timeout += config.fsync_window * 3;
         let beat = config.heartbeat_interval;
         let timing = Timing {
             message: rng.pick(&[millis(1), millis(1), millis(4), beat / 4]),

@@ -107,7 +107,7 @@ impl Leader {
 
     fn step_down(&mut self, cx: &mut Context) {
         if let Some(proposer) = self.proposer.take() {
-            let (leader_id, until) = (proposer.leader_id, cx.now + cx.config.request_timeout);
+            let (leader_id, until) = (proposer.leader_id, cx.now + cx.config.call_timeout());
             self.former.truncate(LEADERSHIPS_KEPT - 1);
             self.former.push_front(PastLeadership { leader_id, pending: proposer.close(cx), until });
         }

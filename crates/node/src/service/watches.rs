@@ -191,7 +191,7 @@ impl Watches {
         let since = self.stuck.filter(|&(was, _)| was == at).map_or(cx.now, |(_, since)| since);
         let since = calls.last_known_current(at).filter(|_| can_serve).map_or(since, |when| when.max(since));
         self.stuck = Some((at, since));
-        if cx.now >= since + cx.config.request_timeout {
+        if cx.now >= since + cx.config.call_timeout() {
             return self.close_all(Error::TimedOut, cx);
         }
         let pause = cx.config.request_timeout / ASKS_PER_TIMEOUT;
@@ -199,7 +199,7 @@ impl Watches {
             self.asked_at = cx.now;
             calls.ask_whether_current();
         }
-        self.wake = self.wake.min(since.max(self.asked_at) + pause).min(since + cx.config.request_timeout);
+        self.wake = self.wake.min(since.max(self.asked_at) + pause).min(since + cx.config.call_timeout());
     }
 
     fn start_catch_up(&mut self, cx: &mut Context) {

@@ -145,7 +145,7 @@ pub struct TuningArgs {
     /// How long a leader may be silent before it is replaced
     #[arg(long, value_name = "MS", value_parser = parse_millis, default_value = "1000")]
     pub election_timeout: Duration,
-    /// How long a request may wait for its answer
+    /// How long a request may wait for its answer. Three times --fsync-window is added, for commits that must age
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "7s")]
     pub request_timeout: Duration,
     /// A busy leader starts at most one batch in this time, on average

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 /// A name is kept in the metadata and sent in every handshake.
 const MAX_NAME_BYTES: usize = 128;
+const LONGEST_PROMPT_WINDOW: Duration = Duration::from_secs(5);
 
 /// The cluster as this member's command line describes it.
 #[derive(Clone, Debug)]
@@ -56,6 +57,18 @@ impl Roster {
 impl ServeArgs {
     pub fn data_dir(&self) -> PathBuf {
         self.data_dir.clone().unwrap_or_else(|| format!("{}.caulk", self.name).into())
+    }
+
+    /// Says so if W is too long for service to resume within 30 s.
+    pub(crate) fn window_warning(&self) -> Option<String> {
+        let window = self.storage.fsync_window;
+        (window > LONGEST_PROMPT_WINDOW).then(|| {
+            format!(
+                "--fsync-window is {window:?}. While only three members answer, each write takes that long, and a \
+                 failover three times as long. Service is sure to resume within 30 s only with {LONGEST_PROMPT_WINDOW:?} \
+                 or less"
+            )
+        })
     }
 
     /// What the node is told.
@@ -155,6 +168,12 @@ pub(crate) mod tests {
 
     pub fn parse(line: &str) -> ServeArgs {
         Serve::parse_from(std::iter::once("serve").chain(line.split_whitespace())).args
+    }
+
+    #[test]
+    fn a_window_that_is_too_long_for_a_prompt_failover_is_warned_of() {
+        let warns = |window| parse(&format!("--fsync-window {window}")).window_warning().is_some();
+        assert_eq!(["0", "5s", "6s"].map(warns), [false, false, true]);
     }
 
     #[test]

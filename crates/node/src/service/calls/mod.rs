@@ -32,8 +32,8 @@ pub(super) const MAX_BYTES: usize = 64 << 20;
 /// A request of at most this size is never refused or delayed because of the larger ones that wait.
 pub(super) const SMALL_REQUEST_BYTES: usize = 16 << 10;
 
-/// For how many election timeouts a node holds calls while it knows no leader. After that it refuses them at
-/// once.
+/// For how many election timeouts a node holds calls while it knows no leader. It adds W, since three elect only once
+/// their permits have aged. After that it refuses them at once.
 const PATIENCE: u32 = 4;
 
 #[derive(Default)]
@@ -341,7 +341,7 @@ impl Calls {
             );
         }
         // A job always ends, and its caller is better served late than not at all.
-        if cx.now >= call.arrived + config.request_timeout && call.stage != Stage::Running {
+        if cx.now >= call.arrived + config.call_timeout() && call.stage != Stage::Running {
             let is_still_led =
                 self.leader.is_some_and(|(to, leader_id)| call.stage == Stage::Sent(to, leader_id));
             let error =
@@ -352,8 +352,9 @@ impl Calls {
             Stage::Held => self.fresh.push(number),
             Stage::Sent(to, leader_id) if call.is_in_doubt() => {
                 // The link broke, but the leader lives on. While it does, the log cannot show that the write is lost.
-                let is_stranded =
-                    call.link_broke_at.is_some_and(|at| cx.now >= at + 2 * config.election_timeout);
+                // If it is not, its answer may have to wait until it has aged.
+                let patience = 2 * config.election_timeout + config.fsync_window;
+                let is_stranded = call.link_broke_at.is_some_and(|at| cx.now >= at + patience);
                 if is_stranded && self.leader == Some((to, leader_id)) {
                     self.finish(number, Err(Error::TimedOut), cx);
                 }
@@ -427,7 +428,8 @@ impl Calls {
 
     /// Leaves a call to wait for a leader, unless there has been none for too long to expect one.
     fn hold(&mut self, number: u64, cx: &mut Context) {
-        if self.leader.is_none() && self.leader_age(cx) >= cx.config.election_timeout * PATIENCE {
+        let patience = cx.config.election_timeout * PATIENCE + cx.config.fsync_window;
+        if self.leader.is_none() && self.leader_age(cx) >= patience {
             self.finish(number, Err(Error::NoLeader), cx);
         }
     }

@@ -149,7 +149,7 @@ impl Proposer {
     }
 
     fn feed_from_lanes(&mut self, cx: &Context) {
-        if let Some(too_old) = cx.now.checked_sub(cx.config.request_timeout) {
+        if let Some(too_old) = cx.now.checked_sub(cx.config.call_timeout()) {
             self.lanes.drop_older(too_old);
         }
         // Writes also leave the queue without a batch, by a timeout or with one that is abandoned.
@@ -206,7 +206,7 @@ impl Proposer {
             self.queue.retry_at = cx.now + cx.config.heartbeat_interval / 4;
             self.unblock();
         }
-        let timeout = cx.config.request_timeout;
+        let timeout = cx.config.call_timeout();
         while let Some(work) = self.queue.ready.pop_front_if(|work| work.arrived + timeout <= cx.now) {
             self.queue.bytes -= work.write.weight();
         }
