@@ -125,6 +125,13 @@ impl Store {
         self.leases.deadlines().next().map(|(deadline, lease)| (Duration::from_millis(deadline), lease))
     }
 
+    /// When the countdown of a lease last began, by the lease clock.
+    pub fn lease_began(&self, lease: LeaseId) -> Option<Duration> {
+        let lease = self.leases.get(lease)?;
+        let ttl = Duration::from_secs(lease.ttl_seconds.cast_unsigned());
+        Some(Duration::from_millis(lease.deadline).saturating_sub(ttl))
+    }
+
     /// When the first lease or token ends. The lease clock must be kept running until then.
     pub fn next_deadline(&self) -> Option<Duration> {
         let token = self.auth.next_deadline().map(Duration::from_millis);

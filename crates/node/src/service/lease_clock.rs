@@ -3,7 +3,8 @@
 //! A lease must not expire while its holder has no way to renew it. So every entry carries a reading of the
 //! clock, and a new leader resumes from the last one that was committed: the clock never runs faster than real
 //! time, and stands still while there is no leader. A leader that has lost its quorum, or was paused, cannot
-//! have taken renewals either, so the clock also stops soon after entries stop committing.
+//! have taken renewals either, so the clock also stops soon after entries stop committing. Entries that must age
+//! commit W late, so it goes on for up to W more, as long as a majority confirm the leadership.
 
 use crate::config::Config;
 use caulk_consensus::Time;
@@ -22,6 +23,13 @@ pub(super) struct LeaseClock {
     limit: Duration,
     /// Half an election timeout: the shortest tick, and how late an entry may be before the clock stops.
     slack: Duration,
+    fsync_window: Duration,
+    /// The tick that would follow what had been proposed when the leadership was last confirmed.
+    confirmed_tick: Duration,
+    /// The confirmation that is awaited, and what `confirmed_tick` then becomes.
+    asked: Option<(u64, Duration)>,
+    /// A lease whose countdown began at this reading or later does not end, since it may have to begin again.
+    pub spares_from: Option<Duration>,
 }
 
 impl LeaseClock {
@@ -33,20 +41,44 @@ impl LeaseClock {
             began: reading,
             limit: reading,
             slack: config.election_timeout / 2,
+            fsync_window: config.fsync_window,
+            confirmed_tick: Duration::ZERO,
+            asked: None,
+            spares_from: None,
         }
     }
 
-    pub fn advance(&mut self, committed: &Store, now: Time) {
-        self.limit = self.reading.max(self.tick_after(committed) + self.slack);
+    pub fn advance(&mut self, committed: &Store, confirmed: u64, now: Time) {
+        if let Some((_, tick)) = self.asked.take_if(|(asked, _)| *asked <= confirmed) {
+            self.confirmed_tick = tick;
+        }
+        let committed_tick = self.tick_after(committed);
+        let tick = self.confirmed_tick.clamp(committed_tick, committed_tick + self.fsync_window);
+        self.limit = self.reading.max(tick + self.slack);
         self.reading = self.limit.min(self.reading + now.saturating_sub(self.read_at));
         self.read_at = now;
+    }
+
+    /// If the clock is about to stop for want of a commit, has `request` ask for a confirmation of the leadership.
+    pub fn confirm_if_late(&mut self, speculative: &Store, request: impl FnOnce() -> Option<u64>) {
+        let is_late = self.asked.is_none() && self.reading + self.slack * 3 / 4 >= self.limit;
+        if is_late && speculative.next_deadline().is_some() {
+            let tick = self.tick_after(speculative);
+            if tick > self.confirmed_tick && tick + self.slack > self.limit {
+                self.asked = request().map(|asked| (asked, tick));
+            }
+        }
+    }
+
+    /// Whether the grace covers a reply that leaves now, to a grant or renewal that counts from `began`.
+    pub fn is_prompt(&self, began: Duration) -> bool {
+        self.reading <= began + self.grace() / 2
     }
 
     /// A lease whose time is up. A little grace allows for the time that the last renewal's reply took to
     /// arrive.
     pub fn expired(&self, speculative: &Store) -> Option<LeaseId> {
-        speculative
-            .next_expiry()
+        self.next_expiry(speculative)
             .filter(|&(deadline, _)| self.reading >= deadline + self.grace())
             .map(|(_, lease)| lease)
     }
@@ -59,10 +91,15 @@ impl LeaseClock {
     pub fn due(&self, speculative: &Store) -> Time {
         // A token needs no entry of its own to end: the first reading that is past its deadline does that.
         let tick = speculative.next_deadline().map(|_| self.tick_after(speculative));
-        let expiry = speculative.next_expiry().map(|(deadline, _)| deadline + self.grace());
+        let expiry = self.next_expiry(speculative).map(|(deadline, _)| deadline + self.grace());
         let due = tick.into_iter().chain(expiry).min();
         due.filter(|&due| due <= self.limit)
             .map_or(Time::MAX, |due| self.read_at + due.saturating_sub(self.reading))
+    }
+
+    fn next_expiry(&self, store: &Store) -> Option<(Duration, LeaseId)> {
+        let is_spared = |lease| self.spares_from.is_some_and(|from| store.lease_began(lease) >= Some(from));
+        store.next_expiry().filter(|&(_, lease)| !is_spared(lease))
     }
 
     fn grace(&self) -> Duration {

@@ -27,7 +27,7 @@ use model::{Model, Version};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use watches::Watcher;
-pub use workload::{LONGEST_TTL, linearizable, signed};
+pub use workload::{linearizable, signed};
 
 /// The most requests that the background load leaves unanswered on one node.
 const MAX_PENDING: usize = 6;
@@ -66,6 +66,8 @@ pub struct Clients {
     era_began: Revision,
     /// How long there has been no leader that could hear renewals. Leases are judged by a clock that leaves this out.
     pub leaderless: Duration,
+    /// Of the load's leases, and of those of a script.
+    pub longest_ttl: Duration,
 }
 
 struct Call {
@@ -118,6 +120,7 @@ impl Clients {
             trimmed: Index(0),
             era_began: Revision(0),
             leaderless: Duration::ZERO,
+            longest_ttl: workload::LONGEST_TTL,
         }
     }
 
@@ -195,6 +198,12 @@ impl Clients {
         self.pending.retain(|&(on, _)| on != member);
         self.shown[member] = Revision(0);
         self.disconnect_watchers(|(on, _)| on == member);
+    }
+
+    /// Whether its grant is committed, and its end is not.
+    #[cfg(test)]
+    pub fn has_lease(&self, lease: LeaseId) -> bool {
+        self.leases.exists(lease)
     }
 
     /// Ends the background load. With `awaits_expiry`, the leases that are now abandoned count as debt.

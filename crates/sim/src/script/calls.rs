@@ -29,7 +29,7 @@ impl Story {
         Ok(id)
     }
 
-    fn call(&mut self, member: NodeId, request: Request) -> Result<RequestId> {
+    pub fn call(&mut self, member: NodeId, request: Request) -> Result<RequestId> {
         let id = self.send(member, request);
         self.await_answer(member, id)
     }

@@ -9,6 +9,7 @@ mod args;
 mod calls;
 mod findings;
 mod harm;
+mod leases;
 mod open_bugs;
 mod story;
 mod upgrades;
@@ -61,6 +62,8 @@ impl Story {
             "get" => return self.get(args, nodes),
             "watch" => self.watch(nodes),
             "watching" => return Ok(self.watching()),
+            "grant" | "renew" => return self.promise(args, nodes),
+            "expiry" => return self.expiry(args),
             "status" => return Ok(self.status()),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),

@@ -10,6 +10,7 @@ use crate::trace::Detail;
 use crate::world::World;
 use bytes::Bytes;
 use caulk_node::VerifyOnStart;
+use caulk_node::kv::LeaseId;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ pub struct Story {
     pub world: World,
     /// The last value of each key.
     pub values: BTreeMap<String, Bytes>,
+    /// The last lease that was granted, and when its grant or renewal was last answered.
+    pub lease: Option<(LeaseId, Duration)>,
 }
 
 impl Story {
@@ -41,8 +44,11 @@ impl Story {
         config.io_unit_bytes = args.number("io-unit")?.unwrap_or(config.io_unit_bytes);
         config.pin_bytes = args.number("pin")?.unwrap_or(config.pin_bytes);
         config.retain_bytes = args.number("retain")?.unwrap_or(config.retain_bytes);
-        let mut story =
-            Story { world: World::new(setup, Rng::with_seed(0), Detail::Story), values: BTreeMap::new() };
+        let mut story = Story {
+            world: World::new(setup, Rng::with_seed(0), Detail::Story),
+            values: BTreeMap::new(),
+            lease: None,
+        };
         story.world.clients.wind_down(false);
         story.world.found()?;
         story.world.run_for(millis(1000))?;

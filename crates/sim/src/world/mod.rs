@@ -4,7 +4,7 @@ mod eras;
 mod programs;
 mod turn;
 
-use super::clients::{Clients, LONGEST_TTL};
+use super::clients::Clients;
 use super::dice::Dice;
 use super::fault_kinds::Kill;
 use super::host::Host;
@@ -296,9 +296,10 @@ impl World {
 
     /// How far a leader's lease clock may run on after a commit, if there is no other: to its next tick, and half an
     /// election timeout more. Twice that, since one that wakes from a pause and commits at once may count both.
+    /// And W, for which a leader that a majority still follow lets its ticks age.
     fn lease_clock_overrun(&self) -> Duration {
         let slack = self.setup.config.election_timeout / 2;
-        ((LONGEST_TTL / 4).max(slack) + slack) * 2
+        ((self.clients.longest_ttl / 4).max(slack) + slack) * 2 + self.setup.config.fsync_window
     }
 
     fn handle(&mut self, event: Event) -> Check {

@@ -28,6 +28,7 @@ impl Proposer {
             .expect("a batch is due only with a tip and a clock");
         let mut rest = self.queue.log_bytes();
         let mut builder = BatchBuilder::new(draft, speculative, clock, take(&mut self.queue.ready), cx);
+        builder.renew(self.promises.due());
         let is_costly = self.has_costly_expiry || builder.ready.iter().any(|work| work.kind == Kind::Costly);
         if is_costly || builder.ready.len() >= cx.config.background_batch_commands {
             self.queue.in_background =
@@ -88,7 +89,17 @@ impl Proposer {
         self.has_costly_expiry = builder.expire_leases(Kind::Ordinary.limit()).is_err();
         self.return_to_lanes(&mut builder, cx);
         let BatchBuilder {
-            began, draft, speculative, mut ready, mut parked, effects, results, weight, ..
+            began,
+            draft,
+            speculative,
+            mut ready,
+            mut parked,
+            effects,
+            results,
+            renewed,
+            promises,
+            weight,
+            ..
         } = builder;
         ready.append(&mut self.queue.ready);
         self.queue.ready = ready;
@@ -128,6 +139,10 @@ impl Proposer {
             return cx.out.discard(speculative);
         }
         self.speculative = Some(speculative);
+        self.promises.proposed(renewed, promises);
+        if let Some(clock) = &mut self.clock {
+            clock.spares_from = self.promises.oldest();
+        }
 
         let mut hashes = batch.iter().flat_map(entries).map(|entry| entry.id);
         for (id, mut result, wrote) in results {

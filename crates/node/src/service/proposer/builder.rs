@@ -8,13 +8,14 @@ use super::super::Context;
 use super::super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::super::lease_clock::LeaseClock;
 use super::lanes::Kind;
+use super::promises::Promise;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
 use crate::veil::veil_number;
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version};
 use caulk_kv::{
-    self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, Meter, NotRun, Revision,
-    Store, WriteId, WriteTag,
+    self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, LeaseId, Meter, NotRun,
+    Revision, Store, WriteId, WriteTag,
 };
 use caulk_storage::Draft;
 use std::collections::VecDeque;
@@ -44,6 +45,9 @@ pub(in crate::service) struct BatchBuilder {
     pub(super) effects: Vec<(Index, Effects)>,
     /// Each with the entry that it wrote, if any.
     pub(super) results: Vec<(CallId, Result<WireReply, Error>, Option<Index>)>,
+    /// How many leases it renews because their replies left late, and the grants and renewals of clients.
+    pub(super) renewed: usize,
+    pub(super) promises: Vec<Promise>,
     /// Of the writes that have a result.
     pub(super) weight: usize,
     /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
@@ -81,6 +85,8 @@ impl BatchBuilder {
             effects: Vec::with_capacity(ready.len().min(MAX_COMMANDS)),
             results: Vec::with_capacity(ready.len().min(MAX_COMMANDS)),
             ready,
+            renewed: 0,
+            promises: Vec::new(),
             weight: 0,
             clock,
             salt: veil_number(cx.replica.end().leader_id.nonce),
@@ -97,6 +103,17 @@ impl BatchBuilder {
 
     pub fn leader_id(&self) -> LeaderId {
         self.after.leader_id
+    }
+
+    /// Starts the countdown of these leases again. Call it before the commands.
+    pub(super) fn renew(&mut self, leases: impl Iterator<Item = LeaseId>) {
+        for lease in leases {
+            self.renewed += 1;
+            let executed = self.speculative.execute(&Command::Renew(lease), &[], self.exec_context());
+            if let Ok((_, Some(effects))) = executed {
+                self.push(effects);
+            }
+        }
     }
 
     /// Executes what is ready until the batch is full, or `ends_before` the next, given the bytes drafted.
@@ -183,7 +200,12 @@ impl BatchBuilder {
             let id = call.write_id();
             effects.set_write_tag(WriteTag::new(id, self.last_write_id.replace(id)));
         }
-        self.push(effects)
+        let (Action::Grant { lease, .. } | Action::Renew(lease)) = *effects.action() else {
+            return self.push(effects);
+        };
+        let index = self.push(effects);
+        self.promises.push(Promise { index, lease, began: self.speculative.lease_clock() });
+        index
     }
 
     /// A trim unit's anchor is the id of the entry before it, which is known only between batches. So one can

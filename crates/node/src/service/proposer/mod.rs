@@ -11,6 +11,7 @@ mod builder;
 mod distance;
 mod gap;
 mod lanes;
+mod promises;
 mod queueing;
 mod timer;
 
@@ -27,6 +28,7 @@ use caulk_kv::{Effects, HistoricalView, Keys, Revision, Store};
 use distance::FollowerDistance;
 use gap::BatchGap;
 use lanes::{Kind, Lanes};
+use promises::Promises;
 use std::collections::VecDeque;
 use timer::{BatchTimer, SMALL_BYTES, log_bytes};
 
@@ -38,6 +40,7 @@ pub(super) struct Proposer {
     /// has it.
     speculative: Option<Store>,
     clock: Option<LeaseClock>,
+    promises: Promises,
     /// The last entry that the speculative store includes.
     proposed: Index,
     queue: Queue,
@@ -112,6 +115,7 @@ impl Proposer {
             leader_id,
             speculative: None,
             clock: None,
+            promises: Promises::default(),
             proposed: cx.replica.end().index,
             queue: Queue::default(),
             lanes: Lanes::default(),
@@ -281,7 +285,12 @@ impl Proposer {
             self.speculative = Some(state.store.clone());
         }
         let clock = self.clock.get_or_insert_with(|| LeaseClock::resume(&state.store, cx.config, cx.now));
-        clock.advance(&state.store, cx.now);
+        clock.advance(&state.store, cx.replica.confirmed(), cx.now);
+        self.promises.committed(cx.replica.commit().index, clock);
+        clock.spares_from = self.promises.oldest();
+        if let Some(speculative) = &self.speculative {
+            clock.confirm_if_late(speculative, || cx.replica.request_confirmation());
+        }
     }
 
     fn batch_due(&self, cx: &Context) -> Time {
@@ -295,8 +304,9 @@ impl Proposer {
         if has_writes && (self.lone_client || cx.now < spared_until) {
             return spared_until;
         }
-        let has_housekeeping =
-            cx.replica.era().is_news_to(speculative) || builder::trim_point(speculative, cx).is_some();
+        let has_housekeeping = cx.replica.era().is_news_to(speculative)
+            || builder::trim_point(speculative, cx).is_some()
+            || self.promises.due().len() > 0;
         let wanted = if has_writes || has_housekeeping { Time::ZERO } else { clock.due(speculative) };
         let under_way = self.proposed > cx.replica.commit().index;
         wanted.max(self.gap.ends(self.queue.log_bytes())).max(if under_way {

@@ -1,0 +1,50 @@
+//! The commands for a lease. A story has one at a time.
+
+use super::args::{Args, Result};
+use super::calls::refusal;
+use super::story::Story;
+use crate::dice::millis;
+use crate::nodes::NodeSet;
+use caulk_node::kv::{Command, LeaseId, Outcome};
+use caulk_node::{Reply, Request};
+
+impl Story {
+    /// `grant` a lease with a `ttl`, or `renew` it.
+    pub fn promise(&mut self, args: &Args, nodes: NodeSet) -> Result {
+        let (lease, command) = match (args.time("ttl")?, self.lease) {
+            (Some(ttl), _) => {
+                self.world.clients.longest_ttl = self.world.clients.longest_ttl.max(ttl);
+                let lease = LeaseId(self.world.clients.next_id().0 as i64 + 1);
+                (lease, Command::Grant { lease, ttl_seconds: ttl.as_secs() as i64 })
+            }
+            (None, last) => last.map(|(lease, _)| (lease, Command::Renew(lease))).ok_or("with what ttl?")?,
+        };
+        let id = self.call(self.server(nodes)?, Request::Kv { command, serializable: false })?;
+        self.lease = Some((lease, self.world.now));
+        let answer = match self.world.clients.answer(id).ok_or("no answer")? {
+            Ok(Reply::Kv(response)) => match response.outcome {
+                Outcome::Granted { ttl_seconds, .. } | Outcome::Renewed { ttl_seconds } => {
+                    format!("{ttl_seconds} s")
+                }
+                _ => return Err("the answer is of the wrong kind".into()),
+            },
+            Ok(_) => return Err("the answer is of the wrong kind".into()),
+            Err(error) => refusal(error),
+        };
+        Ok(format!("{}: {answer}", args.0.name))
+    }
+
+    /// Waits for the end of the lease, which must come `after` so long from the last reply, and `within` so long.
+    pub fn expiry(&mut self, args: &Args) -> Result {
+        let (lease, answered) = self.lease.ok_or("there is no lease")?;
+        let (after, within) = args.time("after")?.zip(args.time("within")?).ok_or("when?")?;
+        while self.world.clients.has_lease(lease) && self.world.now <= answered + within {
+            self.world.run_for(millis(5))?;
+        }
+        Ok(match self.world.now - answered {
+            lasted if lasted < after => format!("it has ended after only {lasted:?}"),
+            lasted if lasted > within => "it lives on".into(),
+            _ => "it ends in time".into(),
+        })
+    }
+}
