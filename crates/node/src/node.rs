@@ -171,7 +171,7 @@ impl Node {
     /// What a driver needs to know after each step.
     pub fn headline(&self) -> Headline {
         let (revision, auth_enabled) = (self.service.revision().0, self.service.is_auth_enabled());
-        Headline { revision, auth_enabled, ..self.replica.headline() }
+        Headline { revision, auth_enabled, ageing: self.service.ageing(), ..self.replica.headline() }
     }
 
     /// The body of `GET /status`.

@@ -18,6 +18,8 @@ pub struct Headline {
     pub revision: i64,
     /// See [`Status::auth_enabled`].
     pub auth_enabled: bool,
+    /// While commits are slow, how much that may add to a call. Otherwise zero.
+    pub ageing: std::time::Duration,
 }
 
 /// A missing field reads as its default, so that one version's tools can read another version's nodes.

@@ -31,8 +31,10 @@ use threads::FineTimer;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-/// Calls that an open loop may have under way on each thread. Beyond it they are counted as failed.
-const OPEN_CALLS: u32 = 20_000;
+/// Calls that an open loop may have under way on each thread: those of a failover to three nodes. Beyond it they are counted as failed.
+const OPEN_CALLS: u32 = 60_000;
+/// A little longer than a node's own, with the default settings.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// What one thread carries with ease, so that the generator adds little to the latency that it measures.
 const OPERATIONS_PER_THREAD: f64 = 5_000.0;
 /// How long a client of a closed loop rests after a failure.
@@ -59,7 +61,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn new(pace: Pace) -> Plan {
-        Plan { pace, workload: Workload::default(), connections: 40, timeout: Duration::from_secs(10) }
+        Plan { pace, workload: Workload::default(), connections: 40, timeout: CALL_TIMEOUT }
     }
 
     fn threads_wanted(&self) -> usize {

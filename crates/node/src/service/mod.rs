@@ -12,6 +12,7 @@
 
 mod applier;
 mod calls;
+mod commit_lag;
 mod forwarder;
 mod history;
 mod leader;
@@ -37,6 +38,7 @@ use bytes::Bytes;
 use calls::{Caller, Calls, ReadResult, Searched};
 use caulk_consensus::{EntryId, Member, Time};
 use caulk_kv::{Credential, Revision, WatchRequest, Watchers};
+use commit_lag::CommitLag;
 use forwarder::{ForwardMessage, ForwardRequest, ForwardResponse, Forwarder};
 use leader::Leader;
 use outbox::Outbox;
@@ -52,6 +54,7 @@ pub struct Service {
     era: Option<Era>,
     applier: Applier,
     calls: Calls,
+    commit_lag: CommitLag,
     leader: Leader,
     watches: Watches,
     views: ViewCache,
@@ -94,6 +97,7 @@ impl Service {
             era: None,
             applier: Applier::new(),
             calls: Calls::default(),
+            commit_lag: CommitLag::default(),
             leader: Leader::default(),
             watches: Watches::new(&config),
             views: ViewCache::default(),
@@ -188,6 +192,7 @@ impl Service {
             replica.follow_authentication(state.at.index, state.store.is_auth_enabled());
         }
         self.lend_watchers_if_busy(replica);
+        self.commit_lag.observe(replica, &self.config);
 
         let (mut handlers, mut cx) = self.enter(replica);
         handlers.calls.step(&mut cx);
@@ -243,6 +248,10 @@ impl Service {
     /// The newest that a client can have seen here. A write can be answered a moment before it is applied.
     pub fn revision(&self) -> Revision {
         self.applier.state().map(|state| state.store.revision().max(self.out.shown)).unwrap_or_default()
+    }
+
+    pub fn ageing(&self) -> Duration {
+        self.commit_lag.allowance
     }
 
     pub fn is_auth_enabled(&self) -> bool {

@@ -22,7 +22,7 @@ mod time_slicer;
 
 pub(crate) use connections::{Allowance, Slot};
 pub(crate) use files::ConnectionLimits;
-pub(crate) use node_room::Admitted;
+pub(crate) use node_room::{Admitted, Ageing};
 #[cfg(test)]
 pub(crate) use pools::two_sources;
 pub(crate) use pools::{Account, Claim, HASHING_THREADS, Pools, Resource};

@@ -4,22 +4,45 @@
 //! than its timeout, and is executed after its client has given up. The cluster commits all the time, and acknowledges
 //! nothing. So the room of a request that ended late is withheld, until the line is short enough, and what does not fit is
 //! refused before it has cost the leader anything.
+//!
+//! Commits that must age (R13) are slow for another reason, and a shorter line would not help. All the writes of the last
+//! W are then under way. So that time is not held against a request, and the room takes more small ones.
 
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The whole room, and the least that a request counts for.
 ///
-/// The node cannot tell sources apart, and refuses everybody once it holds 64 MiB or 32,768 requests. A leader holds
+/// The node cannot tell sources apart, and refuses everybody once it holds 64 MiB or 131,072 requests. A leader holds
 /// those of all five members, so a source that floods them all must stay under a fifth of both on each.
 const ROOM_BYTES: usize = 12 << 20;
 const LEAST_REQUEST_BYTES: usize = 2 << 10;
+/// The least while commits age. There is then room for 8,000 writes a second, which take 2 s each, and half as many again.
+const LEAST_AGEING_REQUEST_BYTES: usize = 512;
 /// This much is never withheld.
 const LEAST_ROOM_BYTES: usize = 256 * LEAST_REQUEST_BYTES;
 
+/// What slow commits may add to a request just now, as the node last said.
+#[derive(Default)]
+pub(crate) struct Ageing {
+    millis: AtomicU64,
+}
+
+impl Ageing {
+    pub fn set(&self, time: Duration) {
+        self.millis.store(time.as_millis() as u64, Relaxed);
+    }
+
+    fn get(&self) -> Duration {
+        Duration::from_millis(self.millis.load(Relaxed))
+    }
+}
+
 pub(super) struct NodeRoom {
+    ageing: Arc<Ageing>,
     free: Arc<Semaphore>,
     withheld: Mutex<Withheld>,
 }
@@ -40,27 +63,36 @@ pub(crate) struct Admitted {
 }
 
 impl NodeRoom {
-    pub fn new() -> Arc<NodeRoom> {
+    pub fn new(ageing: Arc<Ageing>) -> Arc<NodeRoom> {
         let withheld = Mutex::new(Withheld { bytes: 0, until: Instant::now() });
-        Arc::new(NodeRoom { free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
+        Arc::new(NodeRoom { ageing, free: Arc::new(Semaphore::new(ROOM_BYTES)), withheld })
     }
 
     /// Waits for room for a request of this size, whose `timeout` it is. `None` if there is none in time.
     pub async fn enter(self: &Arc<Self>, bytes: usize, timeout: Duration) -> Option<Admitted> {
         let (arrived, withheld) = (Instant::now(), self.withheld.lock().bytes);
-        let cost = bytes.clamp(LEAST_REQUEST_BYTES, ROOM_BYTES - withheld) as u32;
+        let least =
+            if self.ageing.get().is_zero() { LEAST_REQUEST_BYTES } else { LEAST_AGEING_REQUEST_BYTES };
+        let cost = bytes.clamp(least, ROOM_BYTES - withheld) as u32;
         let permit = match self.free.clone().try_acquire_many_owned(cost) {
             Ok(permit) => permit,
             Err(_) => {
                 // Under overload, a long wait would only move the line from inside the node to here.
                 let patience = if withheld > 0 { timeout / 8 } else { timeout };
                 // Boxed, so that the future of an ordinary call stays small.
-                let waiting =
-                    Box::pin(tokio::time::timeout(patience, self.free.clone().acquire_many_owned(cost)));
-                waiting.await.ok()?.ok()?
+                Box::pin(self.wait(cost, patience)).await?
             }
         };
         Some(Admitted { room: self.clone(), permit, arrived, timeout })
+    }
+
+    async fn wait(&self, cost: u32, patience: Duration) -> Option<OwnedSemaphorePermit> {
+        let mut waiting = std::pin::pin!(self.free.clone().acquire_many_owned(cost));
+        match tokio::time::timeout(patience, &mut waiting).await {
+            Ok(permit) => permit.ok(),
+            // Commits may have turned slow meanwhile.
+            Err(_) => tokio::time::timeout(self.ageing.get(), waiting).await.ok()?.ok(),
+        }
     }
 }
 
@@ -76,7 +108,8 @@ impl Admitted {
     fn leave(&mut self, now: Instant) {
         let cost = self.permit.num_permits();
         let mut permit = self.permit.split(cost).expect("it is the whole");
-        let (took, mut withheld) = (now - self.arrived, self.room.withheld.lock());
+        let took = (now - self.arrived).saturating_sub(self.room.ageing.get());
+        let mut withheld = self.room.withheld.lock();
         if took > self.timeout * 2 / 3 {
             let bytes = cost.min(ROOM_BYTES - LEAST_ROOM_BYTES - withheld.bytes);
             permit.split(bytes).expect("it is at most the whole").forget();
@@ -106,7 +139,11 @@ mod tests {
 
     impl Cluster {
         fn new() -> Cluster {
-            Cluster { room: NodeRoom::new(), now: Instant::now() + TIMEOUT, line: VecDeque::new() }
+            Cluster {
+                room: NodeRoom::new(Arc::default()),
+                now: Instant::now() + TIMEOUT,
+                line: VecDeque::new(),
+            }
         }
 
         fn enter(&self, bytes: usize) -> Option<Admitted> {
@@ -154,8 +191,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn while_commits_age_there_is_room_for_the_usual_load_and_a_failover_costs_none() {
+        let cluster = Cluster::new();
+        cluster.room.ageing.set(Duration::from_secs(6));
+        let under_way: Vec<_> = (0..8000 * 5 / 2).filter_map(|_| cluster.enter(600)).collect();
+        assert_eq!(under_way.len(), 20_000);
+        under_way.into_iter().for_each(|mut request| request.leave(cluster.now + Duration::from_secs(10)));
+        assert_eq!(cluster.room.free.available_permits(), ROOM_BYTES);
+    }
+
+    #[tokio::test]
     async fn the_wait_for_room_counts_towards_being_late() {
-        let room = NodeRoom::new();
+        let room = NodeRoom::new(Arc::default());
         let first = room.enter(usize::MAX, TIMEOUT).await;
         let mut second = std::pin::pin!(room.enter(1, TIMEOUT));
         assert!((&mut second).now_or_never().is_none());

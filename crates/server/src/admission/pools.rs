@@ -7,7 +7,7 @@
 //! A dozen of them would still leave nothing. So **a source may always have a quarter of an equal share**, even of a
 //! pool that is full. With `n` sources, that overdraws it by at most a quarter of ln `n`.
 
-use super::node_room::{Admitted, NodeRoom};
+use super::node_room::{Admitted, Ageing, NodeRoom};
 use super::time_slicer::{TimeSlicer, TimeSlicers};
 use super::{Refusals, Source};
 use caulk_node::OverloadCause;
@@ -82,6 +82,7 @@ pub(crate) struct Pools {
     accounts: Mutex<HashMap<Source, Weak<Account>>>,
     slicers: TimeSlicers,
     refusals: Arc<Refusals>,
+    ageing: Arc<Ageing>,
 }
 
 #[derive(Default)]
@@ -114,12 +115,13 @@ pub(crate) struct Claim {
 }
 
 impl Pools {
-    pub fn new(refusals: Arc<Refusals>) -> Arc<Pools> {
+    pub fn new(refusals: Arc<Refusals>, ageing: Arc<Ageing>) -> Arc<Pools> {
         Arc::new(Pools {
             pools: Default::default(),
             accounts: Mutex::default(),
             slicers: TimeSlicers::default(),
             refusals,
+            ageing,
         })
     }
 
@@ -127,7 +129,7 @@ impl Pools {
         let mut accounts = self.accounts.lock();
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released) = Default::default();
-            let (in_node, slicer) = (NodeRoom::new(), self.slicers.for_new_source());
+            let (in_node, slicer) = (NodeRoom::new(self.ageing.clone()), self.slicers.for_new_source());
             let number = ACCOUNTS.fetch_add(1, Relaxed);
             let (pools, hashing_turns) = (self.clone(), Semaphore::new(HASHING_THREADS));
             let account =
@@ -141,7 +143,7 @@ impl Pools {
 /// The accounts of two sources that have the pools to themselves.
 #[cfg(test)]
 pub(crate) fn two_sources() -> [Arc<Account>; 2] {
-    let pools = Pools::new(Arc::new(Refusals::new(Arc::default())));
+    let pools = Pools::new(Arc::new(Refusals::new(Arc::default())), Arc::default());
     [1, 2].map(|host| pools.account(std::net::SocketAddr::from(([10, 0, 0, host], 1)).into()))
 }
 
@@ -261,7 +263,7 @@ mod tests {
     const MIB: usize = 1 << 20;
 
     fn pools() -> Arc<Pools> {
-        Pools::new(Arc::new(Refusals::new(Arc::default())))
+        Pools::new(Arc::new(Refusals::new(Arc::default())), Arc::default())
     }
 
     fn account(pools: &Arc<Pools>, host: u8) -> Arc<Account> {

@@ -107,7 +107,7 @@ impl Listener {
     ) -> Listener {
         let port = |name, connections, grace, streams, window_bytes| PortLimits {
             connections: Allowance::new(name, connections, grace, handle.refusals().clone()),
-            pools: Pools::new(handle.refusals().clone()),
+            pools: Pools::new(handle.refusals().clone(), handle.ageing().clone()),
             streams,
             window_bytes,
         };

@@ -28,7 +28,8 @@ impl Service {
     #[cfg(any(test, fuzzing))]
     pub fn alone(handle: Handle, settings: Settings) -> Service {
         let address = std::net::SocketAddr::from(([127, 0, 0, 1], 1));
-        let account = crate::admission::Pools::new(handle.refusals().clone()).account(address.into());
+        let account = crate::admission::Pools::new(handle.refusals().clone(), handle.ageing().clone())
+            .account(address.into());
         let (client, caller) = (Client::new(address, None, account), Caller::anonymous(&Default::default()));
         Service::new(handle, Arc::new(settings), super::calls::all().into(), client, caller)
     }

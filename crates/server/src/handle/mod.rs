@@ -11,7 +11,7 @@ mod watch;
 
 pub use watch::{WatchReceiver, WatchSender};
 
-use crate::admission::Refusals;
+use crate::admission::{Ageing, Refusals};
 use crate::metrics::Metrics;
 use crate::settings::Roster;
 use caulk_node::kv::{Credential, WatchRequest, WatchResponse};
@@ -60,6 +60,7 @@ pub(crate) struct Shared {
     pub outbox: Mailbox<Delivery>,
     pub metrics: Arc<Metrics>,
     refusals: Arc<Refusals>,
+    ageing: Arc<Ageing>,
     /// They are not in the log. Each member tells its own in the handshake.
     client_urls: Mutex<BTreeMap<Member, Vec<String>>>,
     published: Mutex<Published>,
@@ -167,6 +168,7 @@ impl Handle {
             inbox: Mailbox::default(),
             outbox: Mailbox::default(),
             refusals: Arc::new(Refusals::new(metrics.clone())),
+            ageing: Arc::default(),
             metrics,
             client_urls: Mutex::new([(me, roster.client_urls.clone())].into()),
             published: Mutex::new(Published {
@@ -276,6 +278,10 @@ impl Handle {
         let _ = self.0.has_listened.subscribe().wait_for(|&has_listened| has_listened).await;
     }
 
+    pub(crate) fn ageing(&self) -> &Arc<Ageing> {
+        &self.0.ageing
+    }
+
     pub(crate) async fn found(&self, founding: Founding) -> Result<Introduction, FoundingError> {
         self.has_listened().await;
         let (reply_to, answer) = oneshot::channel();
@@ -310,6 +316,7 @@ impl Handle {
 
     /// The node has finished a step.
     pub(crate) fn publish_step(&self, headline: Headline, now: Instant) {
+        self.0.ageing.set(headline.ageing);
         let mut published = self.0.published.lock();
         if let Some(silence) = headline.leader_silence {
             published.led_at = now.checked_sub(silence);

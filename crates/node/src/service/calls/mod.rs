@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// The most requests that wait on one node, and their size; also the most that wait for a leader's batches.
-pub(super) const MAX_CALLS: usize = 1 << 15;
+pub(super) const MAX_CALLS: usize = 1 << 17;
 pub(super) const MAX_BYTES: usize = 64 << 20;
 /// A request of at most this size is never refused or delayed because of the larger ones that wait.
 pub(super) const SMALL_REQUEST_BYTES: usize = 16 << 10;

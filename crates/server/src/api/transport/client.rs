@@ -212,7 +212,7 @@ mod tests {
         Client::new(
             address,
             None,
-            Pools::new(Arc::new(Refusals::new(Arc::default()))).account(address.into()),
+            Pools::new(Arc::new(Refusals::new(Arc::default())), Arc::default()).account(address.into()),
         )
     }
 
