@@ -74,6 +74,8 @@ pub struct Status {
     pub leader_silent_ms: u64,
     /// This node leads, and has a quorum that could commit a write now.
     pub takes_writes: bool,
+    /// This node leads, and each write has to age before it is committed.
+    pub slow_writes: Option<SlowWrites>,
     /// It is known to hold every vote and acknowledgement that it ever gave.
     pub proven: bool,
     /// The trios that this node holds a permit for.
@@ -217,6 +219,27 @@ pub enum State {
     Serving,
     /// The cluster has stopped, because an acknowledged write may be gone.
     Lost,
+}
+
+/// Writes that have to age (R13).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowWrites {
+    /// How long each takes, which is `--fsync-window`.
+    pub delay_ms: u64,
+    /// Why.
+    pub cause: SlowWritesCause,
+}
+
+/// How one outage could take every copy of a write that has not aged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlowWritesCause {
+    /// Too few voters keep up.
+    FewDisks,
+    /// Those that do are all in one rack.
+    OneRack,
+    /// `--survive-power-loss-of all`.
+    Setting,
 }
 
 /// Raft's roles. A node that is not serving counts as a follower.

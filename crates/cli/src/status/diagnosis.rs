@@ -4,11 +4,13 @@ use super::advice::Advice;
 use super::warning::{Warning, warnings};
 use super::{Answer, list};
 use caulk_node::{
-    Damage, LoadProgress, Loss, LossCause, MemberKind, MemberStatus, OverloadCause, Role, State, Status,
+    Damage, LoadProgress, Loss, LossCause, MemberKind, MemberStatus, OverloadCause, Role, SlowWrites,
+    SlowWritesCause, State, Status,
 };
 use caulk_server::units::format_size;
 use serde::Serialize;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// Worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -78,6 +80,25 @@ impl Finding {
     fn note_trouble(&mut self, sentence: String) {
         self.condition = self.condition.min(Condition::Degraded);
         self.sentences.push(sentence);
+    }
+
+    /// It is no trouble if the operator has asked for it.
+    fn note_slow_writes(&mut self, SlowWrites { delay_ms, cause }: SlowWrites) {
+        let why = match cause {
+            SlowWritesCause::FewDisks => {
+                "so few voters keep up that one outage could take every copy of it until then"
+            }
+            SlowWritesCause::OneRack => "the voters that keep up are all in one rack",
+            SlowWritesCause::Setting => "of --survive-power-loss-of all",
+        };
+        let delay = Duration::from_millis(delay_ms);
+        let sentence =
+            format!("Writes are slow: each waits out the --fsync-window of {delay:?}, because {why}.");
+        if cause == SlowWritesCause::Setting {
+            self.sentences.push(sentence)
+        } else {
+            self.note_trouble(sentence)
+        }
     }
 }
 
@@ -172,6 +193,9 @@ impl Heard<'_> {
     fn taking_writes(&self, leader: &Status) -> Finding {
         let mut finding =
             Finding::new(Condition::Healthy, format!("It takes writes, and {} leads.", leader.name));
+        if let Some(slow) = leader.slow_writes {
+            finding.note_slow_writes(slow);
+        }
         let (unstarted, absent): (Vec<_>, Vec<_>) =
             self.absent_members().partition(|member| member.name.is_empty());
         if !absent.is_empty() {
@@ -425,6 +449,19 @@ mod tests {
             !busy.takes_writes
                 && matches!(busy.advice[..], [Advice::ReduceLoad { cause: OverloadCause::Work, .. }])
         );
+    }
+
+    #[test]
+    fn slow_writes_are_explained_and_are_trouble_unless_they_were_asked_for() {
+        let slow =
+            |cause| report(5, |nodes| nodes[0].slow_writes = Some(SlowWrites { delay_ms: 2000, cause }));
+        let few = slow(SlowWritesCause::FewDisks);
+        assert_eq!((few.condition, few.takes_writes), (Condition::Degraded, true));
+        assert!(
+            few.summary.contains("each waits out the --fsync-window of 2s, because so few voters keep up")
+        );
+        let chosen = slow(SlowWritesCause::Setting);
+        assert!(chosen.condition == Condition::Healthy && chosen.summary.contains("Writes are slow"));
     }
 
     #[test]

@@ -62,13 +62,12 @@ impl fmt::Display for Warning {
         match self {
             Warning::NoRackLabel { members } => write!(
                 f,
-                "No --rack is given to {}. Without labels, a rack's outage stops writes for longer, and can lose \
-                 some if its disks drop fsyncs.",
+                "No --rack is given to {}. Without labels, nothing shows whether one rack's outage would stop writes.",
                 list(members)
             ),
             Warning::FourVoters => write!(
                 f,
-                "There are four voters. They commit on three, and so are less safe than five with one away. Add a fifth."
+                "There are four voters. With one away each write is slow, and with two writes stop. Add a fifth."
             ),
             Warning::Removed { nodes } => {
                 write!(

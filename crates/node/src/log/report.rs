@@ -3,9 +3,11 @@
 use super::words::{LEARNING, report_loss, waiting, with_next_step, words};
 use super::{Caller, Context, Life, Open, Replica};
 use crate::api::Level;
-use crate::status::{ChangeStep, Damage, Headline, MemberKind, MemberStatus, Role, State, Status};
+use crate::status::{
+    ChangeStep, Damage, Headline, MemberKind, MemberStatus, Role, SlowWrites, SlowWritesCause, State, Status,
+};
 use caulk_consensus::{
-    Condition, Configuration, DirectoryId, EntryRange, Event, MemberInfo, RoleName, Stage, Step,
+    Condition, Configuration, DirectoryId, EntryRange, Event, Exposure, MemberInfo, RoleName, Stage, Step,
 };
 use caulk_storage::Boot;
 
@@ -137,6 +139,14 @@ impl Open {
         status.cluster_id = self.storage.cluster().public();
         status.leader = consensus.leader().map(|(leader, _)| roster.name(leader));
         status.takes_writes = consensus.takes_writes() && !consensus.is_full();
+        status.slow_writes = consensus.exposure().map(|exposure| SlowWrites {
+            delay_ms: context.config.fsync_window.as_millis() as u64,
+            cause: match exposure {
+                Exposure::FewDisks => SlowWritesCause::FewDisks,
+                Exposure::OneRack => SlowWritesCause::OneRack,
+                Exposure::EveryDisk => SlowWritesCause::Setting,
+            },
+        });
         status.directory = Some(hexadecimal(self.storage.directory()));
         status.change = match consensus.configuration().step() {
             Step::Announce => Some(ChangeStep::Announce),
