@@ -213,6 +213,12 @@ impl Heard<'_> {
                 "{away} is on record as away, and counts again once it has caught up."
             ));
         }
+        // The next member of a rolling restart must not be stopped before these can stand in for it.
+        let uncounted =
+            self.names(|node| node.state == State::Serving && self.is_voter(node) && !node.counts);
+        if !uncounted.is_empty() {
+            finding.note_trouble(format!("The leader does not count {} in quorums yet.", list(&uncounted)));
+        }
         self.note_changes(&mut finding);
         self.repairs().into_iter().for_each(|sentence| finding.note_trouble(sentence));
         let failing = self.names(has_failing_disk);
@@ -410,6 +416,7 @@ mod tests {
                 })
                 .collect(),
             state: State::Serving,
+            counts: true,
             cluster_id: 7,
             takes_writes: name == "n1",
             ..Status::default()
@@ -462,6 +469,13 @@ mod tests {
         );
         let chosen = slow(SlowWritesCause::Setting);
         assert!(chosen.condition == Condition::Healthy && chosen.summary.contains("Writes are slow"));
+    }
+
+    #[test]
+    fn a_member_that_is_back_and_does_not_count_yet_is_not_healthy() {
+        let report = report(5, |nodes| nodes[4].counts = false);
+        assert_eq!((report.condition, report.takes_writes, report.action), (Condition::Degraded, true, None));
+        assert!(report.summary.ends_with("The leader does not count n5 in quorums yet."));
     }
 
     #[test]
