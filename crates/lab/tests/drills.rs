@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Link, Options, program};
 use caulk_lab::usage::Usage;
 use serde_json::Value;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 fn lab(args: &str) -> Result<Value> {
     let (succeeded, printed, report) = lab_whether_it_succeeds(args)?;
@@ -13,8 +13,11 @@ fn lab(args: &str) -> Result<Value> {
 }
 
 fn lab_whether_it_succeeds(args: &str) -> Result<(bool, String, Value)> {
-    let output =
-        program("caulk-lab")?.args(args.split(' ')).arg("--json").stderr(Stdio::inherit()).output()?;
+    outcome(&mut program("caulk-lab")?, args)
+}
+
+fn outcome(lab: &mut Command, args: &str) -> Result<(bool, String, Value)> {
+    let output = lab.args(args.split(' ')).arg("--json").stderr(Stdio::inherit()).output()?;
     let printed = String::from_utf8(output.stdout)?;
     let report = serde_json::from_str(printed.lines().last().context("it printed nothing")?)?;
     Ok((output.status.success(), printed, report))
@@ -140,7 +143,7 @@ fn members_that_were_down_already_leave_no_cluster_waiting() -> Result<()> {
     Ok(())
 }
 
-/// Three of these switches die over 5 s early: time enough for a rack without labels to go on alone, and forget.
+/// Three of these switches die over 5 s early: time enough for a rack without labels to go on alone.
 #[test]
 fn a_rack_whose_switch_dies_first_and_whose_disks_all_forget_loses_no_write() -> Result<()> {
     assert_eq!(fleet_outage("--clusters 6 --switch-first 8s --all-drop-fsyncs")?["correct_refusals"], 0);
@@ -155,14 +158,23 @@ fn a_rack_that_has_gone_on_alone_and_whose_disks_all_forget_loses_no_write() -> 
     Ok(())
 }
 
-/// The stated limit, which shows that the judge of the two tests above can see a lost write.
+/// These racks go on alone after 3 s.
 #[test]
-fn without_labels_the_same_outage_loses_writes_and_the_drill_fails() -> Result<()> {
+fn without_labels_the_same_outage_loses_no_write() -> Result<()> {
+    let report = fleet_outage("--no-labels --clusters 6 --switch-first 12s --all-drop-fsyncs")?;
+    assert_eq!(report["correct_refusals"], 0);
+    Ok(())
+}
+
+/// The disks forget far more than the nodes were told. That shows that the judge of the tests above can see a lost write.
+#[test]
+fn with_too_short_a_window_the_same_outage_loses_writes_and_the_drill_fails() -> Result<()> {
     // A drill that fails keeps its logs.
     let dir = tempfile::tempdir()?;
     let flags = format!("--clusters 6 --switch-first 8s --all-drop-fsyncs --dir {}", dir.path().display());
     let drill = format!("rack-outage --no-labels --log-size 8MB --rate 100 --patience 60s {flags}");
-    let (succeeded, printed, report) = lab_whether_it_succeeds(&drill)?;
+    let (succeeded, printed, report) =
+        outcome(program("caulk-lab")?.env("CAULK_FSYNC_WINDOW", "100ms"), &drill)?;
     ensure!(!succeeded && report["lost_writes"].as_u64() > Some(0), "{printed}");
     Ok(())
 }

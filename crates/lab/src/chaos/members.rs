@@ -40,7 +40,7 @@ pub fn remove_and_add_again(trial: &mut Trial, order: &[usize]) -> Result<(), Fa
 }
 
 /// Asks for a change, which takes a little over the fsync window, and has some nodes fail before or just after its
-/// end. Only one disk forgets, because fewer than five voters commit on a plain majority.
+/// end. Any three disks of five may forget. Of three members one may, since two voters commit at once on both.
 fn interrupt(trial: &mut Trial, order: &[usize], request: impl Request + 'static) -> Result<(), Failure> {
     let pool = Pool::of_one(&trial.cluster[order[1]].endpoint(), CALL_TIMEOUT, BACKGROUND.handle())?;
     let call = BACKGROUND.spawn(async move { drop(pool.call(&request).await) });
@@ -52,7 +52,10 @@ fn interrupt(trial: &mut Trial, order: &[usize], request: impl Request + 'static
     if trial.rng.bool() {
         trial.crash(&some)?;
     } else {
-        trial.cut_power(&some, &order[1..2])?;
+        let mut forgetful = order.to_vec();
+        trial.rng.shuffle(&mut forgetful);
+        forgetful.truncate(if order.len() == 5 { 3 } else { 1 });
+        trial.cut_power(&some, &forgetful)?;
     }
     call.abort();
     order.iter().try_for_each(|&node| trial.bring_back(node))?;

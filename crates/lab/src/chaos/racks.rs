@@ -23,12 +23,6 @@ impl Trial<'_> {
     pub fn share_a_rack(&self, nodes: &[usize]) -> bool {
         !self.racks.is_empty() && nodes.iter().all(|&node| self.racks[node] == self.racks[nodes[0]])
     }
-
-    /// Whether these three hold a permit at all times, to go on at once if the rack of the other two fails. The
-    /// survivors cannot vouch for such a trio, and it may have committed alone if they were slow for a moment.
-    pub fn is_standing_trio(&self, trio: &[usize]) -> bool {
-        self.share_a_rack(&self.cluster.all_but(trio)) && !self.share_a_rack(trio)
-    }
 }
 
 /// The largest rack loses power silently, perhaps after its switch has, and all its disks forget. Writes must go on
@@ -63,7 +57,7 @@ pub fn long_absence(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     trial.crash(&[absent])?;
     trial.require_writes("a member went down")?;
     std::thread::sleep(LONG_ABSENCE + trial.window);
-    if trial.is_standing_trio(trio) || trial.rng.u8(..3) == 0 {
+    if trial.rng.u8(..3) == 0 {
         trial.bring_back(absent)?;
         trial.wait_and_check(1000)?;
         trial.disable(trio[0])?;

@@ -92,19 +92,14 @@ fn blackout(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
 }
 
 /// Three lose power, forget and are damaged. The first that returns with its metadata must be enough,
-/// unless the labels say that they are not one rack and let them go on alone.
+/// whatever the labels.
 fn rack_outage(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     let (rack, survivors_cut_off) = (&order[..3], trial.rng.u8(..4) == 0);
-    let is_standing = trial.is_standing_trio(rack);
-    trial.cut_power(rack, if is_standing { &rack[..2] } else { rack })?;
+    trial.cut_power(rack, rack)?;
     let mut kept = Vec::new();
     for &node in rack {
         // Three empty disks are a loss that cannot be ruled out.
-        kept.push(if trial.rng.u8(..3) > 0 && !(is_standing && node == rack[2]) {
-            trial.harm(node, node != rack[2])?
-        } else {
-            Kept::Metadata
-        });
+        kept.push(if trial.rng.u8(..3) > 0 { trial.harm(node, node != rack[2])? } else { Kept::Metadata });
     }
     if survivors_cut_off {
         trial.cluster.cut_off(&order[3..]);
@@ -115,19 +110,21 @@ fn rack_outage(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
         trial.bring_back(node)?;
         trial.wait_and_check(100)?;
     }
-    if kept[..returning].contains(&Kept::Metadata) && !is_standing {
+    if kept[..returning].contains(&Kept::Metadata) {
         trial.require_writes("a node of the rack returned")?;
     }
     Ok(())
 }
 
-/// Two lag while three take writes. One of the three forgets or is harmed, and meets only the laggards.
+/// Two lag while three take writes. One of the three, or all, forget. One may be harmed, and meets only the
+/// laggards.
 fn laggards(trial: &mut Trial, order: &[usize]) -> Result<(), Failure> {
     trial.cluster.cut_off(&order[3..]);
     trial.require_writes("two were cut off")?;
     trial.wait_and_check(300)?;
     trial.crash(&order[..3])?;
-    trial.cut_power(&order[..1], &order[..1])?;
+    let forgetful = &order[..pick(&mut trial.rng, &[1, 3])];
+    trial.cut_power(forgetful, forgetful)?;
     if trial.rng.bool() {
         trial.harm(order[0], true)?;
     }

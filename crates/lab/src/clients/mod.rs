@@ -25,7 +25,7 @@ use tokio::task::JoinSet;
 use tonic::Code;
 
 /// Longer than a node's own limit, so that its answer is heard if it gives one.
-const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const CALL_TIMEOUT: Duration = Duration::from_secs(14);
 /// A client that works in sequence moves on to another node after this.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 const BULK_IN_FLIGHT: usize = 128;
@@ -146,7 +146,16 @@ impl Clients {
 
     /// Makes that many writes, as fast as the cluster takes them, and returns their values.
     pub fn write_many(&self, writes: usize) -> Result<Vec<Vec<u8>>, Failure> {
-        let write = |_| kv::call(&self.shared, self.shared.any_node(), Request::LedgerPut, CALL_TIMEOUT);
+        self.write_each(writes, || self.shared.any_node())
+    }
+
+    /// The same, all through one node.
+    pub fn write_many_through(&self, node: usize, writes: usize) -> Result<Vec<Vec<u8>>, Failure> {
+        self.write_each(writes, || node)
+    }
+
+    fn write_each(&self, writes: usize, node: impl Fn() -> usize) -> Result<Vec<Vec<u8>>, Failure> {
+        let write = |_| kv::call(&self.shared, node(), Request::LedgerPut, CALL_TIMEOUT);
         let answers = stream::iter(0..writes).map(write).buffered(BULK_IN_FLIGHT);
         BACKGROUND.block_on(answers.map_ok(|(id, _)| value(id)).try_collect())
     }

@@ -19,8 +19,9 @@ use tokio::time::{sleep, sleep_until};
 const CLUSTERS_AT_ONCE: usize = 16;
 /// How long the other machines may take to start their nodes.
 const GATHERING: Duration = Duration::from_secs(120);
-/// Short, so that calls stuck in the outage do not use up the generator's room for new ones.
-const TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough for a write that must age, behind a new leader's first entry that must too. No longer, so that calls stuck
+/// in the outage do not use up the generator's room for new ones.
+const TIMEOUT: Duration = Duration::from_secs(7);
 const WINDOW: Duration = Duration::from_millis(500);
 /// Latency above this, and above twice the usual, means that a backlog is still being worked off.
 const CAUGHT_UP_MS: f64 = 250.0;
@@ -121,8 +122,9 @@ impl<'a> Clients<'a> {
                 let _ = tokio::time::timeout(BYSTANDER_WINDOW, ended.wait_for(|&ended| ended)).await;
                 client.record.lock().meanwhile = Some(load.take_window());
             } else {
+                let ageing = self.plan.ageing_after(outage, client.cluster);
                 tokio::select! {
-                    () = client.watch_recovery(&mut load, cut, self.plan.dark) => {}
+                    () = client.watch_recovery(&mut load, cut, self.plan.dark, ageing) => {}
                     _ = ended.wait_for(|&ended| ended) => {}
                 }
             }
@@ -163,7 +165,7 @@ impl Client {
     }
 
     /// The full rate counts from the end of the first of two full windows in a row.
-    async fn watch_recovery(&self, load: &mut Load, cut: Instant, dark: Duration) {
+    async fn watch_recovery(&self, load: &mut Load, cut: Instant, dark: Duration, ageing: Duration) {
         let mut full_since = None;
         loop {
             sleep(WINDOW).await;
@@ -171,7 +173,7 @@ impl Client {
             // Acknowledgements that were on their way at the cut have long arrived when the power has been off for a while.
             let resumed = load.take_gaps().into_iter().find(|gap| gap.until > cut + dark * 3 / 4);
             record.first_write = record.first_write.or(resumed.map(|gap| (gap.until - cut).as_secs_f64()));
-            let full = record.first_write.is_some() && is_full(&window, &record);
+            let full = record.first_write.is_some() && is_full(&window, &record, ageing);
             if full && full_since.is_some() {
                 record.full_rate = full_since;
                 return;
@@ -182,10 +184,14 @@ impl Client {
 }
 
 /// Whether a cluster took all that was offered, within the scatter of random arrivals, with its watchers caught up.
-fn is_full(window: &Window, record: &ClientRecord) -> bool {
+fn is_full(window: &Window, record: &ClientRecord, ageing: Duration) -> bool {
     let offered = f64::from(record.rate) * window.seconds;
     let enough = |per_s: f64, share: f64| per_s * window.seconds >= offered * share - 3.0 * offered.sqrt();
-    let prompt = window.p99_ms.max(window.event_p99_ms) <= CAUGHT_UP_MS.max(2.0 * record.usual_p99_ms);
+    let ageing_ms = ageing.as_secs_f64() * 1e3;
+    // The usual latency has that in it too, if two members were down already.
+    let usual_ms =
+        if record.usual_p99_ms > ageing_ms { record.usual_p99_ms - ageing_ms } else { record.usual_p99_ms };
+    let prompt = window.p99_ms.max(window.event_p99_ms) <= ageing_ms + CAUGHT_UP_MS.max(2.0 * usual_ms);
     // A lease's writes show no events to the watchers.
     prompt && enough(window.writes_per_s, 0.97) && enough(window.events_per_s, 0.93)
 }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 pub const MEMBERS: usize = 5;
+/// The nodes' default.
+const FSYNC_WINDOW: Duration = Duration::from_secs(2);
 /// The reference machine: this many nodes share this disk and link.
 pub const NODES_PER_MACHINE: usize = 45;
 const MACHINE: Rates = Rates { disk: 1_000_000_000, link: 1_250_000_000 };
@@ -178,6 +180,12 @@ impl Plan {
         let stays_down =
             self.loses_power(cluster, member) && self.planned_damage(outage, cluster, member).stays_down;
         !stays_down && !self.is_already_down(cluster, member)
+    }
+
+    /// How long each write must age once the power is back, for want of a fourth member.
+    pub fn ageing_after(&self, outage: u32, cluster: usize) -> Duration {
+        let running = (0..MEMBERS).filter(|&member| self.runs_after(outage, cluster, member)).count();
+        if running < 4 { FSYNC_WINDOW } else { Duration::ZERO }
     }
 
     /// How long before the power is cut a cluster's three are cut off.

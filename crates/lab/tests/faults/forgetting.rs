@@ -35,6 +35,27 @@ fn three_that_are_left_alone_for_less_than_the_window_may_forget_it_all() -> Res
     story.finish()
 }
 
+/// The three have their permits, and take writes. Their disks then drop the last second, which the two never saw.
+#[test]
+fn three_that_went_on_alone_and_drop_their_last_second_lose_nothing() -> Result<()> {
+    let mut story = Story::begin()?;
+    let [a, b, c, d, e] = story.cast()?;
+    story.cut_off(&[d, e]);
+    story.expect_writes("two were cut off")?;
+    let value = story.clients.write(a)?;
+    story.forgetful_power_loss(&[a, b, c], WINDOW / 2, Remains::Nothing)?;
+    for node in [a, b, c] {
+        ensure!(
+            !story[node].locate(Files::Segments, &value)?.is_empty(),
+            "an acknowledged write was dropped"
+        );
+    }
+    story.heal();
+    story.start(&[a, b, c])?;
+    story.expect_writes("their return")?;
+    story.finish()
+}
+
 /// Two lag while three take writes. Two of those three crash, and `spoil` ends the third, which then returns
 /// with only the laggards. It is given a write that they lack, and a copy from before it.
 fn returns_with_only_the_laggards(
@@ -82,11 +103,12 @@ fn wiped_with_its_memo_left_among_laggards() -> Result<()> {
     returns_with_only_the_laggards(|story, node, _, _| story[node].wipe())
 }
 
+/// What the three acknowledged has aged, and stays. But the node cannot know that it has forgotten nothing else.
 #[test]
 fn with_dropped_fsyncs_among_laggards() -> Result<()> {
     returns_with_only_the_laggards(|story, node, landmark, _| {
         story.forgetful_power_loss(&[node], WINDOW, Remains::Nothing)?;
-        expect_forgotten(story, node, &landmark.value)
+        story.spot(node, landmark).map(drop)
     })
 }
 

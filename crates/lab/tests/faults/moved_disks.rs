@@ -167,7 +167,7 @@ fn a_disk_that_is_mounted_again_does_not_roll_history_back() -> Result<()> {
 
     story.crash(&[d, e]);
     story.expect_writes("two went down")?;
-    (0..200).try_for_each(|_| story.clients.write(a).map(drop))?;
+    story.clients.write_many_through(a, 200)?;
     story.crash(&[b, c]);
     story.power_loss(&[a])?;
     story[a].data_dir = real;

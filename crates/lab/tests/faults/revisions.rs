@@ -10,7 +10,7 @@ use caulk_node::{Plan, RecoverError, RecoverStep, State};
 /// Makes some writes, and returns the revision that a client has then seen.
 fn use_some_revisions(story: &Story, nodes: &[usize]) -> Result<i64> {
     story.wait_until_serving(nodes)?;
-    (0..200).try_for_each(|_| story.clients.write(nodes[0]).map(drop))?;
+    story.clients.write_many_through(nodes[0], 200)?;
     story.landmark(nodes)?;
     Ok(story[story.wait_for_leader()?].status()?.revision)
 }

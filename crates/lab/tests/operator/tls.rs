@@ -340,7 +340,11 @@ fn a_certificate_names_a_user_and_users_survive_a_forced_recovery() -> Result<()
     let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
     let expect = |client: &str, words: &str, answer: &str| {
         let mut etcdctl = std::process::Command::new(format!("{tools}/etcdctl"));
-        etcdctl.args(client.split_whitespace()).args(words.split(' '));
+        // With two of three, signing in and writing take an fsync window each.
+        etcdctl
+            .args(["--dial-timeout=20s", "--command-timeout=20s"])
+            .args(client.split_whitespace())
+            .args(words.split(' '));
         let (_, printed) = outcome(etcdctl)?;
         ensure!(printed.contains(answer), "etcdctl {words}: {printed}");
         Ok(())
