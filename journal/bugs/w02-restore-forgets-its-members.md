@@ -11,6 +11,10 @@ a cluster of its own, and they acknowledged different values at one revision.
 member unpacks the backup until every member has shown that it has the same file and the same list
 ([S3](s03-forged-entries.md) has that exchange), and members that did not agree never have the same cluster id.
 
-**Cost.** A blank node can no longer stand in for a member at the first start: every one must be restored.
+A member that was restored with no list at all could still begin alone, at an address that a running cluster has. So it first listens, as
+before a founding, and waits for as long as a cluster calls it.
 
-**Test.** `members_that_were_named_to_restore_need_not_be_named_again`.
+**Cost.** A blank node can no longer stand in for a member at the first start: every one must be restored. That start takes at least three
+seconds, in which the backup is loaded.
+
+**Test.** `members_that_were_named_to_restore_need_not_be_named_again`, and `no_cluster_is_restored_beside_one_that_still_calls`.

@@ -8,7 +8,7 @@
 //! member's share can work out the rest, and all come to the same result. It saves them, unpacks the backup, and deletes
 //! that. The node refuses the directory until then. The note stays, for the sake of members that are slower.
 
-use crate::backup;
+use crate::backup::{self, Backup};
 use crate::settings::{ServeArgs, Url};
 use anyhow::{Context, Result, ensure};
 use caulk_node::kv::Revision;
@@ -191,6 +191,14 @@ impl Restoring {
     }
 
     /// Blocks on the disk.
+    pub fn load(&self) -> Result<Backup> {
+        let digest = self.note()?.digest;
+        let backup = backup::load(&self.backup)?;
+        ensure!(backup.digest == digest, "{} is not the backup that was restored", self.backup.display());
+        Ok(backup)
+    }
+
+    /// Blocks on the disk.
     pub fn draw_share(&self) -> Result<()> {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let share = Share {
@@ -201,10 +209,13 @@ impl Restoring {
         self.amend(|note| _ = note.share.get_or_insert(share)).map(drop)
     }
 
+    fn note(&self) -> Result<Note> {
+        self.note.lock().clone().context("`caulk restore` did not finish here, or its note is damaged")
+    }
+
     /// A change counts only once it is durable.
     fn amend(&self, change: impl FnOnce(&mut Note)) -> Result<Note> {
-        let note = self.note.lock().clone();
-        let mut note = note.context("`caulk restore` did not finish here, or its note is damaged")?;
+        let mut note = self.note()?;
         change(&mut note);
         note.save(&*self.disk)?;
         *self.note.lock() = Some(note.clone());
@@ -224,10 +235,8 @@ impl Restoring {
     }
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
-    pub fn unpack(&self, agreement: Agreement) -> Result<()> {
+    pub fn unpack(&self, agreement: Agreement, Backup { store, version, .. }: Backup) -> Result<()> {
         let note = self.amend(|note| note.agreement = Some(agreement.clone()))?;
-        let backup::Backup { store, version, digest } = backup::load(&self.backup)?;
-        ensure!(digest == note.digest, "{} is not the backup that was restored", self.backup.display());
         let Agreement { recipe, shares } = &agreement;
         let mut clocks = Vec::from_iter(shares.iter().map(|share| share.clock));
         clocks.sort_unstable();

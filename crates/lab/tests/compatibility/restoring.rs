@@ -99,3 +99,24 @@ fn a_member_that_is_restored_a_second_time_does_not_pass_for_the_first() {
     copy.wait_until_serving(&[0]).unwrap();
     assert_eq!(succeed(&mut command(&copy.endpoints()[..1], "get a"), ""), "a\n1\n");
 }
+
+#[test]
+fn no_cluster_is_restored_beside_one_that_still_calls() {
+    let mut old = cluster();
+    let file = save(&old);
+    old[0].power_loss().unwrap();
+    old[0].wipe().unwrap();
+    succeed(&mut restore(&file, &old[0].data_dir, ""), "");
+    let _alone = Running::new(&mut without_initial_cluster(&old[0]));
+    let endpoint = old[0].endpoint();
+    let settled = |is_settled: fn(&caulk_node::Status) -> bool| {
+        caulk_lab::cluster::poll(PATIENCE, || {
+            caulk_lab::cluster::status_at(&endpoint).ok().filter(is_settled)
+        })
+    };
+    let status = settled(|it| it.takes_writes || it.detail.contains("a running cluster calls")).unwrap();
+    assert!(!status.takes_writes);
+
+    old.crash(&old.all_but(&[0]));
+    settled(|it| it.takes_writes).expect("it does not go on once the old cluster has stopped");
+}

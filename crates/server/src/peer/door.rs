@@ -27,6 +27,7 @@ impl Links {
             Claim::Cluster { address, has_our_settings } => {
                 let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
                 self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
+                self.last_caller.set(Some(address));
             }
             Claim::Card { address, card } => self.events.post(Event::Card(address, card)),
         }

@@ -33,7 +33,7 @@ use bytes::Bytes;
 use caulk_node::{Caller, Configuration, Link, Member, Outgoing, State, Status};
 use handshake::{Lane, Refusal};
 use state::Peer;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
@@ -62,6 +62,8 @@ pub(crate) struct Links {
     naps: Arc<Naps>,
     peers: RefCell<BTreeMap<Member, Rc<Peer>>>,
     restoring: OnceCell<Arc<Restoring>>,
+    /// The last member of a cluster to call, of those that `--initial-cluster` does not list.
+    last_caller: Cell<Option<Url>>,
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
 }
@@ -82,6 +84,7 @@ impl Links {
             naps,
             peers,
             restoring: OnceCell::new(),
+            last_caller: Cell::new(None),
             configuration,
         });
         inbound::listen(&links, ports, limits);

@@ -1,7 +1,7 @@
 //! The members of a restored cluster collect each other's shares, at its first start. `crate::restoring` says why.
 
 use super::handshake::{Lane, receive, send};
-use super::{Links, TIMEOUT};
+use super::{LISTENING, Links, TIMEOUT};
 use crate::net::{self, Stream};
 use crate::restoring::{Agreement, Offer, Restoring, Wait};
 use crate::settings::Url;
@@ -26,8 +26,14 @@ pub(super) async fn finish(links: Rc<Links>, restoring: Arc<Restoring>) {
 }
 
 async fn attempt(links: &Links, restoring: &Arc<Restoring>) -> anyhow::Result<()> {
+    // A member that could not go through with it offers no share, so that it can simply be restored again.
     let shared = restoring.clone();
-    tokio::task::spawn_blocking(move || shared.draw_share()).await??;
+    let backup = tokio::task::spawn_blocking(move || shared.load()).await??;
+    if restoring.offer().is_none() {
+        wait_for_silence(links, restoring).await;
+        let shared = restoring.clone();
+        tokio::task::spawn_blocking(move || shared.draw_share()).await??;
+    }
     let (roster, own) = (&links.handshaker.roster, restoring.offer().expect("it has a share"));
     let offer_of = async |(name, url): &(String, Url)| match *url == roster.address {
         true => (name.clone(), Ok(Some(own.clone()))),
@@ -42,7 +48,21 @@ async fn attempt(links: &Links, restoring: &Arc<Restoring>) -> anyhow::Result<()
     };
     restoring.report(Wait { reason: "it is unpacking the backup".into(), ..Wait::default() });
     let shared = restoring.clone();
-    tokio::task::spawn_blocking(move || shared.unpack(agreement)).await?
+    tokio::task::spawn_blocking(move || shared.unpack(agreement, backup)).await?
+}
+
+/// A running cluster may have a member at this address, and others that this one has not been told of. A second
+/// cluster must not begin beside it, just as none is founded there.
+async fn wait_for_silence(links: &Links, restoring: &Restoring) {
+    links.handle.has_listened().await;
+    while let Some(address) = links.last_caller.take() {
+        let reason = format!(
+            "a running cluster calls this address, from {address}. To join that one, empty this directory. To \
+             replace it, stop all its members"
+        );
+        restoring.report(Wait { reason, ..Wait::default() });
+        tokio::time::sleep(LISTENING).await;
+    }
 }
 
 async fn ask(links: &Links, url: &Url) -> io::Result<Option<Offer>> {
