@@ -39,6 +39,8 @@ wrong id would answer for another's promises.
 | Always random | Members are [restored apart](restore.md), and must agree on a first configuration without talking |
 | **Random, but derived for a restored directory** | `caulk init` collects the random ids in its first phase. A restore makes a new cluster id, and derives each directory's from that and the address |
 
+The derived ids proved [unsafe](bugs/w07-a-member-restored-again.md). Restored members now talk before they begin, and every id is random.
+
 ## What failed
 
 - **Simpler rules survived long searches.** Letting an unnamed directory count, where nothing seemed to depend on it,

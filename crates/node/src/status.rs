@@ -60,6 +60,8 @@ pub struct Status {
     pub learner: bool,
     /// It is serving, is a voter on the directory on record, and its leader counts it.
     pub counts: bool,
+    /// Its directory holds a backup that the members have yet to unpack.
+    pub restoring: bool,
     /// It knows that it has been removed from the cluster.
     pub removed: bool,
     /// The member that this node has on record as away, and is not counted together with.

@@ -186,6 +186,7 @@ impl Restoring {
         }
         let Some(Wait { members, reason }) = self.wait.lock().clone() else { return false };
         (status.state, status.waiting_for, status.damage) = (State::Waiting, members, Vec::new());
+        status.restoring = true;
         status.detail = format!("the restored cluster has not begun: {reason}");
         true
     }

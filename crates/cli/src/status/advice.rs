@@ -69,6 +69,8 @@ pub enum Advice {
     FindOldDisks,
     ChooseHistory,
     FinishRecover,
+    /// A blank node cannot stand in for a member before a restored cluster has begun.
+    FinishRestore,
 }
 
 impl fmt::Display for Advice {
@@ -154,6 +156,12 @@ impl fmt::Display for Advice {
             ),
             Advice::ChooseHistory => {
                 write!(f, "Copy every data directory. `caulk recover` then says which history it would keep.")
+            }
+            Advice::FinishRestore => {
+                write!(
+                    f,
+                    "Restore and start every member, and stop the old cluster. Each says what it waits for."
+                )
             }
             Advice::FinishRecover => write!(f, "Unless `caulk recover` is still running, run it again."),
         }

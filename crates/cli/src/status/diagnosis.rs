@@ -146,6 +146,9 @@ impl Heard<'_> {
             self.taking_writes(leader)
         } else if let Some(loss) = loss {
             self.lost(loss)
+        } else if self.0.iter().any(|node| node.restoring) && clusters.is_empty() {
+            Finding::new(Condition::Waiting, "It takes no writes: the restored cluster has not begun.")
+                .advise(Advice::FinishRestore)
         } else if self.0.iter().all(|node| node.state == State::Blank) {
             Finding::new(Condition::Blank, "No member that answers has data, or knows of a cluster.")
                 .advise(Advice::Init { absent: self.absent() })
@@ -501,6 +504,17 @@ mod tests {
         });
         assert_eq!((report.condition, report.takes_writes), (Condition::Waiting, false));
         assert!(report.action.unwrap().starts_with("Bring back n4 and n5,"));
+    }
+
+    #[test]
+    fn a_restore_is_not_finished_by_a_blank_node_or_a_recovery() {
+        let report = report(4, |nodes| {
+            for node in nodes {
+                (node.takes_writes, node.cluster_id, node.restoring) = (false, 0, true);
+                (node.state, node.waiting_for) = (State::Waiting, vec!["n5".into()]);
+            }
+        });
+        assert_eq!((report.condition, report.advice), (Condition::Waiting, vec![Advice::FinishRestore]));
     }
 
     #[test]
