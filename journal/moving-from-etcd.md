@@ -22,9 +22,11 @@ lab compares every key and lease, with none of the import's code.
 | Stop the writers first, with better paging | 8.3 | 0.9 | 1.1 | 10.2 | 7 |
 | Follow with a watch, as first built (b752e28), two runs | 1.4, 1.9 | 2.2, 2.4 | 1.4, 1.9 | 4.9, 6.1 | 42, 67 |
 | And pipeline the file, and ask about fewer leases (d11dd3e) | 0.4 | 1.2 | 1.9 | 3.5 | 70 |
-| **The same at f03a540, five runs** | 0.3 to 0.4 | 0.8 | 1.0 to 1.1 | **2.1 to 2.3** | 8 to 13 |
+| The same at f03a540, five runs | 0.3 to 0.4 | 0.8 | 1.0 to 1.1 | 2.1 to 2.3 | 8 to 13 |
 | The same with 250,000 keys | 0.2 | 0.5 | 0.8 | 1.5 | 8 |
 | The same with 1,000,000 keys | 1.0 | 2.1 | 2.4 | 5.4 | 9 |
+| 500,000 keys at bbff0a6, one run | 0.7 | 1.3 | 1.5 | 3.5 | 65 |
+| **Now that the members [listen and agree](bugs/w02-restore-forgets-its-members.md) at their first start, one run** | 0.9 | 2.4 | 6.0 | **9.2** | 84 |
 
 Everything was equal after each. The copy before the stop took 9 to 10 s in the five runs, half of it to verify.
 

@@ -15,6 +15,7 @@ A member that was restored with no list at all could still begin alone, at an ad
 before a founding, and waits for as long as a cluster calls it.
 
 **Cost.** A blank node can no longer stand in for a member at the first start: every one must be restored. That start takes at least three
-seconds, in which the backup is loaded.
+seconds, in which the backup is loaded. With the costs of S3, a move of 500,000 keys from etcd stopped the writers for 9.2 s where it had for 3.5 s
+(one run each, at loads of 84 and 65 on 32 cores). That misses the drill's target of 5 s.
 
 **Test.** `members_that_were_named_to_restore_need_not_be_named_again`, and `no_cluster_is_restored_beside_one_that_still_calls`.
