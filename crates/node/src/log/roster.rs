@@ -14,6 +14,8 @@ pub struct Roster {
     /// Those that have just ceased to be peers, and until when they are still talked to. A member that is removed may
     /// have forwarded requests, such as the one for its own removal, and should get their answers.
     departing: Vec<(Member, String, Time)>,
+    /// Those of `peers` that only called this node while it was blank. They get no time to depart, being perhaps strangers.
+    callers: Vec<Member>,
     /// At the end of the log. `None` while no members are known.
     configuration: Option<Arc<Configuration>>,
     /// Names that this node has been told, for members that the configuration does not name. The newest is last.
@@ -29,7 +31,14 @@ impl Roster {
         peers.truncate(MAX_PEERS - 1);
         let known_names =
             config.initial_cluster.iter().map(|(name, at)| (Member::at(at), name.clone())).collect();
-        Roster { me: config.me(), peers, departing: Vec::new(), configuration: None, known_names }
+        Roster {
+            me: config.me(),
+            peers,
+            departing: Vec::new(),
+            callers: Vec::new(),
+            configuration: None,
+            known_names,
+        }
     }
 
     pub fn me(&self) -> Member {
@@ -65,10 +74,12 @@ impl Roster {
 
     /// Those that are left out may stay `until` then. Returns whether anything has changed.
     pub fn set_peers(&mut self, peers: &[(Member, String)], until: Time) -> bool {
+        let callers = std::mem::take(&mut self.callers);
         if self.peers == peers {
             return false;
         }
-        let old = std::mem::replace(&mut self.peers, peers.to_vec());
+        let mut old = std::mem::replace(&mut self.peers, peers.to_vec());
+        old.retain(|(member, _)| !callers.contains(member));
         self.departing.extend(old.into_iter().map(|(member, address)| (member, address, until)));
         self.departing.retain(|(member, ..)| peers.iter().all(|(peer, _)| peer != member));
         self.departing.drain(..self.departing.len().saturating_sub(MAX_PEERS));
@@ -80,6 +91,7 @@ impl Roster {
         let is_added = member != self.me && !self.is_peer(member) && self.peers.len() + 1 < MAX_PEERS;
         if is_added {
             self.peers.push((member, address.into()));
+            self.callers.push(member);
             self.peers.sort();
         }
         is_added
@@ -122,4 +134,13 @@ impl Roster {
     pub fn list(&self, members: Members) -> String {
         self.names(members).join(", ")
     }
+}
+
+#[test]
+fn a_caller_that_is_of_another_cluster_than_the_one_joined_is_dropped_at_once() {
+    let seeds = ["a", "b"].map(|name| (name.to_owned(), name.to_owned()));
+    let mut roster = Roster::new(&Config::new("a".into(), "a".into(), seeds.into()));
+    assert!(roster.add_peer(Member::at("caller"), "caller"));
+    roster.set_peers(&[], Time::MAX);
+    assert_eq!(roster.addresses(), [(Member::at("b"), "b".into())]);
 }
