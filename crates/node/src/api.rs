@@ -60,7 +60,7 @@ pub enum Request {
 
 impl Request {
     /// What it counts for against the bytes that may wait on a node.
-    pub(crate) fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         match self {
             Request::Kv { command, .. } => command.bytes(),
             Request::Append { record, .. } => record.len(),

@@ -16,10 +16,14 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// How many passwords a node hashes at a time. One source may have as many at the front of that queue.
 pub(crate) const HASHING_THREADS: usize = 2;
+
+/// How many urgent requests a source may have in the node beyond its room, and of what size.
+const RESERVE_REQUESTS: usize = 256;
+const RESERVE_REQUEST_BYTES: usize = 2 << 10;
 
 static ACCOUNTS: AtomicU64 = AtomicU64::new(1);
 
@@ -101,6 +105,7 @@ pub(crate) struct Account {
     held: [AtomicUsize; Resource::COUNT],
     released: [Notify; Resource::COUNT],
     in_node: Arc<NodeRoom>,
+    reserve: Semaphore,
     /// Its passwords queue for these first, so that sources take turns at the threads that hash them.
     pub hashing_turns: Semaphore,
     /// All that is done for the source is spawned through this.
@@ -130,10 +135,20 @@ impl Pools {
         accounts.get(&source).and_then(Weak::upgrade).unwrap_or_else(|| {
             let (held, released) = Default::default();
             let (in_node, slicer) = (NodeRoom::new(self.ageing.clone()), self.slicers.for_new_source());
+            let reserve = Semaphore::new(RESERVE_REQUESTS);
             let number = ACCOUNTS.fetch_add(1, Relaxed);
             let (pools, hashing_turns) = (self.clone(), Semaphore::new(HASHING_THREADS));
-            let account =
-                Arc::new(Account { source, number, pools, held, released, in_node, hashing_turns, slicer });
+            let account = Arc::new(Account {
+                source,
+                number,
+                reserve,
+                pools,
+                held,
+                released,
+                in_node,
+                hashing_turns,
+                slicer,
+            });
             accounts.insert(source, Arc::downgrade(&account));
             account
         })
@@ -202,6 +217,11 @@ impl Account {
             self.pools.refusals.shed(OverloadCause::Requests, Some(self.source));
         }
         place
+    }
+
+    /// Room besides that, for small requests that must not wait behind a flood. `None` for a larger one.
+    pub async fn enter_reserve(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        (bytes <= RESERVE_REQUEST_BYTES).then(|| self.reserve.acquire())?.await.ok()
     }
 }
 

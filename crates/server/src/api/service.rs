@@ -1,6 +1,6 @@
 //! Answers the HTTP requests of one connection: each is a gRPC call, a call of the JSON gateway, or a page.
 
-use super::services::{Backend, Caller};
+use super::services::{Backend, Caller, Room};
 use super::transport::{self, Body, Call, Client, Settings, Transports, gateway, grpc};
 use super::{metrics, probes};
 use crate::Handle;
@@ -20,8 +20,10 @@ impl Service {
     ) -> Service {
         let (account, max_message_bytes) = (client.account.clone(), settings.max_request_bytes);
         let max_txn_ops = settings.max_txn_ops;
-        let backend = Arc::new(Backend { handle, account, max_message_bytes, max_txn_ops, caller });
-        Service(Transports { backend, calls, settings, client })
+        let room = Room::Each(settings.request_timeout);
+        let backend = Arc::new(Backend { handle, account, max_message_bytes, max_txn_ops, caller, room });
+        let backend_with_room = Arc::new(backend.with_room(Room::Held));
+        Service(Transports { backend, backend_with_room, calls, settings, client })
     }
 
     /// For an anonymous client that has the pools to itself.

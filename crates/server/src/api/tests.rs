@@ -237,3 +237,64 @@ async fn a_stream_is_charged_for_its_request_until_it_ends() {
     drop(open);
     assert_eq!(refusal(&service, grpc("Maintenance/Downgrade", put(1 << 20))).await.0, Code::Unimplemented);
 }
+
+/// How many requests reach the node when `count` of these calls are made at once, and then given up.
+async fn requests_in_the_node(
+    service: &std::sync::Arc<Service>,
+    path: &str,
+    body: &[u8],
+    count: usize,
+) -> usize {
+    let (handle, mut calls, mut inputs) =
+        (&service.0.backend.handle, tokio::task::JoinSet::new(), Vec::new());
+    // However long this takes, the node is not to count as stuck.
+    handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+    for _ in 0..count {
+        let request = match body {
+            [] => Request::get(path),
+            _ => Request::post(path).header("content-type", "application/grpc"),
+        };
+        let (service, request) = (service.clone(), request.body(Full::from(body.to_vec())).unwrap());
+        calls.spawn(async move { service.call(request).await.into_body().collect().await.is_ok() });
+    }
+    for _ in 0..3000 {
+        tokio::task::yield_now().await;
+    }
+    calls.shutdown().await;
+    handle.0.inbox.collect(&mut inputs);
+    let requests = inputs.iter().filter(|input| matches!(input, Input::Request(..))).count();
+    // The node keeps them.
+    handle.0.outbox.post_all(&mut Vec::from_iter(inputs.into_iter().filter_map(|input| match input {
+        Input::Request(.., reply_to, _) => {
+            Some(crate::handle::Delivery::Reply(reply_to, Err(caulk_node::Error::TimedOut)))
+        }
+        _ => None,
+    })));
+    requests
+}
+
+#[tokio::test]
+async fn streams_locks_and_probes_stay_within_their_sources_room_and_renewals_have_a_reserve() {
+    let (empty, keep_alive) = (framed(()), "/etcdserverpb.Lease/LeaseKeepAlive");
+    for (path, body) in [
+        ("/caulk.v1.Log/Tail", &empty[..]),
+        ("/etcdserverpb.KV/RangeStream", &empty),
+        ("/v3lockpb.Lock/Lock", &empty),
+        ("/v3electionpb.Election/Campaign", &empty),
+        ("/v3electionpb.Election/Observe", &empty),
+        ("/readyz/serializable_read", &[]),
+    ] {
+        let settings = Settings { request_timeout: Duration::from_secs(3600), ..Settings::default() };
+        let service = std::sync::Arc::new(port(settings));
+        let all_but_100 =
+            service.0.client.account.enter_node((12 << 20) - (200 << 10), Duration::MAX / 8).await;
+        assert_eq!(requests_in_the_node(&service, path, body, 150).await, 100, "{path}");
+        assert_eq!(
+            requests_in_the_node(&service, path, body, 1).await,
+            0,
+            "{path}, once those were given up"
+        );
+        assert_eq!(requests_in_the_node(&service, keep_alive, &empty, 300).await, 256);
+        drop(all_but_100);
+    }
+}

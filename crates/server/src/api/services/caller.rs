@@ -105,7 +105,7 @@ impl Backend {
         let credential = self.caller.credential.clone();
         if matches!(credential, Credential::Token(_)) || self.handle.header_info().auth_enabled {
             let command = Command::AuthQuery(AuthQuery::RequireRead(watch.keys.clone()));
-            match self.handle.request(credential.clone(), Request::Kv { command, serializable: true }).await {
+            match self.ask(Request::Kv { command, serializable: true }).await {
                 Ok(_) | Err(Error::Kv(kv::Error::Auth(_))) => {}
                 Err(error) => return Err(errors::status(error)),
             }

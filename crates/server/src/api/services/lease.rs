@@ -1,13 +1,18 @@
 //! The Lease service.
 
-use super::{Answer, Backend, mismatch};
+use super::{Answer, Backend, errors, mismatch};
+use crate::admission::Resource;
 use crate::proto::etcdserverpb as pb;
+use caulk_node::Error;
 use caulk_node::kv::{Command, LeaseId, Outcome};
+use futures_util::FutureExt;
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use std::sync::Arc;
 
 /// Clients renew all their leases on one stream. One at a time, thousands would not be renewed in time.
 const RENEWALS_AT_ONCE: usize = 256;
+/// What one takes up from its request until its turn to be answered.
+const RENEWAL_BYTES: usize = 2 << 10;
 
 pub async fn grant(backend: Arc<Backend>, request: pb::LeaseGrantRequest) -> Answer<pb::LeaseGrantResponse> {
     let response =
@@ -29,7 +34,13 @@ pub fn keep_alive(
     backend: Arc<Backend>,
     requests: BoxStream<'static, Answer<pb::LeaseKeepAliveRequest>>,
 ) -> impl Stream<Item = Answer<pb::LeaseKeepAliveResponse>> {
-    requests.map(move |request| renew(backend.clone(), request)).buffered(RENEWALS_AT_ONCE)
+    let backend = Arc::new(backend.urgently());
+    let start = move |request: Answer<_>| {
+        let claim = backend.account.claim(Resource::RequestBytes, RENEWAL_BYTES);
+        let request = if claim.is_some() { request } else { Err(errors::status(Error::Overloaded)) };
+        renew(backend.clone(), request).map(|response| (response, claim))
+    };
+    requests.map(start).buffered(RENEWALS_AT_ONCE).map(|(response, _)| response)
 }
 
 async fn renew(

@@ -15,11 +15,13 @@ pub mod outline;
 mod passwords;
 mod queue;
 pub mod range_stream;
+mod room;
 mod tokens;
 pub mod upgrade;
 pub mod watch;
 
 pub use caller::{Caller, ClientCertificate};
+pub use room::Room;
 
 use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
@@ -47,6 +49,7 @@ pub struct Backend {
     pub max_message_bytes: usize,
     pub max_txn_ops: usize,
     pub caller: Caller,
+    pub room: Room,
 }
 
 /// Bytes from the store that a stream keeps between its messages.
@@ -78,7 +81,7 @@ impl Backend {
     }
 
     async fn request(&self, request: Request) -> Answer<Reply> {
-        self.handle.request(self.caller.credential.clone(), request).await.map_err(errors::status)
+        self.ask(request).await.map_err(errors::status)
     }
 
     async fn run(&self, command: Command) -> Answer<Response> {

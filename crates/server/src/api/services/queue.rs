@@ -137,7 +137,7 @@ impl Queue {
         let is_ours =
             Compare { keys: one(&place.key), relation: Relation::Equal, operand: Operand::Mod(written) };
         let txn = Txn { compares: vec![is_ours], success: vec![Op::Txn(unless_first)], failure: Vec::new() };
-        self.backend.run(Command::Op(Op::Txn(txn))).await
+        self.backend.urgently().run(Command::Op(Op::Txn(txn))).await
     }
 
     /// Each waiter watches only the one before it, so that a release wakes one client.

@@ -11,7 +11,7 @@ pub async fn finalize(backend: Arc<Backend>, request: pb::FinalizeRequest) -> An
     let version = u8::try_from(request.version).ok().map(Version).filter(|&it| it >= Version::FIRST);
     let version = version.ok_or_else(|| Status::invalid_argument("caulk: there is no such version"))?;
     let request = Request::ChangeMembers(Change::Finalize(version));
-    match backend.handle.request(backend.caller.credential.clone(), request).await {
+    match backend.ask(request).await {
         Ok(Reply::Members(configuration)) => {
             Ok(pb::FinalizeResponse { version: configuration.version().0.into() })
         }

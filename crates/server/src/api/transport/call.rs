@@ -29,7 +29,7 @@ pub struct Call {
     /// Below `/v3/`.
     pub paths: &'static [&'static str],
     pub(super) function: Function,
-    /// It may rightly take any time. So it is never logged as slow, and holds no room in the node meanwhile.
+    /// It may rightly take any time. So it is never logged as slow, and holds room in the node only for each request that it makes.
     pub(super) waits_for_others: bool,
     /// The pool that a stream's unread messages are charged to.
     pub(super) streams_from: Resource,

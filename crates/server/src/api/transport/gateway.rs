@@ -62,7 +62,7 @@ where
 {
     let call = route(&transports.calls, &request)?;
     let method = descriptor(call);
-    let head = transports.head(request.headers(), &HAS_LEADER);
+    let head = transports.head(call, request.headers(), &HAS_LEADER);
     // Base64 makes a message a third longer.
     let (reader, limit) = (transports.reader(request.into_body()), 2 * transports.max_message_bytes());
     let input =

@@ -29,7 +29,7 @@ where
     let Some(call) = transports.calls.iter().find(|call| call.name == name) else {
         return Status::unimplemented(format!("caulk: {name:.200} is not implemented")).into_http();
     };
-    let head = transports.head(request.headers(), &HAS_LEADER);
+    let head = transports.head(call, request.headers(), &HAS_LEADER);
     let (reader, limit) = (transports.reader(request.into_body()), transports.max_message_bytes());
     let body = match &call.function {
         Function::Unary(function) => {

@@ -72,6 +72,8 @@ impl Default for Settings {
 /// Serves the calls of one connection.
 pub struct Transports {
     pub backend: Arc<Backend>,
+    /// For the calls that [`Transports::unary`] takes room in the node for.
+    pub backend_with_room: Arc<Backend>,
     /// Searched in order. There are few, the busiest are first, and most differ in length.
     pub calls: Arc<[Call]>,
     pub settings: Arc<Settings>,
@@ -87,9 +89,10 @@ struct Head {
 
 impl Transports {
     /// gRPC and the gateway have different names for the header that demands a leader.
-    fn head(&self, headers: &HeaderMap, has_leader: &HeaderName) -> Head {
+    fn head(&self, call: &Call, headers: &HeaderMap, has_leader: &HeaderName) -> Head {
         let needs_leader = headers.get(has_leader).is_some_and(|value| value == "true");
-        Head { backend: self.backend.for_request(headers), needs_leader }
+        let backend = if call.waits_for_others { &self.backend } else { &self.backend_with_room };
+        Head { backend: backend.for_request(headers), needs_leader }
     }
 
     /// Nothing larger is even read.
