@@ -298,3 +298,24 @@ async fn streams_locks_and_probes_stay_within_their_sources_room_and_renewals_ha
         drop(all_but_100);
     }
 }
+
+#[tokio::test]
+async fn a_large_message_of_a_json_stream_is_translated_on_another_thread() {
+    use caulk_node::kv::{Event, KeyValue, Revision, WatchId, WatchNews, WatchResponse};
+    let (service, mut inputs) = (port(Settings::default()), Vec::new());
+    let inbox = &service.0.backend.handle.0.inbox;
+    let request =
+        Request::post("/v3/watch").body(Full::from(r#"{"create_request":{"key":"YQ=="}}"#)).unwrap();
+    let node = async {
+        inbox.arrival().await;
+        inbox.collect(&mut inputs);
+        let Input::WatchOpened(_, watcher) = &inputs[0] else { panic!("a stream is opened first") };
+        let kv = KeyValue { key: "k".repeat(50).into(), ..Default::default() };
+        let events = vec![Event { deleted: true, kv, previous: None }.into(); 10_000];
+        let news = WatchNews::Events { watch: WatchId(0), prev_kv: false, events };
+        watcher.send((Ok(WatchResponse { revision: Revision(2), news }), 0)).unwrap();
+    };
+    let mut lines = tokio::join!(service.call(request), node).0.into_body();
+    assert!(lines.frame().await.unwrap().unwrap().into_data().unwrap().len() > 500_000);
+    assert_eq!(transport::LARGEST_DECODED.get(), 0);
+}

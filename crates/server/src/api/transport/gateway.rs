@@ -6,7 +6,7 @@
 use super::body::{self, respond};
 use super::call::{Call, Function, Messages, PREFIX_BYTES, offload};
 use super::reader::Reader;
-use super::{Body, Transports};
+use super::{Body, Transports, to_json};
 use crate::admission::Claim;
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use http::{HeaderName, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use prost::Message;
 use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor, SerializeOptions,
+    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor,
 };
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -36,7 +36,7 @@ const VALUES_PER_STEP: usize = 16;
 const SPARE_STEPS: usize = 64;
 
 /// Loaded on first use: most nodes never see JSON.
-static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+pub(super) static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     DescriptorPool::decode(&include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"))[..])
         .expect("the build wrote these")
 });
@@ -71,9 +71,7 @@ where
         Function::Unary(function) => {
             let request = only_object(reader, input, limit);
             let response = transports.unary(call, function, head, request).await?;
-            let json =
-                offload(JSON_COST * response.len(), move || to_json(method.output(), response, ["", ""]))
-                    .await?;
+            let json = translate(method.output(), response, ["", ""]).await?;
             return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {
@@ -82,7 +80,7 @@ where
         }
         Function::Duplex(function) => (function, objects(reader, input)),
     };
-    let line = move |response| to_json(method.output(), response, [r#"{"result":"#, "}\n"]);
+    let line = move |response| translate(method.output(), response, [r#"{"result":"#, "}\n"]);
     streamed(transports.stream(call, function, head, requests, line)).await
 }
 
@@ -198,17 +196,20 @@ fn count_parts(json: &[u8]) -> (usize, usize) {
     (objects, values)
 }
 
-fn to_json(kind: MessageDescriptor, framed: Bytes, [before, after]: [&str; 2]) -> Answer<Bytes> {
-    let message = DynamicMessage::decode(kind, framed.slice(PREFIX_BYTES..))
-        .map_err(|error| Status::internal(error.to_string()))?;
-    let mut json = before.as_bytes().to_vec();
-    let options = SerializeOptions::new().use_proto_field_name(true);
-    message
-        .serialize_with_options(&mut serde_json::Serializer::new(&mut json), &options)
-        .map_err(|error| Status::internal(error.to_string()))?;
-    json.extend(after.as_bytes());
-    json.shrink_to_fit();
-    Ok(json.into())
+async fn translate(
+    kind: MessageDescriptor,
+    framed: Bytes,
+    [before, after]: [&'static str; 2],
+) -> Answer<Bytes> {
+    let work = move |framed: Bytes| {
+        let mut json = before.as_bytes().to_vec();
+        to_json::write(&kind, &framed[PREFIX_BYTES..], &mut json)
+            .map_err(|error| Status::internal(error.to_string()))?;
+        json.extend(after.as_bytes());
+        json.shrink_to_fit();
+        Ok(json.into())
+    };
+    offload(JSON_COST * framed.len(), move || work(framed)).await
 }
 
 fn check_length(buffer: &[u8], limit: usize) -> Answer<()> {

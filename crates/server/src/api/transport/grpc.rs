@@ -7,7 +7,7 @@ use super::{Body, Client, Transports};
 use crate::admission::Claim;
 use crate::api::services::Answer;
 use bytes::{Buf, Bytes};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future, stream};
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Request, Response, StatusCode};
 use http_body::Frame;
@@ -38,9 +38,10 @@ where
                 Err(error) => return error.into_http(),
             }
         }
-        Function::Stream(function) | Function::Duplex(function) => {
-            streamed(transports.stream(call, function, head, messages(reader, limit), Ok), &transports.client)
-        }
+        Function::Stream(function) | Function::Duplex(function) => streamed(
+            transports.stream(call, function, head, messages(reader, limit), future::ok),
+            &transports.client,
+        ),
     };
     respond(StatusCode::OK, GRPC, body)
 }

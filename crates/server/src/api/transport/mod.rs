@@ -10,11 +10,14 @@ pub mod gateway;
 pub mod grpc;
 mod reader;
 mod record;
+mod to_json;
 
 pub use body::{Body, json, text};
 pub use call::Call;
 pub use client::Client;
 pub use reader::STREAM_WINDOW_BYTES;
+#[cfg(test)]
+pub(super) use to_json::LARGEST_DECODED;
 
 use super::services::{Answer, Backend, errors};
 use crate::admission::{Admitted, Claim, Resource};
@@ -24,7 +27,7 @@ use call::{Messages, StreamFn, UnaryFn};
 use caulk_node::Error;
 use client::too_many_requests;
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use http::{HeaderMap, HeaderName};
 use reader::Reader;
 use record::CallRecord;
@@ -139,13 +142,13 @@ impl Transports {
     }
 
     /// Yields what `translate` makes of each framed message, and nothing after an error.
-    fn stream(
+    fn stream<F: Future<Output = Answer<Bytes>> + Send + 'static>(
         &self,
         call: &Call,
         function: &StreamFn,
         Head { backend, needs_leader }: Head,
         requests: Messages,
-        translate: impl Fn(Bytes) -> Answer<Bytes> + Send + 'static,
+        translate: impl Fn(Bytes) -> F + Send + 'static,
     ) -> Messages {
         let (record, client, pool) = (self.record(call), self.client.clone(), call.streams_from);
         let (responses, open) =
@@ -157,7 +160,7 @@ impl Transports {
                 Err(error) => (stream::once(async { Err(error) }).boxed(), None),
             };
         let responses = if needs_leader { self.while_led(responses) } else { responses };
-        let responses = responses.map(move |response| translate(response?)).boxed();
+        let responses = responses.and_then(translate).boxed();
         stream::unfold(Some((responses, client, record, open)), move |state| async move {
             let (mut responses, client, record, open) = state?;
             match next_with_room(&mut responses, &client, pool).await {

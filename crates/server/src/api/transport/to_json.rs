@@ -1,0 +1,100 @@
+//! An answer, from protobuf to JSON, a part at a time.
+//!
+//! Decoded by its descriptor, a message takes some fifty times its size, and one answer may have a million keys or events.
+//! So a large message is only taken apart, and each message within it is translated by itself.
+
+use prost::encoding::{self, DecodeContext};
+use prost_reflect::{DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
+use std::error::Error;
+
+const LARGE_BYTES: usize = 64 << 10;
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+/// Adds to `json`. The elements of each list must lie together in `message`, as they do in those that we encode.
+pub(super) fn write(kind: &MessageDescriptor, mut message: &[u8], json: &mut Vec<u8>) -> Result {
+    if message.len() < LARGE_BYTES {
+        return write_whole(kind, message, json);
+    }
+    let (mut scalars, mut open_list) = (Vec::new(), None);
+    json.push(b'{');
+    while !message.is_empty() {
+        let start = message;
+        let (number, wire_type) = encoding::decode_key(&mut message)?;
+        let mut value = message;
+        encoding::skip_field(wire_type, number, &mut message, DecodeContext::default())?;
+        let field = kind.get_field(number).ok_or("an unknown field")?;
+        let (Kind::Message(inner), false) = (field.kind(), field.is_map()) else {
+            scalars.extend(&start[..start.len() - message.len()]);
+            continue;
+        };
+        if open_list == Some(number) {
+            json.push(b',');
+        } else {
+            json.extend(open_list.map(|_| b']'));
+            separate(json);
+            json.extend(format!(r#""{}":"#, field.name()).as_bytes());
+            open_list = field.is_list().then_some(number);
+            json.extend(open_list.map(|_| b'['));
+        }
+        let length = encoding::decode_varint(&mut value)? as usize;
+        write(&inner, &value[..length], json)?;
+    }
+    json.extend(open_list.map(|_| b']'));
+    let mut rest = Vec::new();
+    write_whole(kind, &scalars, &mut rest)?;
+    if rest != b"{}" {
+        separate(json);
+    }
+    json.extend(&rest[1..]);
+    Ok(())
+}
+
+/// Before a field of an object.
+fn separate(json: &mut Vec<u8>) {
+    if json.last() != Some(&b'{') {
+        json.push(b',');
+    }
+}
+
+fn write_whole(kind: &MessageDescriptor, message: &[u8], json: &mut Vec<u8>) -> Result {
+    #[cfg(test)]
+    LARGEST_DECODED.set(LARGEST_DECODED.get().max(message.len()));
+    let options = SerializeOptions::new().use_proto_field_name(true);
+    let message = DynamicMessage::decode(kind.clone(), message)?;
+    Ok(message.serialize_with_options(&mut serde_json::Serializer::new(json), &options)?)
+}
+
+#[cfg(test)]
+thread_local!(pub static LARGEST_DECODED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
+#[test]
+fn a_large_answer_is_decoded_in_small_parts_and_comes_out_the_same() {
+    use crate::proto::etcdserverpb::{self as pb, response_op::Response};
+    use crate::proto::mvccpb::{Event, KeyValue};
+    use prost::Message;
+
+    let (header, kv) =
+        (Some(pb::ResponseHeader::default()), KeyValue { key: "k".repeat(50).into(), ..Default::default() });
+    let events = vec![Event { r#type: 1, kv: Some(kv.clone()), prev_kv: None }; 2000];
+    let watched = pb::WatchResponse { header, watch_id: 7, fragment: true, events, ..Default::default() };
+    let range = |count| {
+        let range =
+            pb::RangeResponse { header, kvs: vec![kv.clone(); count], more: false, count: count as i64 };
+        pb::ResponseOp { response: Some(Response::ResponseRange(range)) }
+    };
+    let txn =
+        pb::TxnResponse { header: None, succeeded: false, responses: [2000, 0, 2000].map(range).into() };
+    for (name, message) in [("WatchResponse", watched.encode_to_vec()), ("TxnResponse", txn.encode_to_vec())]
+    {
+        let kind = super::gateway::DESCRIPTORS.get_message_by_name(&format!("etcdserverpb.{name}")).unwrap();
+        let [mut whole, mut in_parts] = Default::default();
+        write_whole(&kind, &message, &mut whole).unwrap();
+        LARGEST_DECODED.set(0);
+        write(&kind, &message, &mut in_parts).unwrap();
+        assert!(LARGEST_DECODED.get() < 100);
+        let [whole, in_parts] =
+            [whole, in_parts].map(|json| serde_json::from_slice::<serde_json::Value>(&json).unwrap());
+        assert!(whole == in_parts, "{name}");
+    }
+}

@@ -1,0 +1,16 @@
+# S15: a JSON watcher stalled its node
+
+**Status: fixed.**
+
+**How it showed.** An ordinary client watched a prefix through the JSON gateway, and a million keys under it were deleted. The
+node sent no heartbeat for 3 s, so the leader was deposed, and it grew by 1.5 GB.
+
+**Cause.** A stream's messages were turned into JSON on the node's thread, and each was first decoded whole by its descriptor.
+
+**Fix.** Streams and single answers now share one translation, which moves to another thread from 64 KiB up. A large message is
+only taken apart, and each message within it is translated by itself (`transport/to_json.rs`). That covers large lists too.
+
+**Cost.** In a large answer, the fields that are messages come before the others.
+
+**Test.** `a_large_message_of_a_json_stream_is_translated_on_another_thread` in `api/tests.rs`, and the test in
+`transport/to_json.rs`.
