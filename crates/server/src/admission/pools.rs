@@ -47,6 +47,8 @@ pub(crate) enum Resource {
     Handshakes,
     /// Passwords that wait to be hashed or verified.
     Passwords,
+    /// Tokens that this node renews.
+    Tokens,
     /// Tokens that this node has been shown, and does not yet know to be valid.
     UncheckedTokens,
 }
@@ -64,6 +66,7 @@ impl Resource {
             Resource::StreamedBytes => 128 << 20,
             Resource::Handshakes => 2048,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
+            Resource::Tokens => 131_072,
         }
     }
 
@@ -73,7 +76,7 @@ impl Resource {
             Resource::RequestBytes | Resource::Calls | Resource::Streams | Resource::WatchBytes => {
                 OverloadCause::Requests
             }
-            Resource::Passwords | Resource::UncheckedTokens => OverloadCause::Requests,
+            Resource::Passwords | Resource::Tokens | Resource::UncheckedTokens => OverloadCause::Requests,
             Resource::AnswerBytes | Resource::LargeAnswerBytes | Resource::StreamedBytes => {
                 OverloadCause::UnreadAnswers
             }

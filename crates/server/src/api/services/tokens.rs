@@ -9,6 +9,7 @@ use crate::Handle;
 use crate::admission::{Account, Claim, Resource};
 use caulk_node::kv::{AuthUpdate, Command, Credential, TokenDigest};
 use caulk_node::{Error, Request};
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::collections::HashMap;
@@ -17,8 +18,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 const RENEWALS_PER_TTL: u32 = 4;
-/// A token that finds no room works all the same, but this use does not renew it.
-const MAX_IN_USE: usize = 1 << 16;
 
 /// A new token, from a generator that is fit for secrets.
 pub fn generate() -> String {
@@ -44,7 +43,8 @@ impl TokensInUse {
     }
 
     /// Anybody can make up tokens, and each costs a request to the leader. So a token is charged to the source that
-    /// showed it, until it has proved valid.
+    /// showed it: against a small share until it has proved valid, and a large one for as long as it is renewed. One that
+    /// finds no room works all the same, but this use does not renew it.
     pub fn note_use(
         self: &Arc<Self>,
         token: TokenDigest,
@@ -56,13 +56,11 @@ impl TokensInUse {
             used.store(true, Relaxed);
             return Some(used.clone());
         }
-        if in_use.len() == MAX_IN_USE {
-            return None;
-        }
         // Not a claim, which would report overload: the call itself goes ahead.
-        let has_room = account.has_room(Resource::UncheckedTokens, 1);
-        let unchecked = has_room.then(|| account.charge(Resource::UncheckedTokens, 1))?;
-        tokio::spawn(self.clone().keep_alive(token, handle.clone(), Some(unchecked)));
+        let charge = |resource| account.has_room(resource, 1).then(|| account.charge(resource, 1));
+        let (unchecked, renewed) = (charge(Resource::UncheckedTokens)?, charge(Resource::Tokens)?);
+        let keep_alive = self.clone().keep_alive(token, handle.clone(), Some(unchecked));
+        tokio::spawn(keep_alive.map(|()| drop(renewed)));
         Some(in_use.entry(token).or_default().clone())
     }
 
@@ -99,7 +97,27 @@ mod tests {
         let (tokens, [flooder, other]) =
             (Arc::new(TokensInUse::new(Duration::from_secs(300))), two_sources());
         let show = |account| tokens.note_use(digest(generate().as_bytes()), &handle, account);
-        assert_eq!((0..MAX_IN_USE).filter_map(|_| show(&flooder)).count(), 1024);
+        assert_eq!((0..1 << 16).filter_map(|_| show(&flooder)).count(), 1024);
         assert!(show(&other).is_some());
+    }
+
+    #[tokio::test]
+    async fn nor_do_valid_ones() {
+        let handle = Handle::new(&crate::settings::tests::parse("").roster().unwrap());
+        handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+        let (tokens, [hoarder, other]) =
+            (Arc::new(TokensInUse::new(Duration::from_secs(3600))), two_sources());
+        let show = |account| tokens.note_use(digest(generate().as_bytes()), &handle, account);
+        let (mut renewed, mut inputs) = (0, Vec::new());
+        for _ in 0..70_000 {
+            renewed += usize::from(show(&hoarder).is_some());
+            tokio::task::yield_now().await;
+            handle.0.inbox.collect(&mut inputs);
+            for input in inputs.drain(..) {
+                let crate::handle::Input::Request(.., reply_to, _) = input else { continue };
+                reply_to.send(Ok(caulk_node::Reply::LeaderMoved)).unwrap();
+            }
+        }
+        assert!(renewed == 1 << 16 && show(&other).is_some());
     }
 }
