@@ -9,6 +9,11 @@ use caulk_node::State;
 use caulk_node::kv::{Command, Keys, Op, Range};
 use http::{Response, StatusCode, Uri};
 use serde_json::json;
+use std::time::Duration;
+
+const NO_LEADER: &str = "etcdserver: no leader";
+/// A node that has not caught up since it started holds a serializable read for some seconds, in the hope of a leader.
+const LEADERLESS_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn serve(backend: &Backend, uri: &Uri) -> Response<Body> {
     let query = Query(uri.query().unwrap_or_default());
@@ -119,15 +124,18 @@ async fn probe(
     }
 }
 
-/// Where there is no leader this says so at once: a probe that hangs tells its reader nothing.
+/// Where there is no leader this says so soon: a probe that hangs tells its reader nothing.
 async fn read(backend: &Backend, serializable: bool) -> Result<(), String> {
-    if !serializable && !backend.handle.header_info().has_leader {
-        return Err("etcdserver: no leader".to_owned());
-    }
+    let patience = match (backend.handle.header_info().has_leader, serializable) {
+        (true, _) => Duration::MAX,
+        (false, true) => LEADERLESS_PATIENCE,
+        (false, false) => return Err(NO_LEADER.to_owned()),
+    };
     let keys = Keys { key: Bytes::from_static(b"health"), end: Bytes::new() };
-    let range = Range { keys, count_only: true, ..Range::default() };
-    let response = backend.as_node().run_as(Command::Op(Op::Range(range)), serializable).await;
-    response.map(drop).map_err(|error| error.message().to_owned())
+    let (range, node) = (Range { keys, count_only: true, ..Range::default() }, backend.as_node());
+    let response =
+        tokio::time::timeout(patience, node.run_as(Command::Op(Op::Range(range)), serializable)).await;
+    response.map_err(|_| NO_LEADER)?.map(drop).map_err(|error| error.message().to_owned())
 }
 
 fn not_found() -> Response<Body> {

@@ -19,7 +19,7 @@ use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command, Credential};
+use caulk_kv::{AuthQuery, Command};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -109,9 +109,7 @@ impl Calls {
         let state = cx.visible_state().filter(|_| !call.failed_here);
         let keeping_up =
             cx.applier.is_loaded() && state.is_some_and(|state| state.at.index >= self.reads.lagging);
-        // The node's own probes show nobody a key, and a liveness probe must pass without a quorum.
-        let serializable =
-            call.is_serializable() && (self.has_caught_up(cx) || call.credential == Credential::Node);
+        let serializable = call.is_serializable() && self.has_caught_up(cx);
         // A snapshot is too large to travel, and a hash is asked of one node to compare it with others.
         // Whoever asks whether keys may be read is about to watch them here.
         let only_here = matches!(
