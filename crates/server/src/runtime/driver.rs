@@ -13,7 +13,7 @@ use crate::runtime::standby::StandbyThread;
 use anyhow::Result;
 use caulk_node::storage::Unsupported;
 use caulk_node::{Clock, Config, Error, Level, Machine, Node, Output, RequestId, StreamId, Time};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::{Pin, pin};
@@ -67,7 +67,7 @@ impl NodeThread {
             nap_length: NapLength::new(),
             handle,
             reply_senders: HashMap::new(),
-            watchers: HashMap::new(),
+            watchers: BTreeMap::new(),
             advice: None,
             status_due: Instant::now(),
             refusal: None,
@@ -100,7 +100,7 @@ struct Driver {
     nap_length: NapLength,
     handle: Handle,
     reply_senders: HashMap<RequestId, ReplySender>,
-    watchers: HashMap<StreamId, Watcher>,
+    watchers: BTreeMap<StreamId, Watcher>,
     /// The advice on this node's place in the cluster that was last logged.
     advice: Option<String>,
     /// When the status is next published, even if nobody has asked for it.
@@ -169,7 +169,7 @@ impl Driver {
         }
         // Only a peer's refusal may have told it. The node itself would take a request's timeout to give them up.
         if status.removed {
-            for (stream, watcher) in self.watchers.drain() {
+            for (stream, watcher) in std::mem::take(&mut self.watchers) {
                 self.node.handle_watch_closed(stream);
                 self.deliveries.push(Delivery::Watch(watcher, Err(Error::NoLeader), 0));
             }
