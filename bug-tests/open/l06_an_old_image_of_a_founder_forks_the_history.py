@@ -1,4 +1,5 @@
-"""A cluster grows from one voter to three. n1 then gets back a copy of its directory from when it was alone.
+"""A cluster grows from one voter to three. n1 then gets back a copy of its directory from when it was alone, and starts
+while the other two are silent.
 
 What happens: n1 answers a linearizable read with an overwritten value, and goes on with a history of its own.
 What should: it catches up, or refuses. A cluster that refuses to grow from one voter passes too.
@@ -32,6 +33,7 @@ time.sleep(3)
 c.cut_power(1)
 c.wipe(1)
 shutil.copytree(SCRATCH / "image", c.dir(1))
+c.send_signal(signal.SIGSTOP, 2, 3)
 c.start(1)
 read = until(lambda: c.get(1, "key"), 15)
 judge(read == ["old"], f"`new` was acknowledged, and n1 reads {read}")
