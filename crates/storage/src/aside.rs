@@ -6,6 +6,7 @@
 use crate::cursor::Cursor;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
+use crate::scan::file_length;
 use crate::segments::Segments;
 use crate::{Disk, File};
 use caulk_consensus::{Batch, EntryRange, Index};
@@ -80,8 +81,11 @@ fn next_name(disk: &dyn Disk, reason: Reason) -> Result<String, Failure> {
     Ok(format!("{prefix}{:010}", last.map_or(1, |last| u64::from(last) + 1)))
 }
 
-pub fn checkpoint_name(at: Index) -> String {
-    format!("{ASIDE_CHECKPOINT_PREFIX}{:020}", at.0)
+/// One that none of `files` has. Indexes are used again after a forced recovery, so a later one may give up the same.
+pub fn checkpoint_name(at: Index, files: &[(String, u64)]) -> String {
+    let first = format!("{ASIDE_CHECKPOINT_PREFIX}{:020}", at.0);
+    let mut names = std::iter::once(first.clone()).chain((2..).map(|number| format!("{first}-{number}")));
+    names.find(|name| file_length(files, name).is_none()).expect("there is no end of them")
 }
 
 /// The batches in a file of entries that were set aside. Each `None` stands for one block that is damaged.

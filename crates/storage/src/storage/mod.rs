@@ -282,12 +282,9 @@ impl Storage {
 
     /// Takes a checkpoint that a forced recovery gives up out of use, and keeps its file.
     pub fn give_up_checkpoint(&mut self, at: Index) -> Result<(), Failure> {
-        let name = checkpoint::name_at(at);
-        self.log
-            .segments
-            .disk
-            .rename(&name, &aside::checkpoint_name(at))
-            .or_else(|_| self.delete_checkpoint(&name))
+        let (disk, name) = (self.log.segments.disk.clone(), checkpoint::name_at(at));
+        let kept = aside::checkpoint_name(at, &disk.list()?);
+        disk.rename(&name, &kept).or_else(|_| self.delete_checkpoint(&name))
     }
 
     /// How many bytes of entries can be set aside, if the disk can tell. The rest is left for the node to run on.

@@ -1,7 +1,7 @@
 //! What is set aside can be read back.
 
 use super::{BLOCK, Node, each};
-use crate::{ASIDE_PREFIX, Disk, aside::read_aside};
+use crate::{ASIDE_CHECKPOINT_PREFIX, ASIDE_PREFIX, Disk, aside::read_aside};
 use caulk_consensus::{EntryRange, Write};
 
 const GIVEN_UP: &str = "aside-given-up-0000000001";
@@ -52,4 +52,16 @@ fn a_disk_that_is_short_of_room_keeps_the_first_entries_and_room_for_the_log() {
     let kept = node.storage.give_up(node.metadata.holdings.ranges()).unwrap();
     assert!(room < free && (room..room + 4 * BLOCK).contains(&kept));
     assert!(entries.starts_with(&read(&node, GIVEN_UP).0));
+}
+
+#[test]
+fn a_checkpoint_that_is_given_up_replaces_no_earlier_one_of_the_same_index() {
+    let mut node = Node::new();
+    let at = node.append(&[10]).range.last;
+    for state in ["first", "second"] {
+        node.checkpoint(at, &[state]);
+        node.storage.give_up_checkpoint(at.index).unwrap();
+    }
+    let files = node.disk.list().unwrap();
+    assert_eq!(files.iter().filter(|(name, _)| name.starts_with(ASIDE_CHECKPOINT_PREFIX)).count(), 2);
 }
