@@ -300,6 +300,12 @@ async fn streams_locks_and_probes_stay_within_their_sources_room_and_renewals_ha
 }
 
 #[tokio::test]
+async fn one_stream_has_hundreds_of_renewals_under_way_while_none_is_answered() {
+    let (service, renewals) = (std::sync::Arc::new(port(Settings::default())), framed(()).repeat(400));
+    assert_eq!(requests_in_the_node(&service, "/etcdserverpb.Lease/LeaseKeepAlive", &renewals, 1).await, 400);
+}
+
+#[tokio::test]
 async fn a_large_message_of_a_json_stream_is_translated_on_another_thread() {
     use caulk_node::kv::{Event, KeyValue, Revision, WatchId, WatchNews, WatchResponse};
     let (service, mut inputs) = (port(Settings::default()), Vec::new());

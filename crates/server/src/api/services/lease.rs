@@ -9,8 +9,9 @@ use futures_util::FutureExt;
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use std::sync::Arc;
 
-/// Clients renew all their leases on one stream. One at a time, thousands would not be renewed in time.
-const RENEWALS_AT_ONCE: usize = 256;
+/// Clients renew all their leases on one stream. One at a time, thousands would not be renewed in time. While
+/// commits age, each takes W, and etcd's client sends it again twice a second meanwhile.
+const RENEWALS_AT_ONCE: usize = 4096;
 /// What one takes up from its request until its turn to be answered.
 const RENEWAL_BYTES: usize = 2 << 10;
 
