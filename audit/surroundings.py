@@ -1,7 +1,8 @@
-"""Scenarios in which the trouble lies around the nodes: in their mounts, their free space, their certificates and their callers."""
+"""Scenarios in which the trouble lies around the nodes: in their mounts, their free space, their certificates, their callers and their operators."""
 
 import os
 import shutil
+import signal
 import socket
 import subprocess
 from time import monotonic as now, sleep
@@ -37,12 +38,26 @@ def unmount(nodes):
         shell(f"umount --lazy {node.data}")
 
 
+def returns_on_other_directory(c, swap):
+    """n1, n2 and n3 take writes alone, and lose power. n4 and n5 return, and n1 on a directory that is no witness to those writes."""
+    calm(c, "P34")
+    c.kill(c.nodes[3:])
+    c.stage(c.due("with two killed"), "the three took no write")
+    sleep(5)
+    c.power_off(c.nodes[:3])
+    swap()
+    c.start(c.nodes[:1] + c.nodes[3:])
+    sleep(12)
+    c.note(c.details())
+    c.start(c.nodes[1:3])
+
+
 @scenario(quick=["mounted"], mounted=dict(late=True), unmounted=dict(late=False))
 def disk_under_running_node(c, late):
-    """n1's disk is mounted late, or is unmounted, while it runs. Later n1, n2 and n3 take writes alone, and lose power. n1 returns
-    on its other directory, which is no witness to what those three did, and so do n4 and n5."""
+    """n1's disk is mounted late, or is unmounted, while it runs. At its next start that is undone."""
     mount(first := c.machines[:1])
-    nodes, c.vanishing = c.found(), "P1 P34"
+    c.found()
+    c.vanishing = "P1 P34"
     if late:
         c.power_off(first)
         unmount(first)
@@ -51,16 +66,18 @@ def disk_under_running_node(c, late):
     sleep(WINDOW)
     (mount if late else unmount)(first)
     sleep(10)
-    calm(c, "P34")
-    c.kill(nodes[3:])
-    c.stage(c.due("with two killed"), "the three took no write")
-    sleep(5)
-    c.power_off(nodes[:3])
-    (unmount if late else mount)(first)
-    c.start(first + nodes[3:])
-    sleep(12)
-    c.note(c.details())
-    c.start(nodes[1:3])
+    returns_on_other_directory(c, lambda: (unmount if late else mount)(first))
+
+
+@scenario()
+def original_of_a_copy(c):
+    """n1 is moved to a copy of its files, and later starts on the original again."""
+    first, c.vanishing = c.found()[0], "P1 P34"
+    c.power_off([first])
+    first.mount()
+    shutil.copytree(first.earlier[-1], first.data, dirs_exist_ok=True)
+    c.start([first])
+    returns_on_other_directory(c, lambda: first.mount(earlier=True))
 
 
 @scenario()
@@ -227,6 +244,49 @@ def recover_with_users(c):
         (node.memory / "admin-secret").write_bytes(secret.read_bytes())
     c.recover(all_survive=True, flags=("--admin-secret-file", secret))
     sleep(5)
+
+
+@scenario()
+def power_cut_after_recover(c):
+    """Three are wiped. As soon as `recover` is done, the two that it rests on, and one more, lose power and their last syncs."""
+    nodes, c.may_be_lost = c.found(), True
+    c.power_off(nodes[2:])
+    for node in nodes[2:]:
+        node.mount()
+    c.start(nodes[2:])
+    c.stage(reports_loss(c), "no loss is reported")
+    c.recover(all_survive=True)
+    c.power_off(nodes[:3], forget=nodes[:3], seconds=0.5, tear=True)
+    c.start(nodes[:3])
+
+
+@scenario()
+def clean_shutdown(c):
+    """All five are shut down in good order, and lose power. One never starts again until the others have had their time."""
+    nodes = c.found()
+    c.kill(nodes, signal.SIGTERM)
+    c.power_off(nodes)
+    c.start(nodes[:4])
+    c.due("after a clean shutdown of all five, and the return of four")
+    c.start(nodes[4:])
+
+
+@scenario()
+def down_during_replacements(c):
+    """n5 is down while n1 and n2 are replaced. It returns, and has only the two newcomers to make a majority with."""
+    nodes = c.found()
+    c.kill(nodes[4:])
+    for old, new in zip(nodes, c.machines[5:7]):
+        c.remove(old)
+        c.kill([old])
+        c.board.targets[old.number] = False
+        c.add(new)
+        sleep(WINDOW)
+    sleep(2 * WINDOW)
+    c.kill(nodes[2:4])
+    c.start(nodes[4:])
+    c.due("with three healthy voters, of which one had not heard of the other two")
+    c.start(nodes[2:4])
 
 
 def der(tag, *parts):
