@@ -254,6 +254,7 @@ DISKS = [rack_outage, rack_outage, aftershocks, blackout, rot, other_disk, other
           unlabelled=dict(rounds=NETWORK + DISKS), racks_221=dict(rounds=NETWORK + DISKS, racks="aabbc", users=True),
           racks_311=dict(rounds=NETWORK + DISKS, racks="aaabc"), three_voters=dict(rounds=NETWORK + DISKS, size=3, users=True),
           network=dict(rounds=NETWORK, users=True), members=dict(rounds=[replace, replace, rack_outage, partition, flurry]),
+          outages=dict(rounds=[rack_outage, rack_outage, blackout, other_disk]),
           catastrophes=dict(rounds=[catastrophe]), tls=dict(rounds=NETWORK + DISKS, tls=True),
           honest_disks=dict(rounds=NETWORK + [rot, other_disk], flags=SHORT_LOG + " --fsync-window 0"),
           sick_disks=dict(rounds=[sick_disk, sick_disk, crash], lab=True), flooded=dict(rounds=NETWORK + DISKS, flood=10_000),
