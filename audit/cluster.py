@@ -359,7 +359,7 @@ class Cluster:
         return moment, images
 
     def power_off(self, nodes, forget=(), seconds=1.0, tear=False, silent=False):
-        """The disks of `forget` drop the syncs of their last `seconds`. With `tear`, some of the sectors land."""
+        """The disks of `forget` drop the syncs of their last `seconds`. With `tear`, some of the sectors land: that share, if it is a number."""
         if forget:
             moment, images = self.images(forget)
             sleep(max(0, moment + seconds - now()))
@@ -369,7 +369,7 @@ class Cluster:
         for node in nodes:
             shutil.rmtree(node.memory, ignore_errors=True)
         if forgot := forget and dead - moment < WINDOW - 0.1:  # on a busy machine it can take too long
-            keeps = {node: random.choice([0, 0, 0.5, 0.99]) if tear else 0 for node in forget}
+            keeps = {node: random.choice([0, 0, 0.5, 0.99]) if tear is True else tear or 0 for node in forget}
             for node in forget:
                 node.put_back(images[node], keeps[node])
         self.note(f"power off {nodes}" + (f"; the share of the last {dead - moment:.1f} s that stays: {keeps}" if forgot else ""))

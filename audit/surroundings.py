@@ -8,7 +8,7 @@ import subprocess
 from time import monotonic as now, sleep
 
 from clients import ALL
-from cluster import WINDOW, members, shell, until
+from cluster import LAB, WINDOW, members, shell, until
 from scenarios import NETWORK, calm, reports_loss, scenario
 from wire import PORT, TLS_PORT, Json
 
@@ -129,6 +129,22 @@ def read_errors_at_start(c):
     for switch in switches:
         switch.unlink()
     c.stage(c.due("after read errors that have passed", "P5 P6"), "the cluster is stuck")
+
+
+@scenario(torn=dict(share=0.5), dropped=dict(share=0))
+def last_sectors(c, share):
+    """Three lose power at 8,000 writes a second. One returns, on a disk that takes 2 ms for a call, with half of the sectors
+    of its last 1.2 s, or for comparison with none."""
+    c.stage(LAB, "CAULK_LAB_BIN is not set")
+    rack = c.found(lab=True)[:3]
+    c.board.flood = 8000
+    sleep(3)
+    c.stage(c.power_off(rack, forget=rack[:1], seconds=1.2, tear=share), "the machine was too busy to forget less than 2 s")
+    rack[0].steer(delay_ms=2)
+    c.start(rack[:1])
+    c.due(f"after one returned with {share:.0%} of its last sectors", "P5 P6")
+    rack[0].steer()
+    c.start(rack[1:])
 
 
 # Disks that are small file systems of their own.
