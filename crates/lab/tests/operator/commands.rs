@@ -179,7 +179,10 @@ fn dev_keeps_its_data_and_leaves_no_process_behind() -> Result<()> {
 fn recover_does_not_believe_a_leader_that_has_lost_its_majority() -> Result<()> {
     let args = vec!["--election-timeout=4000".into()];
     let mut cluster = Cluster::found(&Options { nodes: 3, args, ..Options::default() })?;
-    let followers = cluster.all_but(&[cluster.wait_for_leader()?]);
-    cluster.power_loss(&followers)?;
-    fails(&format!("recover {}", endpoints(&cluster)), "2 members must answer, not 1").map(drop)
+    let leader = cluster.wait_for_leader()?;
+    let followers = cluster.all_but(&[leader]);
+    // Their connections stay open, so only time can tell the leader.
+    followers.iter().for_each(|&node| cluster[node].pause());
+    fails(&format!("recover --endpoints {}", cluster[leader].endpoint()), "2 members must answer, not 1")
+        .map(drop)
 }
