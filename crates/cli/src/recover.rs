@@ -92,7 +92,11 @@ impl Recover {
              again, and add --accept-auth-off."
         );
         let unfinished = "recover did not finish, and the cluster may be halted; run it again";
-        inquiry.fence(self.timeout).await.context(unfinished)?;
+        if !inquiry.fence(self.timeout).await.context(unfinished)? {
+            tell(
+                "Most members could not store the checkpoint that is kept. Free some space, so that they can fetch it.",
+            );
+        }
         inquiry.plan.recovery.partial_checkpoints.clear();
         let decided = describe(&inquiry.plan);
         if decided != foreseen {

@@ -8,6 +8,7 @@
 //! all that it knew, and opens the disk again as it would after a crash.
 
 mod contact;
+mod copies;
 mod door;
 mod founding;
 mod given_up;

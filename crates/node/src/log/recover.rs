@@ -4,6 +4,7 @@
 //! it fences the members, so that the old history cannot go on. It has them search their disks for more, revises the
 //! plan, and tells them to apply it. It can be interrupted at any point, and run again.
 
+use super::copies::{ChunkRun, Copies, next_copy};
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
     self as consensus, Chain, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId,
@@ -66,6 +67,10 @@ pub enum RecoverStep {
     },
     /// Has a fenced member look for the chunks of another's damaged checkpoint.
     Search(Manifest),
+    /// Asks for the chunks of a checkpoint, from this one on. Changes nothing.
+    Read(EntryId, u32),
+    /// Gives them to a fenced member.
+    Store(ChunkRun),
     /// Has a fenced member give up whatever this recovery leaves out, and enter its era.
     Apply(ForcedRecovery),
 }
@@ -83,6 +88,7 @@ pub struct RecoverReply {
     clock: Option<u64>,
     /// The answer to [`RecoverStep::Preview`] or [`RecoverStep::Keys`].
     pub preview: Option<Preview>,
+    copies: Copies,
     outlook: Outlook,
     /// What it knows of authentication.
     guard: Guard,
@@ -184,6 +190,8 @@ pub struct Plan {
     shown: Option<Box<RecoveryPlan>>,
     /// The step that the members must still take before they have offered all that they hold.
     search: Option<RecoverStep>,
+    /// The step towards a copy, on a majority, of a checkpoint that takes the place of log. With the chunks that they lack.
+    copy: Option<(RecoverStep, u64)>,
 }
 
 /// What the operator has asked for.
@@ -274,7 +282,8 @@ impl Plan {
     }
 
     /// Plans again from what the fenced members say now. Repeat this while the result has a [`Plan::next_step`]. If
-    /// that takes too long, set `in_memory` to false, to see whether the disks alone keep as much.
+    /// that takes too long, set `in_memory` to false, to see whether the disks alone keep as much, and to do with the copies
+    /// of the checkpoint that there are.
     ///
     /// No plan that is ready to be applied gives up more than the one that was fenced with.
     pub fn revise(&self, replies: &[RecoverReply], in_memory: bool) -> Result<Plan, RecoverError> {
@@ -289,6 +298,8 @@ impl Plan {
         if !in_memory {
             plan = plan.wishing(Wishes { without_memory: true, ..self.wishes });
             plan.check_against(shown).map_err(|_| RecoverError::OnlyInMemory)?;
+            // Disks that take no more chunks must not keep the cluster down for good.
+            plan.copy.take_if(|(step, _)| !matches!(step, RecoverStep::Ask));
         }
         Ok(Plan { shown: Some(Box::new(shown.clone())), wishes: self.wishes, ..plan })
     }
@@ -323,7 +334,13 @@ impl Plan {
 
     /// What to ask of the members next. `None` once it is time to apply the plan.
     pub fn next_step(&self) -> Option<RecoverStep> {
-        self.search.clone().or(self.recovery.awaits_checkpoint.then_some(RecoverStep::Ask))
+        let copy = || self.copy.clone().map(|(step, _)| step);
+        self.search.clone().or(self.recovery.awaits_checkpoint.then_some(RecoverStep::Ask)).or_else(copy)
+    }
+
+    /// How many chunks the members lack of the checkpoint that they must be given. `None` once a majority have it safe.
+    pub fn chunks_to_copy(&self) -> Option<u64> {
+        self.copy.as_ref().map(|(_, left)| *left)
     }
 
     /// The last step.
@@ -365,7 +382,12 @@ impl Plan {
             return Err(RecoverError::TooFew { answered: recovery.answered, needed: recovery.needed });
         }
         let heard = Vec::from_iter(reported().map(|(_, report)| report));
+        let copies = Vec::from_iter(replies.iter().map(|reply| &reply.copies));
+        let copy = recovery
+            .history_lost
+            .and_then(|_| next_copy(&copies, &recovery.forced_recovery.chain, recovery.needed));
         let plan = Plan {
+            copy,
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
             replies: replies.to_vec(),
             wishes,
@@ -406,7 +428,7 @@ impl Replica {
         step: RecoverStep,
         applied: Option<EntryId>,
     ) -> Result<RecoverReply, RecoverError> {
-        let mut preview = None;
+        let (mut preview, mut read) = (None, None);
         let accepted = match step {
             RecoverStep::Ask => Some(true),
             RecoverStep::Preview(recovery, from) => {
@@ -437,6 +459,17 @@ impl Replica {
             RecoverStep::Apply(recovery) if recovery.first_revision > MAX_REVISION => {
                 return Err(RecoverError::RevisionTooHigh(recovery.first_revision));
             }
+            RecoverStep::Read(at, first) => {
+                read = self.opened().and_then(|open| open.read_chunks(&self.context, at, first));
+                Some(true)
+            }
+            RecoverStep::Store(chunks) => self.with_open(|open, context| {
+                let is_fenced = open.consensus.fenced_for().is_some();
+                if is_fenced {
+                    open.store_chunks(context, chunks);
+                }
+                open.flush(context).map(|()| is_fenced)
+            }),
             RecoverStep::Apply(recovery) => self.with_open(|open, context| {
                 let applied_it = open.consensus.apply_forced_recovery(context.now(), recovery);
                 open.flush(context).map(|()| applied_it)
@@ -454,6 +487,10 @@ impl Replica {
             seeds: self.context.config.initial_cluster.clone(),
             clock: None,
             preview,
+            copies: Copies {
+                held: self.consensus().map_or(Vec::new(), |it| it.log().checkpoints().to_vec()),
+                read,
+            },
             guard: self.context.guard,
             outlook: self.consensus().map_or(Outlook::Waiting, outlook),
             awaited: match self.consensus().map(Consensus::condition) {

@@ -155,21 +155,27 @@ impl Inquiry {
         }
     }
 
-    /// Halts the cluster, and revises the plan. Fails, with the members halted, if that would give up more.
-    pub async fn fence(&mut self, timeout: Duration) -> Result<()> {
+    /// Halts the cluster, and revises the plan. Fails, with the members halted, if that would give up more. Returns false if
+    /// a majority could not be given the checkpoint that the plan rests on.
+    pub async fn fence(&mut self, timeout: Duration) -> Result<bool> {
         let mut replies = self.tell_all(&self.plan.fence(), timeout).await?;
-        let mut retry = Retry::within(timeout);
+        let (mut retry, mut least) = (Retry::within(timeout), u64::MAX);
         loop {
             self.plan = self.plan.revise(&replies, true)?;
-            let Some(step) = self.plan.next_step() else { return Ok(()) };
+            let Some(step) = self.plan.next_step() else { return Ok(true) };
+            // Copying takes as long as it takes.
+            if let Some(left) = self.plan.chunks_to_copy().filter(|&left| left < least) {
+                (retry, least) = (Retry::within(timeout), left);
+            }
             if !retry.again().await {
+                let was_copying = self.plan.chunks_to_copy().is_some();
                 self.plan = self.plan.revise(&replies, false)?;
                 let is_ready = self.plan.next_step().is_none();
                 ensure!(
                     is_ready,
                     "the members are still reading their checkpoints, or waiting out --fsync-window, and need a longer --timeout"
                 );
-                return Ok(());
+                return Ok(!was_copying);
             }
             replies = self.tell_all(&step, timeout).await?;
         }

@@ -1,0 +1,96 @@
+//! How `caulk recover` gives a majority the checkpoint that it goes on from, before they give up the log that led there.
+//!
+//! Otherwise one disk would have the only copy of the whole store, until the others had fetched it. A halted member fetches
+//! nothing, so the chunks go by way of the command.
+
+use super::{Context, Open, RecoverStep};
+use bytes::Bytes;
+use caulk_consensus::{Chain, Checkpoint, ChunkSet, EntryId, Manifest, Stage};
+use serde::{Deserialize, Serialize};
+
+/// A member reads or stores this many I/O units in one step, on its own thread.
+const UNITS_PER_STEP: u64 = 2;
+
+/// Consecutive chunks of one checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkRun {
+    at: EntryId,
+    first: u32,
+    bytes: Vec<Bytes>,
+}
+
+/// What one member has of checkpoints, and the chunks that it was last asked for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Copies {
+    pub held: Vec<Checkpoint>,
+    pub read: Option<ChunkRun>,
+}
+
+impl Copies {
+    fn stage(&self, at: EntryId) -> Option<&Stage> {
+        self.held.iter().find(|held| held.at == at).map(|held| &held.stage)
+    }
+
+    fn lacking(&self, at: EntryId) -> ChunkSet {
+        match self.stage(at) {
+            None => ChunkSet::all(),
+            Some(Stage::Lacking(chunks)) => chunks.clone(),
+            Some(_) => ChunkSet::default(),
+        }
+    }
+}
+
+/// The next step towards an aged checkpoint of `kept` on `needed` of the `members`, and how many chunks they still lack.
+pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(RecoverStep, u64)> {
+    let has_aged =
+        |member: &&&Copies| member.held.iter().any(|it| it.stage == Stage::Aged && kept.contains(it.at));
+    if members.iter().filter(has_aged).count() >= needed {
+        return None;
+    }
+    let can_be_whole = |&at: &EntryId| {
+        members.iter().fold(ChunkSet::all(), |all, it| all.intersection(&it.lacking(at))).is_empty()
+    };
+    let held = members.iter().flat_map(|member| &member.held).map(|held| held.at);
+    let at = held.filter(|&at| kept.contains(at)).filter(can_be_whole).max_by_key(|at| at.end)?;
+    // Those that lack least, so that one full disk holds nothing up.
+    let mut lacking = Vec::from_iter(members.iter().map(|member| member.lacking(at)));
+    lacking.sort_by_key(|chunks| (chunks.lacks_manifest(), chunks.count()));
+    lacking.truncate(needed);
+    let first = lacking.iter().filter_map(|chunks| Some(chunks.ranges().first()?.start)).min();
+    let read = members.iter().filter_map(|member| member.read.as_ref());
+    let read =
+        read.filter(|read| read.at == at && Some(read.first) == first).max_by_key(|read| read.bytes.len());
+    let step = match (first, read) {
+        (None, _) => RecoverStep::Ask,
+        (Some(0), Some(read)) => RecoverStep::Search(Manifest { at, bytes: read.bytes.first()?.clone() }),
+        (Some(_), Some(read)) => RecoverStep::Store(read.clone()),
+        (Some(first), None) => RecoverStep::Read(at, first),
+    };
+    let left = |chunks: &ChunkSet| if chunks.lacks_manifest() { u32::MAX.into() } else { chunks.count() };
+    Some((step, lacking.iter().map(left).sum()))
+}
+
+impl Open {
+    /// `None` if it cannot read the first.
+    pub(super) fn read_chunks(&self, context: &Context, at: EntryId, first: u32) -> Option<ChunkRun> {
+        let (mut bytes, mut size) = (Vec::new(), 0);
+        let end = if first == 0 { 1 } else { u32::MAX };
+        for chunk in self.storage.checkpoints().read(at, first..end).map_while(Result::ok) {
+            size += chunk.len() as u64;
+            bytes.push(chunk);
+            if size >= UNITS_PER_STEP * context.config.io_unit_bytes {
+                break;
+            }
+        }
+        (!bytes.is_empty()).then_some(ChunkRun { at, first, bytes })
+    }
+
+    /// Storage checks them against the manifest, which a search has brought.
+    pub(super) fn store_chunks(&mut self, context: &Context, ChunkRun { at, first, bytes }: ChunkRun) {
+        let held = self.consensus.log().checkpoints().iter().find(|held| held.at == at);
+        if first > 0 && held.and_then(Checkpoint::lacking).is_some_and(|lacking| !lacking.lacks_manifest()) {
+            let stored = self.storage.checkpoints().store(at, first, &bytes, &[], &mut |_| {});
+            self.consensus.handle_stored(context.now(), context.roster.me(), at, stored);
+        }
+    }
+}
