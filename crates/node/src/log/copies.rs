@@ -3,7 +3,7 @@
 //! Otherwise one disk would have the only copy of the whole store, until the others had fetched it. A halted member fetches
 //! nothing, so the chunks go by way of the command.
 
-use super::{Context, Open, RecoverStep};
+use super::{Context, Open};
 use bytes::Bytes;
 use caulk_consensus::{Chain, Checkpoint, ChunkSet, EntryId, Manifest, Stage};
 use serde::{Deserialize, Serialize};
@@ -40,8 +40,20 @@ impl Copies {
     }
 }
 
+/// What the command does next, on every member.
+#[derive(Clone, Debug)]
+pub enum CopyStep {
+    /// Asks for the chunks from this one on.
+    Read(EntryId, u32),
+    /// Hands on the first, by which a member finds those that it has already.
+    Manifest(Manifest),
+    Store(ChunkRun),
+    /// The copies are whole, and have yet to age.
+    Wait,
+}
+
 /// The next step towards an aged checkpoint of `kept` on `needed` of the `members`, and how many chunks they still lack.
-pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(RecoverStep, u64)> {
+pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(CopyStep, u64)> {
     let has_aged =
         |member: &&&Copies| member.held.iter().any(|it| it.stage == Stage::Aged && kept.contains(it.at));
     if members.iter().filter(has_aged).count() >= needed {
@@ -61,10 +73,10 @@ pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(Re
     let read =
         read.filter(|read| read.at == at && Some(read.first) == first).max_by_key(|read| read.bytes.len());
     let step = match (first, read) {
-        (None, _) => RecoverStep::Ask,
-        (Some(0), Some(read)) => RecoverStep::Search(Manifest { at, bytes: read.bytes.first()?.clone() }),
-        (Some(_), Some(read)) => RecoverStep::Store(read.clone()),
-        (Some(first), None) => RecoverStep::Read(at, first),
+        (None, _) => CopyStep::Wait,
+        (Some(0), Some(read)) => CopyStep::Manifest(Manifest { at, bytes: read.bytes.first()?.clone() }),
+        (Some(_), Some(read)) => CopyStep::Store(read.clone()),
+        (Some(first), None) => CopyStep::Read(at, first),
     };
     let left = |chunks: &ChunkSet| if chunks.lacks_manifest() { u32::MAX.into() } else { chunks.count() };
     Some((step, lacking.iter().map(left).sum()))

@@ -4,7 +4,7 @@
 //! it fences the members, so that the old history cannot go on. It has them search their disks for more, revises the
 //! plan, and tells them to apply it. It can be interrupted at any point, and run again.
 
-use super::copies::{ChunkRun, Copies, next_copy};
+use super::copies::{ChunkRun, Copies, CopyStep, next_copy};
 use super::{Life, Occasion, Preview, Replica};
 use caulk_consensus::{
     self as consensus, Chain, Condition, Consensus, EntryId, ForcedRecovery, Introduction, LeaderId,
@@ -191,7 +191,7 @@ pub struct Plan {
     /// The step that the members must still take before they have offered all that they hold.
     search: Option<RecoverStep>,
     /// The step towards a copy, on a majority, of a checkpoint that takes the place of log. With the chunks that they lack.
-    copy: Option<(RecoverStep, u64)>,
+    copy: Option<(CopyStep, u64)>,
 }
 
 /// What the operator has asked for.
@@ -299,7 +299,7 @@ impl Plan {
             plan = plan.wishing(Wishes { without_memory: true, ..self.wishes });
             plan.check_against(shown).map_err(|_| RecoverError::OnlyInMemory)?;
             // Disks that take no more chunks must not keep the cluster down for good.
-            plan.copy.take_if(|(step, _)| !matches!(step, RecoverStep::Ask));
+            plan.copy.take_if(|(step, _)| !matches!(step, CopyStep::Wait));
         }
         Ok(Plan { shown: Some(Box::new(shown.clone())), wishes: self.wishes, ..plan })
     }
@@ -334,7 +334,14 @@ impl Plan {
 
     /// What to ask of the members next. `None` once it is time to apply the plan.
     pub fn next_step(&self) -> Option<RecoverStep> {
-        let copy = || self.copy.clone().map(|(step, _)| step);
+        let copy = || {
+            self.copy.clone().map(|(step, _)| match step {
+                CopyStep::Read(at, first) => RecoverStep::Read(at, first),
+                CopyStep::Manifest(manifest) => RecoverStep::Search(manifest),
+                CopyStep::Store(chunks) => RecoverStep::Store(chunks),
+                CopyStep::Wait => RecoverStep::Ask,
+            })
+        };
         self.search.clone().or(self.recovery.awaits_checkpoint.then_some(RecoverStep::Ask)).or_else(copy)
     }
 
