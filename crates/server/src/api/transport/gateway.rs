@@ -6,7 +6,8 @@
 use super::body::{self, respond};
 use super::call::{Call, Function, Messages, PREFIX_BYTES, offload};
 use super::reader::Reader;
-use super::{Body, Transports, to_json};
+use super::to_json::{self, DESCRIPTORS};
+use super::{Body, Transports};
 use crate::admission::Claim;
 use crate::api::services::{Answer, errors};
 use bytes::Bytes;
@@ -15,12 +16,9 @@ use futures_util::{StreamExt, stream};
 use http::{HeaderName, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use prost::Message;
-use prost_reflect::{
-    DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor,
-};
+use prost_reflect::{DeserializeOptions, DynamicMessage, MessageDescriptor, MethodDescriptor};
 use serde::de::IgnoredAny;
 use serde_json::json;
-use std::sync::LazyLock;
 use tonic::{Code, Status};
 
 static HAS_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader");
@@ -34,12 +32,6 @@ const JSON_COST: usize = 16;
 const OBJECTS_PER_STEP: usize = 2;
 const VALUES_PER_STEP: usize = 16;
 const SPARE_STEPS: usize = 64;
-
-/// Loaded on first use: most nodes never see JSON.
-pub(super) static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
-    DescriptorPool::decode(&include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"))[..])
-        .expect("the build wrote these")
-});
 
 pub fn is_gateway<B>(request: &Request<B>) -> bool {
     PREFIXES.iter().any(|prefix| request.uri().path().starts_with(prefix))

@@ -4,10 +4,17 @@
 //! So a large message is only taken apart, and each message within it is translated by itself.
 
 use prost::encoding::{self, DecodeContext};
-use prost_reflect::{DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
+use prost_reflect::{DescriptorPool, DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
 use std::error::Error;
+use std::sync::LazyLock;
 
 const LARGE_BYTES: usize = 64 << 10;
+
+/// Loaded on first use: most nodes never see JSON.
+pub(super) static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
+    DescriptorPool::decode(&include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"))[..])
+        .expect("the build wrote these")
+});
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -87,7 +94,7 @@ fn a_large_answer_is_decoded_in_small_parts_and_comes_out_the_same() {
         pb::TxnResponse { header: None, succeeded: false, responses: [2000, 0, 2000].map(range).into() };
     for (name, message) in [("WatchResponse", watched.encode_to_vec()), ("TxnResponse", txn.encode_to_vec())]
     {
-        let kind = super::gateway::DESCRIPTORS.get_message_by_name(&format!("etcdserverpb.{name}")).unwrap();
+        let kind = DESCRIPTORS.get_message_by_name(&format!("etcdserverpb.{name}")).unwrap();
         let [mut whole, mut in_parts] = Default::default();
         write_whole(&kind, &message, &mut whole).unwrap();
         LARGEST_DECODED.set(0);
