@@ -15,6 +15,8 @@ const BATCH_BYTES: usize = 200_000;
 /// etcd's limit on the operations of a transaction.
 const BATCH_KEYS: usize = 128;
 const CALLS_AT_ONCE: usize = 8;
+/// Where each commit takes an fsync window, eight at once would create the usual keys in over three minutes.
+const CREATIONS_AT_ONCE: usize = 64;
 /// A put's entry takes at least this much of the log, besides its value.
 const ENTRY_BYTES: usize = 96;
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -81,7 +83,7 @@ pub async fn populate(endpoints: &[Endpoint], keys: &Keys) -> Result<()> {
     let pool = &connect(endpoints).await;
     stream::iter(batches(keys, BATCH_KEYS))
         .map(|run| retry(move || put_batch(pool, keys, run.clone())))
-        .buffer_unordered(CALLS_AT_ONCE)
+        .buffer_unordered(CREATIONS_AT_ONCE)
         .try_collect()
         .await
         .context("could not create the keys")
