@@ -30,6 +30,8 @@ pub struct Environment {
     pub nonces: u32,
     /// Each node's rack label.
     pub racks: [u8; N],
+    /// Any three machines may lose power together. Otherwise only one rack may.
+    pub any_three: bool,
 }
 
 impl Environment {
@@ -49,12 +51,20 @@ impl Environment {
     pub fn counts(&self, config: &Config, n: usize, name: u8) -> bool {
         config.names[n] == name || self.on(Switch::NoDirectories) || self.switch.counts_unnamed()
     }
-    /// The trios worth a permit in advance: those left by one rack's outage, and the return of one node.
-    pub fn standing(&self, voters: NodeSet) -> Trios {
-        let wanted = |t: NodeSet| {
-            let apart = !self.share_a_rack(t);
-            self.share_a_rack(voters & !t) && apart || self.on(Switch::AllTriosStand)
-        };
-        if self.on(Switch::NoStanding) || !self.switch.is_next() { 0 } else { trios(voters, wanted) }
+    /// Whether one outage could take an entry that has not aged from all its `holders`, and spare some of the `voters`.
+    pub fn is_exposed(&self, holders: NodeSet, voters: NodeSet) -> bool {
+        let is_few = holders.count_ones() < voters.count_ones().min(4) && !self.on(Switch::HastyTrio);
+        match self.share_a_rack(holders) {
+            true if !self.share_a_rack(voters) => !self.on(Switch::HastyRack),
+            true => is_few,
+            false => is_few && self.any_three,
+        }
+    }
+    /// Whether terms that may have been forgotten are skipped.
+    pub fn has_epochs(&self, voters: NodeSet) -> bool {
+        self.switch.is_next()
+            && !self.switch.trusts_disks()
+            && !self.on(Switch::NoEpochs)
+            && voters.count_ones() > 1
     }
 }

@@ -139,7 +139,7 @@ fn heal(w: &mut World) -> Check {
         wanderers: 0,
         ..w.faults
     };
-    w.faults.one_rack = false;
+    w.faults.one_outage = false;
     match (voters.count_ones(), if w.env.switch.is_next() { w.rng.below(9) } else { 0 }) {
         (_, 5) | (1..=4, 1 | 2) if w.changes() => change_with_a_minority_away(w),
         (1, _) => Ok(()),
@@ -154,20 +154,17 @@ fn heal(w: &mut World) -> Check {
     }
 }
 
-/// Normal operation: a leader whom all that are up follow, and no permit but the standing ones, which have aged.
+/// Normal operation: a leader whom all that are up follow, and no permit.
 fn settle(w: &mut World) -> Check {
-    let standing = w.env.standing(w.config().voters);
     for _ in 0..=PATIENCE {
         let term = w.env.tree.term_index(w.top()).0;
         let is_settled = |n: &Node| {
-            let own = standing & trios(w.config().voters, |t| t >> n.me & 1 == 1);
-            let permits_stand =
-                n.synced.iter().all(|s| s.1.permits & !standing == 0 && s.1.aged & own == own);
+            let has_no_permit = n.synced.iter().all(|s| s.1.permits == 0);
             let absent = w.config().voters & !w.up;
             let records = absent != 0 && w.env.switch != Switch::NoAway;
             let absence = if records { Absence::Away(absent) } else { Absence::None };
             let absence_stands = n.synced.iter().all(|s| s.1.absence == absence);
-            n.disk.term == term && n.end(&w.env) == w.top() && permits_stand && absence_stands
+            n.disk.term == term && n.end(&w.env) == w.top() && has_no_permit && absence_stands
         };
         if leaders(w) != 0 && members(w.up).all(|n| is_settled(&w.nodes[n])) {
             return Ok(());
@@ -211,9 +208,6 @@ fn outage(w: &mut World, leader: usize) -> Check {
     leave_writes_in_flight(w, leader)?;
     let voters = w.up;
     let down = w.rng.subset(voters, (voters.count_ones() as usize - 2).max(1));
-    if !w.env.share_a_rack(down) && w.env.standing(voters) >> down & 1 == 1 {
-        return Ok(());
-    }
     members(down).try_for_each(|n| w.power_loss(n, false))?;
     w.up |= w.rng.subset(down, (majority(voters) - w.up.count_ones()) as usize);
     must_resume(w, 0, "L1 checks", "L1: no service after a rack outage")
@@ -223,14 +217,13 @@ fn labelled_rack_outage(w: &mut World, leader: usize) -> Check {
     let (voters, racks) = (w.up, w.env.racks);
     let n = one_of(w, voters).unwrap();
     let rack = voters & set_of(|m| racks[m] == racks[n]);
-    if rack.count_ones() > 3 || w.env.share_a_rack(voters & !rack) && rack.count_ones() <= 2 {
+    if rack.count_ones() > 3 {
         return Ok(());
     }
     leave_writes_in_flight(w, leader)?;
     members(rack).try_for_each(|n| w.power_loss(n, false))?;
     w.up |= w.rng.subset(rack, (rack.count_ones() == 3) as usize);
-    w.frozen = true;
-    must_resume(w, 0, "L5 checks", "L5: a labelled rack's outage cost a wait")
+    must_resume(w, 0, "L5 checks", "L5: no service after a labelled rack's outage")
 }
 
 /// One of five loses power, or is cut off, and the others go on without it. Returns those.

@@ -7,7 +7,7 @@ use crate::switch::Switch;
 use crate::types::*;
 use crate::world::*;
 
-/// No labels, then 3-1-1, 3-2 and 2-2-1.
+/// A rack each, then 3-1-1, 3-2 and 2-2-1.
 const PLACEMENTS: [[u8; N]; 4] =
     [[0, 1, 2, 3, 4, 5, 6], [0, 0, 0, 1, 2, 0, 1], [0, 0, 0, 1, 1, 0, 1], [0, 0, 1, 1, 2, 2, 0]];
 
@@ -24,13 +24,15 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
         memos: false,
         wanderers: 0,
         swaps: false,
-        one_rack: false,
+        one_outage: false,
     };
-    let mut setup = Setup { all: FIVE, founders: FIVE, racks: PLACEMENTS[0] };
+    let mut setup = Setup { all: FIVE, founders: FIVE, racks: PLACEMENTS[0], any_three: false };
     if switch.assumes_one_liar() {
         faults.forgetful = rng.subset(FIVE, 1 + (switch == Switch::TwoLiars) as usize);
     } else if switch.is_next() {
         setup.racks = rng.pick(&PLACEMENTS);
+        // With `rack` most quorums commit at once, so the other rules get no help from ageing.
+        setup.any_three = rng.percent(35);
         faults.memos = rng.percent(15) || switch.believes_memos();
         faults.swaps = rng.percent(35) && !switch.believes_memos();
         if rng.percent(10) && !switch.believes_memos() && !switch.trusts_disks() {
@@ -43,8 +45,8 @@ pub fn run(seed: u64, switch: Switch, strict: bool, trace: bool, stats: &mut Sta
                 swaps: false,
                 ..faults
             };
-            faults.one_rack = true;
-            stats.add("schedules that lose one rack at a time", 1);
+            faults.one_outage = true;
+            stats.add("schedules that have one outage at a time", 1);
         }
         if rng.percent(50) && !switch.counts_unnamed() {
             (setup.all, setup.founders) = ((1 << N) - 1, (1 << rng.pick(&[1, 2, 3, 3, 4, 4, 5, 5, 5])) - 1);
@@ -323,7 +325,9 @@ fn timers(w: &mut World, group: NodeSet, batch: usize, idle: usize) -> Check {
     }
     let waits = |c: Config| c.step == Step::Announce || c.voters & !named(c.names) != 0;
     let announced = members(leaders(w) & group).any(|n| waits(w.nodes[n].config(&w.env)));
-    if (serving.count_ones() == 3 || announced) && idle > 1 && w.rng.percent(35) {
+    let is_few = w.env.any_three && serving.count_ones() < 4;
+    let ages = members(leaders(w) & group).any(|n| is_few || !w.nodes[n].may_write(&w.env));
+    if (serving.count_ones() == 3 || announced || ages) && idle > 1 && w.rng.percent(35) {
         w.tick(W);
     }
     if w.env.switch.is_next() && serving.count_ones() == 2 && w.rng.percent(20) {

@@ -40,39 +40,34 @@ const COUNTEREXAMPLES: &[(Switch, u64)] = &[
     (Switch::ThreeWitnesses, 7),
     (Switch::TwoLiars, 281),
     (Switch::OneLiarNoPermits, 257),
-    (Switch::NoStanding, 88),
-    (Switch::AgeAfterBoot, 23),
-    (Switch::AgedAtBoot, 810),
-    (Switch::InstantReturner, 266),
-    (Switch::StandingExcused, 57),
-    (Switch::AllTriosStand, 23),
-    (Switch::HastyAway, 1_420),
-    (Switch::NoAnnounce, 24),
-    (Switch::UnagedAnnounce, 3_217),
-    (Switch::EarlyFinish, 23_346),
-    (Switch::OneSidedRecovery, 56),
-    (Switch::NoReleased, 991),
-    (Switch::LearnersServe, 262),
-    (Switch::LearnersKeepUp, 534),
-    (Switch::OwnConfig, 134),
-    (Switch::NoAway, 3),
-    (Switch::NeverBack, 4),
-    (Switch::UnagedReturn, 688),
-    (Switch::ClearedAtBoot, 52_140),
-    (Switch::NoAwayFloor, 9_477),
-    (Switch::NoDirectories, 113),
-    (Switch::UnnamedCounts, 21_801),
-    (Switch::NoVacate, 4_551),
-    (Switch::StrangersVouch, 6),
-    (Switch::StrangersRuleOut, 12_919),
-    (Switch::StrangersDeny, 7_947),
-    (Switch::HastyRack, 3_455),
-    (Switch::OwnQuorums, 209_912),
-    (Switch::UnnamedNoAway, 397_014),
-    (Switch::UnagedVacate, 154_254),
-    (Switch::SplitFlag, 285_474),
-    (Switch::ForgottenTerms, 316_201),
-    (Switch::StaleQuorum, 117_314),
+    (Switch::NoEpochs, 4_910),
+    (Switch::UnagedEpoch, 181_488),
+    (Switch::HastyTrio, 9_404),
+    (Switch::HastyRack, 7_777),
+    (Switch::AgedAtBoot, 157),
+    (Switch::InstantReturner, 157),
+    (Switch::NoAnnounce, 46),
+    (Switch::UnagedAnnounce, 8_543),
+    (Switch::EarlyFinish, 29_766),
+    (Switch::OneSidedRecovery, 46),
+    (Switch::NoReleased, 27_571),
+    (Switch::LearnersServe, 5_361),
+    (Switch::LearnersKeepUp, 700),
+    (Switch::OwnConfig, 98),
+    (Switch::NoAway, 32),
+    (Switch::NeverBack, 7),
+    (Switch::UnagedReturn, 410),
+    (Switch::ClearedAtBoot, 7_077),
+    (Switch::NoAwayFloor, 2_990),
+    (Switch::OwnQuorums, 166_042),
+    (Switch::NoDirectories, 359),
+    (Switch::UnnamedCounts, 65_351),
+    (Switch::NoVacate, 341),
+    (Switch::UnagedVacate, 62_818),
+    (Switch::StrangersVouch, 697),
+    (Switch::StrangersRuleOut, 7_258),
+    (Switch::StrangersDeny, 6_328),
+    (Switch::StaleQuorum, 56_571),
 ];
 
 #[test]
@@ -82,17 +77,12 @@ fn the_base_rules_hold() {
 
 #[test]
 fn the_extended_rules_hold() {
-    assert_eq!(search(Switch::Next, true, 1..4_001).0, None);
+    assert_eq!(search(Switch::Next, true, 1..5_001).0, None);
 }
 
 #[test]
 fn the_extended_rules_hold_on_honest_disks() {
     assert_eq!(search(Switch::HonestNext, true, 1..1_001).0, None);
-}
-
-#[test]
-fn the_extended_rules_hold_if_a_trio_calls_a_member_away() {
-    assert_eq!(search(Switch::TrioAway, true, 1..1_001).0, None);
 }
 
 #[test]

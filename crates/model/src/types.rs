@@ -8,6 +8,8 @@ pub const N: usize = 7;
 pub const SLOTS: usize = 24;
 /// The fsync window, in ticks.
 pub const W: u32 = 3;
+/// The terms in an epoch.
+pub const EPOCH: u16 = 32;
 
 /// An entry's id. It stands for (index, term, chained hash); 0 is the empty log.
 pub type EntryId = u16;
@@ -166,9 +168,9 @@ pub struct Disk {
     pub term: u16,
     /// `Some(N)` is a vote spent on nobody.
     pub vote: Option<u8>,
+    /// `term` may be lower than one that had aged here. One record with it.
+    pub lost_term: bool,
     pub permits: Trios,
-    /// The permits that had aged when this was written. One record with `permits`.
-    pub aged: Trios,
     /// What it promised under wider records is at or below this. One record with `permits`.
     pub released: TermIndex,
     /// One record with `permits`.
@@ -186,7 +188,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn wiped() -> Disk {
-        Disk { permits: Trios::MAX, open_ended: true, ..Disk::default() }
+        Disk { permits: Trios::MAX, open_ended: true, lost_term: true, ..Disk::default() }
     }
 }
 
@@ -194,6 +196,7 @@ impl Disk {
 pub struct Answer {
     pub name: u8,
     pub term: u16,
+    pub lost_term: bool,
     pub serving: bool,
     pub permits: Trios,
     pub absence: Absence,
@@ -216,29 +219,17 @@ pub struct Promise {
     pub upto: u8,
     /// The log has been on this disk for W up to here.
     pub aged: u8,
+    /// This disk has been in the present epoch for W.
+    pub epoch_aged: bool,
     pub trio: NodeSet,
     pub read: u16,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub enum Body {
-    Vote {
-        last: EntryId,
-        trio: NodeSet,
-        attendance: Attendance,
-    },
-    Append {
-        prev: EntryId,
-        last: EntryId,
-        trio: NodeSet,
-        standing: Trios,
-        wide: u8,
-        read: u16,
-        attendance: Attendance,
-    },
-    Survey {
-        recovery: u32,
-    },
+    Vote { last: EntryId, trio: NodeSet, attendance: Attendance },
+    Append { prev: EntryId, last: EntryId, trio: NodeSet, wide: u8, read: u16, attendance: Attendance },
+    Survey { recovery: u32 },
     Fetch,
     Promise(Promise),
     Refusal,

@@ -29,8 +29,6 @@ pub struct Node {
     pub role: Role,
     pub lost: bool,
     pub trio: NodeSet,
-    /// The trios that this leader asks permits for in advance.
-    standing: Trios,
     /// For how many turns each voter has been the one that was missing.
     missed: [u32; N],
     /// The voters that this leader or candidate reaches, and the one that it holds to be away.
@@ -57,6 +55,8 @@ pub struct Node {
     next: [u8; N],
     /// When each permit is aged, by trio.
     aged_at: Vec<u32>,
+    /// Since when the disk has had a term of its present epoch.
+    epoch_since: u32,
     /// Since when each slot has held its entry.
     held_since: [u32; SLOTS],
     /// The newest entry of this term that has aged on a quorum.
@@ -75,12 +75,16 @@ impl Node {
         proven: bool,
         env: &mut Environment,
     ) -> Node {
-        let mut n = Node { me, disk, synced, proven, held_since: [env.now; SLOTS], ..Node::default() };
-        let aged = match env.switch {
-            Switch::AgedAtBoot => disk.permits,
-            Switch::AgeAfterBoot => 0,
-            _ => disk.aged,
+        let mut n = Node {
+            me,
+            disk,
+            synced,
+            proven,
+            epoch_since: env.now,
+            held_since: [env.now; SLOTS],
+            ..Node::default()
         };
+        let aged = if env.on(Switch::AgedAtBoot) { disk.permits } else { 0 };
         n.aged_at = (0..1 << N).map(|t| env.now + if aged >> t & 1 == 1 { 0 } else { W }).collect();
         n.back_at = env.now + if env.on(Switch::ClearedAtBoot) { 0 } else { W };
         n.announced = env.tree.config(0).names[me] == disk.name && env.now == 0;
@@ -125,11 +129,18 @@ impl Node {
         (1..=upto).take_while(|&i| self.held_since[i as usize] + window <= env.now).last().unwrap_or(0)
     }
 
+    fn is_epoch_aged(&self, env: &Environment) -> bool {
+        self.epoch_since + W <= env.now
+    }
+
     pub fn sync(&mut self, env: &Environment) {
         let last = self.synced.last().map(|s| &s.1);
         if last != Some(&self.disk) {
             for i in (1..SLOTS).filter(|&i| last.is_some_and(|d| d.log.id[i] != self.disk.log.id[i])) {
                 self.held_since[i] = env.now;
+            }
+            if last.is_some_and(|d| d.term / EPOCH != self.disk.term / EPOCH) {
+                self.epoch_since = env.now;
             }
             self.synced.push((env.now, self.disk));
         }
@@ -241,14 +252,18 @@ impl Node {
                 self.raise_term(m.term);
                 self.on_vote(m, last, trio, attendance, env)
             }
-            Body::Append { prev, last, trio, standing, wide, read, attendance } => {
+            Body::Append { prev, last, trio, wide, read, attendance } => {
                 self.raise_term(m.term);
                 if self.on_append(prev, last, env) {
                     let upto = env.tree.index(last) as u8;
-                    self.drop_permits(trio, standing, wide, env);
+                    self.drop_permits(trio, wide, env);
                     let promise = self.promise(upto, trio, attendance, read, env);
                     self.sync(env);
-                    Body::Promise(Promise { aged: self.aged_upto(upto, env), ..promise })
+                    Body::Promise(Promise {
+                        aged: self.aged_upto(upto, env),
+                        epoch_aged: self.is_epoch_aged(env),
+                        ..promise
+                    })
                 } else {
                     Body::Refusal
                 }

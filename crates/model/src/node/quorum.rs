@@ -18,14 +18,6 @@ impl Node {
         self.aged_at[trio as usize] <= env.now || env.on(Switch::NoAgeing) || env.switch.trusts_disks()
     }
 
-    fn record_standing(&mut self, mut standing: Trios, env: &Environment) {
-        while standing != 0 {
-            let trio = standing.trailing_zeros() as NodeSet;
-            standing &= standing - 1;
-            self.disk.aged |= (self.record_permit(trio, env) as Trios) << trio;
-        }
-    }
-
     /// Records the permit. Returns it, once aged, for a promise that reaches index `upto`.
     fn use_permit(&mut self, trio: NodeSet, upto: u8, env: &Environment) -> NodeSet {
         if !self.record_permit(trio, env) || env.switch.counts_unnamed() && !self.announced {
@@ -48,14 +40,10 @@ impl Node {
         for n in members(voters) {
             self.missed[n] = if present >> n & 1 == 1 { 0 } else { self.missed[n] + goes_on as u32 };
         }
-        let patience = if env.on(Switch::HastyAway) { 1 } else { 3 };
-        self.standing = env.standing(voters);
         self.present = present;
-        self.away =
-            if present.count_ones() == 4 { voters & set_of(|n| self.missed[n] >= patience) } else { 0 };
-        // A trio that has gone on for a while, and does not stand, calls one of the other two away.
-        let has_gone_on = trio != 0 && self.standing >> trio & 1 == 0 && env.now > self.trio_since + W;
-        if has_gone_on && env.on(Switch::TrioAway) {
+        self.away = if present.count_ones() == 4 { voters & set_of(|n| self.missed[n] >= 3) } else { 0 };
+        // A trio that has gone on for a while calls one of the other two away.
+        if trio != 0 && env.now > self.trio_since + W {
             self.away = members(voters & !trio).next().map_or(0, |n| 1 << n);
         }
     }
@@ -101,7 +89,7 @@ impl Node {
         env: &Environment,
     ) -> Promise {
         let (without, trio) = (self.note_attendance(attendance, env), self.use_permit(trio, upto, env));
-        Promise { name: self.disk.name, without, upto, aged: 0, trio, read }
+        Promise { name: self.disk.name, without, upto, aged: 0, epoch_aged: false, trio, read }
     }
 
     /// A bound on every promise so far.
@@ -114,16 +102,14 @@ impl Node {
     }
 
     /// `wide` is the newest entry of this term that was committed without permits, or 0.
-    pub(super) fn drop_permits(&mut self, trio: NodeSet, standing: Trios, wide: u8, env: &Environment) {
+    pub(super) fn drop_permits(&mut self, trio: NodeSet, wide: u8, env: &Environment) {
         let covered = wide > 0 && (self.disk.term, wide) >= self.owed && !env.on(Switch::KeepPermits);
-        if trio == 0 && (covered || env.on(Switch::EarlyDrop)) && self.disk.permits & !standing != 0 {
-            self.disk.permits &= standing;
-            self.disk.aged &= standing;
+        if trio == 0 && (covered || env.on(Switch::EarlyDrop)) && self.disk.permits != 0 {
+            self.disk.permits = 0;
             if env.switch.is_next() && !env.on(Switch::NoReleased) {
                 self.disk.released = self.disk.released.max((self.disk.term, wide));
             }
         }
-        self.record_standing(standing, env);
         let names = env.tree.config(self.disk.log.id[wide as usize]).names;
         self.announced |=
             wide > 0 && self.disk.log.id[wide as usize] != 0 && names[self.me] == self.disk.name;

@@ -20,10 +20,19 @@ impl Node {
         self.append(self.config(env), env);
     }
 
+    /// An epoch has entries only if a majority can no longer forget it.
+    pub fn may_write(&self, env: &Environment) -> bool {
+        let config = self.config(env);
+        env.tree.term_index(self.end(env)).0 / EPOCH == self.disk.term / EPOCH
+            || !env.has_epochs(config.voters)
+            || env.on(Switch::UnagedEpoch)
+            || self.quorum(&config, true, env, |y| y.epoch_aged).is_some()
+    }
+
     fn append(&mut self, config: Config, env: &mut Environment) {
         let parent = self.end(env);
         let index = env.tree.index(parent) + 1;
-        if self.role == Role::Leader && index < SLOTS {
+        if self.role == Role::Leader && index < SLOTS && self.may_write(env) {
             env.tree.0.push(Entry { parent, term: self.disk.term, index: index as u8, config });
             self.disk.synced_to = parent;
             self.disk.log.put(index, env.tree.0.len() as EntryId - 1);
@@ -118,9 +127,9 @@ impl Node {
         } else if self.role == Role::Leader {
             let (id, from) = (self.disk.log.id, self.next[to] as usize);
             let last = id[env.tree.index(end).min(from + batch)];
-            let Node { standing, wide, read, .. } = *self;
+            let Node { wide, read, .. } = *self;
             let attendance = self.attendance(to, env);
-            self.send(to, Body::Append { prev: id[from], last, trio, standing, wide, read, attendance }, env);
+            self.send(to, Body::Append { prev: id[from], last, trio, wide, read, attendance }, env);
         }
     }
 
@@ -128,27 +137,30 @@ impl Node {
         let leads = self.role == Role::Leader;
         let upto = if leads { env.tree.index(self.end(env)) as u8 } else { 0 };
         let own = self.promise(upto, self.trio, self.attendance(self.me, env), self.read, env);
-        self.promises[self.me] = Some(Promise { aged: self.aged_upto(upto, env), ..own });
+        self.promises[self.me] =
+            Some(Promise { aged: self.aged_upto(upto, env), epoch_aged: self.is_epoch_aged(env), ..own });
         let (config, majority) = (&self.config(env), env.on(Switch::Majority));
         let voters = config.voters;
         if !leads {
             if let Some(q) = self.quorum(config, majority || env.on(Switch::MajorityElects), env, |_| true) {
                 env.events.push(Event::Elected(self.counted(q)));
                 (self.role, self.wide, self.commit, self.aged_commit) = (Role::Leader, 0, 0, 0);
-                self.standing = env.standing(voters);
                 self.next = [env.tree.index(self.end(env)) as u8; N];
                 self.new_request_nonce(env);
                 self.write(env);
             }
             return;
         }
+        if env.tree.term_index(self.end(env)).0 / EPOCH != self.disk.term / EPOCH {
+            self.write(env);
+        }
         for i in self.wide + 1..=upto {
             let e = self.disk.log.id[i as usize];
             let Some(q) = self.quorum(config, majority, env, |y| y.upto >= i) else { continue };
-            let exposed = env.share_a_rack(q) && !env.share_a_rack(voters) && !env.on(Switch::HastyRack);
-            if exposed && members(q).any(|n| self.promises[n].unwrap().aged < i) {
-                continue;
-            }
+            let holders = self.quorum(config, true, env, |y| y.upto >= i).unwrap();
+            let must_age = env.switch.is_next() && env.is_exposed(holders, voters);
+            let aged = || self.quorum(config, majority, env, |y| y.aged >= i);
+            let Some(q) = (if must_age { aged() } else { Some(q) }) else { continue };
             if env.tree.term_index(e).0 == self.disk.term {
                 self.commit = env.tree.max(self.commit, e);
                 self.wide = if q.count_ones() >= wide_quorum(voters) { i } else { self.wide };
@@ -161,7 +173,7 @@ impl Node {
             |&e: &EntryId| self.quorum(config, true, env, |y| y.aged as usize >= env.tree.index(e)).is_some();
         self.aged_commit =
             own_commits.take_while(|&e| e != self.aged_commit).find(has_aged).unwrap_or(self.aged_commit);
-        self.drop_permits(self.trio, self.standing, self.wide, env);
+        self.drop_permits(self.trio, self.wide, env);
         let confirms = |y: Promise| y.read == self.read;
         let pair = env.on(Switch::PairReads)
             && self.promises.iter().flatten().filter(|&&y| confirms(y)).count() >= 2;

@@ -47,10 +47,11 @@ impl Node {
         let (d, end) = (&self.disk, env.tree.term_index(self.end(env)));
         let written_at_least = if self.proven { end } else { env.tree.term_index(d.synced_to) };
         let acked_at_most = if d.open_ended { (u16::MAX, 0) } else { end.max(written_at_least) };
-        let Disk { name, term, permits, absence, released, log, .. } = *d;
+        let Disk { name, term, lost_term, permits, absence, released, log, .. } = *d;
         Answer {
             name,
             term,
+            lost_term,
             serving: self.serving(),
             permits,
             absence,
@@ -82,6 +83,10 @@ impl Node {
         }
         if !env.on(Switch::KeepOwnTerm) {
             self.raise_term(self.answers.iter().flatten().map(|a| a.term).max().unwrap());
+        }
+        // Another directory may have entries of terms that nobody here remembers. None is of a later epoch.
+        if target.1 && env.has_epochs(env.tree.config(target.0).voters) {
+            self.raise_term((self.disk.term / EPOCH + 1) * EPOCH);
         }
         if !env.on(Switch::VoteAgain) {
             self.disk.vote = Some(N as u8);
@@ -118,8 +123,7 @@ impl Node {
             let believed = config.names[n] == a.name
                 || env.on(Switch::NoDirectories)
                 || env.on(Switch::StrangersRuleOut);
-            let excused = env.on(Switch::StandingExcused) && env.standing(config.voters) >> q & 1 == 1;
-            let no_permit = q.count_ones() == 3 && (a.permits >> q & 1 == 0 || excused);
+            let no_permit = q.count_ones() == 3 && a.permits >> q & 1 == 0;
             believed
                 && term_index >= a.released
                 && (no_permit || matches!(a.absence, Absence::Away(m) if m & q != 0))
@@ -163,6 +167,9 @@ impl Node {
         let strangers = set_of(|n| self.answers[n].is_some_and(|a| a.name != config.names[n]));
         let denies = env.on(Switch::StrangersDeny) || env.on(Switch::NoDirectories);
         let above = if denies { above } else { above | strangers };
+        // It may also have entries of an epoch that only those who have lost their terms had heard of.
+        let needs_terms = strangers & (sets[0] | sets[1]) != 0 && !denies && !env.on(Switch::LostTermsDeny);
+        let above = if needs_terms { above | any(&|a| a.lost_term) } else { above };
         let counted = set_of(|n| self.answers[n].is_some_and(|a| env.counts(&config, n, a.name)));
         let no_permit = |trio: NodeSet| any(&|a| a.permits >> trio & 1 == 0) & trio != 0;
 
@@ -204,7 +211,7 @@ impl Node {
                 self.sync(env);
                 (self.disk.synced_to, self.disk.open_ended, self.proven, self.target) =
                     (target, false, true, None);
-                self.memo = None;
+                (self.memo, self.disk.lost_term) = (None, false);
                 if env.on(Switch::LostPermitsEmpty) && self.disk.permits == Trios::MAX {
                     self.disk.permits = 0;
                 }

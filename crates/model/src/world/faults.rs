@@ -37,8 +37,8 @@ impl World<'_> {
             } else if self.faults.spare_last {
                 (self.nodes[n], self.unmounted[n], self.up) = saved;
                 return Ok(());
-            } else if self.faults.one_rack && !self.env.share_a_rack(self.acked.last().unwrap().voters) {
-                return Err("S5: one rack's outage lost a commit without trace");
+            } else if self.faults.one_outage && !self.may_all_fail(self.acked.last().unwrap().voters) {
+                return Err("S5: one outage lost a commit without trace");
             }
             let top = self.top();
             self.acked.retain(|a| a.entry != top);
@@ -63,16 +63,12 @@ impl World<'_> {
         Ok(())
     }
 
-    /// A limit: a directory must not come back with entries of a term that a survey of everyone did not find.
-    pub(super) fn discard_terms_above(&mut self, term: u16) {
-        for shelf in self.unmounted.iter_mut().filter(|_| self.env.switch != Switch::ForgottenTerms) {
-            let before = shelf.len();
-            shelf.retain(|d| {
-                d.log.id.iter().chain([&d.synced_to]).all(|&e| self.env.tree.term_index(e).0 <= term)
-            });
-            self.stats
-                .add("unmounted directories discarded: a forgotten term", (before - shelf.len()) as u64);
-        }
+    fn lost_power_lately(&self) -> NodeSet {
+        set_of(|n| self.lost_power_at[n].is_some_and(|at| self.env.now < at + W))
+    }
+
+    fn may_all_fail(&self, voters: NodeSet) -> bool {
+        self.env.share_a_rack(voters) || voters & !self.lost_power_lately() == 0
     }
 
     /// The machine loses power, and boots with an empty directory, or with an earlier one if `back`.
@@ -155,11 +151,12 @@ impl World<'_> {
     }
 
     pub fn power_loss(&mut self, n: usize, may_lose_permits: bool) -> Check {
-        let (rack, now) = (self.env.racks[n], self.env.now);
-        if self.faults.one_rack && self.last_outage.is_some_and(|(other, at)| other != rack && now < at + W) {
+        let outage = self.lost_power_lately() | 1 << n;
+        let is_one = self.env.share_a_rack(outage) || self.env.any_three && outage.count_ones() <= 3;
+        if self.faults.one_outage && !is_one {
             return Ok(());
         }
-        self.last_outage = Some((rack, now));
+        self.lost_power_at[n] = Some(self.env.now);
         self.stats.add("power losses", 1);
         self.fault(n, "power loss", |w| {
             let mut states = w.interrupt(n);
@@ -222,8 +219,7 @@ impl World<'_> {
         let mut d = rng.pick(states);
         let (permits, synced_to, flag) = (rng.pick(states), rng.pick(states), rng.pick(states));
         let together = self.env.switch.is_next() && self.env.switch != Switch::SplitFlag;
-        (d.permits, d.aged, d.released, d.absence) =
-            (permits.permits, permits.aged, permits.released, permits.absence);
+        (d.permits, d.released, d.absence) = (permits.permits, permits.released, permits.absence);
         (d.synced_to, d.open_ended) =
             (synced_to.synced_to, if together { synced_to.open_ended } else { flag.open_ended });
         for i in 1..SLOTS {

@@ -1,7 +1,7 @@
 //! The nodes and the network of one schedule, and the safety checker that runs after every step.
 //!
 //! The checker's messages name what was broken. S1/S2: an acknowledged entry was lost or replaced. S3: two leaders, or
-//! a stale read. S4: a damaged node voted or led. S5: one rack's outage lost a commit.
+//! a stale read. S4: a damaged node voted or led. S5: one outage lost a commit.
 
 mod faults;
 
@@ -34,8 +34,9 @@ pub struct Faults {
     pub wanderers: NodeSet,
     /// A machine may boot with an empty directory, or any earlier one.
     pub swaps: bool,
-    /// Power is lost in one rack at a time, per W. Then no loss is forgiven, unless all voters shared a rack.
-    pub one_rack: bool,
+    /// In any W, power is lost in one rack, or on any three machines if the setting says so. Then no loss is forgiven,
+    /// unless those were all the voters, or all the voters shared a rack.
+    pub one_outage: bool,
 }
 
 /// A commit point.
@@ -54,6 +55,8 @@ pub struct Setup {
     pub all: NodeSet,
     pub founders: NodeSet,
     pub racks: [u8; N],
+    /// `--survive-power-loss-of three`, and not `rack`.
+    pub any_three: bool,
 }
 
 #[derive(Default, Clone)]
@@ -82,8 +85,8 @@ pub struct World<'a> {
     /// Each machine's directories that are not mounted.
     pub unmounted: [Vec<Disk>; N],
     last_name: u8,
-    /// The rack that last lost power, and when.
-    last_outage: Option<(u8, u32)>,
+    /// When each machine last lost power.
+    lost_power_at: [Option<u32>; N],
     pub stats: &'a mut Stats,
     pub steps: u64,
     pub trace: bool,
@@ -98,11 +101,12 @@ pub struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(rng: Rng, switch: Switch, setup: Setup, faults: Faults, stats: &'a mut Stats) -> Self {
-        let Setup { all, founders, racks } = setup;
+        let Setup { all, founders, racks, any_three } = setup;
         let config =
             Config { voters: founders, other: founders, names: [0; N], index: 0, step: Step::Finish };
         let tree = Tree(vec![Entry { parent: 0, term: 0, index: 0, config }]);
-        let mut env = Environment { switch, now: 0, tree, out: vec![], events: vec![], nonces: 0, racks };
+        let mut env =
+            Environment { switch, now: 0, tree, out: vec![], events: vec![], nonces: 0, racks, any_three };
         // A newcomer cannot tell that it is not a member that was wiped.
         let nodes = std::array::from_fn(|n| match founders >> n & 1 {
             1 => Node::boot(n, Disk::default(), vec![], true, &mut env),
@@ -122,7 +126,7 @@ impl<'a> World<'a> {
             acked,
             unmounted: Default::default(),
             last_name: 0,
-            last_outage: None,
+            lost_power_at: [None; N],
             stats,
             steps,
             trace,
@@ -260,8 +264,13 @@ impl<'a> World<'a> {
                         .add("changes of voters", (tree.config(e).voters != tree.config(top).voters) as u64);
                     let (old, new) = (tree.config(top).names, tree.config(e).names);
                     self.stats.add("directories named", members(named(new)).any(|m| new[m] != old[m]) as u64);
-                    let exposed = self.env.share_a_rack(q) && !self.env.share_a_rack(voters);
-                    self.stats.add("commits inside one of several racks", exposed as u64);
+                    self.stats.add("commits that had to age", self.env.is_exposed(q, voters) as u64);
+                    let outranks =
+                        |&x: &EntryId| tree.term_index(x) > tree.term_index(e) && !tree.extends(x, e);
+                    let mut shelved = self.unmounted.iter().flatten().flat_map(|disk| &disk.log.id);
+                    if self.strict && shelved.any(outranks) {
+                        return Err("invariant: a directory that is not mounted outranks a new commit");
+                    }
                     self.acked.push(Acked { entry: e, by, voters });
                 } else if !tree.extends(top, e) {
                     return Err("S1/S2: history was rewritten");
@@ -272,7 +281,6 @@ impl<'a> World<'a> {
             Event::Target { witnesses: Some(1), voters: 5 } => {
                 self.stats.add("targets from one witness of five", 1)
             }
-            Event::Target { witnesses: None, .. } => self.discard_terms_above(term),
             Event::Target { .. } => {}
             Event::Recovered { by_all } => {
                 self.stats.add(if by_all { "recoveries by everyone" } else { "recoveries by witnesses" }, 1)
