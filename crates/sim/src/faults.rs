@@ -6,7 +6,7 @@ use super::oracle::Cause;
 use super::outcome::Check;
 use super::setup::BLOCK_BYTES;
 use super::trace::note;
-use super::world::{Shelved, World};
+use super::world::World;
 use crate::disk::damage::{self, Backup, Harm};
 use crate::disk::{Medium, PowerLoss, Remains, lose_power};
 use crate::nodes::NodeId;
@@ -116,29 +116,12 @@ impl World {
 
     pub fn back_up(&mut self, member: NodeId) {
         self[member].backup = Backup::take(&*self[member].host.disk).ok();
-        self[member].backed_up_to = self.oracle.synced_commit(member);
-    }
-
-    /// Whether `member` has a backup that the cluster is meant to withstand.
-    pub fn may_restore(&self, member: NodeId) -> bool {
-        self[member].backup.is_some()
-            && !self.setup.trusts_disks()
-            && !self.setup.survives_all()
-            && !self.oracle.could_fork_from_a_copy(member, self[member].backed_up_to)
-    }
-
-    /// A copy may be of a directory that is on the shelf. The two then have one id, and each is an older copy of the other.
-    pub fn may_mount_earlier(&self, member: NodeId, place: usize) -> bool {
-        let Shelved { id, synced_commit, .. } = &self[member].shelf[place];
-        !self.oracle.has_twin(member, id.as_ref())
-            || !self.oracle.could_fork_from_a_copy(member, *synced_commit)
     }
 
     pub fn damage_disk(&mut self, member: NodeId, disk_damage: DiskDamage) {
         let unmounted = matches!(disk_damage, DiskDamage::Remount(_)).then(|| {
             self[member].host.disk.settle().expect("memory does not fail");
-            let (id, synced_commit) = (self.oracle.directory(member), self.oracle.synced_commit(member));
-            Shelved { image: self[member].host.disk.image(), id, synced_commit }
+            self[member].host.disk.image()
         });
         let applied = self.try_fault(member, |world| {
             note!(world, Story, "{member:?} IS DAMAGED: {disk_damage:?}");
@@ -158,7 +141,7 @@ impl World {
                 DiskDamage::AllMetadata => damage::ruin_metadata(disk, &mut world.rng),
                 DiskDamage::Wipe | DiskDamage::Remount(None) => damage::wipe(disk),
                 DiskDamage::Remount(Some(place)) => {
-                    disk.mount(world[member].shelf[*place].image.clone());
+                    disk.mount(world[member].shelf[*place].clone());
                     Ok(())
                 }
                 DiskDamage::OlderCopy => backup.expect("a backup comes first").put_back(disk),
@@ -166,12 +149,6 @@ impl World {
             done.expect("the file is there");
             Cause::DiskDamage(disk_damage.clone())
         });
-        if let (true, DiskDamage::OlderCopy) = (applied, &disk_damage) {
-            let id = self.oracle.directory(member);
-            if self[member].shelf.iter().any(|shelved| shelved.id == id) {
-                self.oracle.handle_twin(member);
-            }
-        }
         if let (true, DiskDamage::Remount(place)) = (applied, &disk_damage) {
             place.iter().for_each(|&place| drop(self[member].shelf.remove(place)));
             self[member].shelf.extend(unmounted);

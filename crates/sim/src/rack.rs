@@ -74,15 +74,9 @@ impl World {
     }
 
     fn rack_fails_repeatedly(&mut self, rack: NodeSet) -> Check {
-        // Damage may include the return of an old copy of the disk. That forgets more than a window, so it is left out
-        // where the rack may commit alone.
-        let switch_dies = self.rng.bool();
-        for member in self.victims_in(rack).iter() {
-            let is_alone = switch_dies || self.is_changing_members;
-            self.back_up(member);
-            self[member].backup.take_if(|_| is_alone);
-        }
-        if switch_dies {
+        // Damage may include the return of an old copy of the disk.
+        self.victims_in(rack).iter().for_each(|member| self.back_up(member));
+        if self.rng.bool() {
             self.cut_switch_of(self.victims_in(rack))?;
         }
         for _ in 0..self.rng.pick(&[1, 1, 2, 4]) {

@@ -329,9 +329,8 @@ impl World {
         }
         for member in self.victims(hazards.remount, victims.except(self.running())).iter() {
             let shelved = self[member].shelf.len();
-            let earlier = Some(self.rng.usize(..shelved.max(1))).filter(|&place| {
-                shelved > 0 && self.rng.percent(70) && self.may_mount_earlier(member, place)
-            });
+            let earlier =
+                Some(self.rng.usize(..shelved.max(1))).filter(|_| shelved > 0 && self.rng.percent(70));
             self.damage_disk(member, DiskDamage::Remount(earlier));
         }
         let bystanders = self.victims(hazards.rot / 2, self.running());
@@ -371,7 +370,7 @@ impl World {
             if self.rng.percent(wipe) && self[member].process.is_none() {
                 let disk_damage = match self.rng.u32(..3) {
                     0 => DiskDamage::AllMetadata,
-                    1 if self.may_restore(member) => DiskDamage::OlderCopy,
+                    1 if self[member].backup.is_some() => DiskDamage::OlderCopy,
                     _ => DiskDamage::Wipe,
                 };
                 self.damage_disk(member, disk_damage);

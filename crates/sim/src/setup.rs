@@ -199,7 +199,7 @@ impl Setup {
         self.members.filter(|other| self.rack_of(node).is_some() && self.rack_of(other) == self.rack_of(node))
     }
 
-    /// No lost write is excused. So no disk forgets more than W, which is all that the setting can withstand.
+    /// No lost write is excused. So no disk silently forgets more than W, which is all that the setting can withstand.
     pub fn survives_all(&self) -> bool {
         self.config.survives == Outage::All
     }

@@ -94,13 +94,23 @@ pub fn directory(files: &[(String, u64)], cluster: ClusterId, copies: &mut Vec<C
     let names = files.iter().filter_map(|(name, _)| segments::parse_name(name));
     let named: BTreeSet<_> =
         names.filter(|name| name.cluster == cluster).map(|name| name.directory).collect();
-    let is_misplaced = |copy: &Copy, id| copy.copied && !named.is_empty() && !named.contains(&id);
+    // Two that agree were not misplaced. They are of a copy whose segments have been renamed already.
+    let ids: Vec<_> = copies.iter().filter_map(|copy| copy.stored.directory).collect();
+    let is_alone = |id| ids.iter().filter(|&&other| other == id).count() == 1;
+    let is_misplaced =
+        |copy: &Copy, id| copy.copied && !named.is_empty() && !named.contains(&id) && is_alone(id);
     copies.retain(|copy| copy.stored.directory.is_none_or(|id| !is_misplaced(copy, id)));
     let claimed = heaviest(copies.iter().filter_map(|copy| Some((copy.stored.directory?, !copy.copied))));
     let claimed = claimed.map(|(id, _)| id);
     copies.retain(|copy| copy.stored.directory.is_none() || copy.stored.directory == claimed);
     let agreed = named.first().copied().filter(|&id| named.len() == 1 && id != NO_DIRECTORY);
     if copies.is_empty() { agreed } else { claimed }
+}
+
+/// R12: whether the files are a copy of the directory that they name. It may be an old one, and would deny what its
+/// original has promised since. So it must not have the same id.
+pub fn is_copy(copies: &[Copy]) -> bool {
+    !copies.is_empty() && copies.iter().all(|copy| copy.copied)
 }
 
 /// The copies of the metadata that are `node`'s in `cluster`. The rest count as damaged, unless they show that the

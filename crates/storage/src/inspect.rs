@@ -82,6 +82,11 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     };
     let directory = identify::directory(&files, cluster, &mut copies);
     report.directory = directory.map(|id| format!("{:016x}", id.0));
+    if directory.is_some() && identify::is_copy(&copies) {
+        report
+            .notes
+            .push("these files are copies, so a start gives them a new id, which must be admitted".into());
+    }
     let mut named =
         files.iter().filter_map(|(name, _)| segments::parse_name(name)).map(|name| name.directory);
     let directory = directory.or(named.clone().next()).unwrap_or(identify::NO_DIRECTORY);

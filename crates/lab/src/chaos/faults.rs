@@ -136,13 +136,14 @@ impl Trial<'_> {
         Ok(())
     }
 
-    /// Does anything at all to the disk of a node that is down, short of a wipe unless `may_wipe`.
+    /// Does anything at all to the disk of a node that is down, short of a wipe unless `may_wipe`. A copy is
+    /// another directory, and so counts as one.
     pub fn harm(&mut self, node: usize, may_wipe: bool) -> Result<Kept> {
         self.round.harmed.insert(node);
         let machine = &self.cluster[node];
         match (self.rng.u8(..10), self.backups.get(&node)) {
             (0, _) if may_wipe => machine.wipe().map(|()| self.tally("wipe"))?,
-            (1, Some(backup)) => machine.restore(backup).map(|()| self.tally("old copy"))?,
+            (1, Some(backup)) if may_wipe => machine.restore(backup).map(|()| self.tally("old copy"))?,
             (2, _) if may_wipe => {
                 machine.ruin_metadata(&mut self.rng.fork()).map(|()| self.tally("all metadata"))?
             }

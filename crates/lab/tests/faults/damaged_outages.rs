@@ -156,6 +156,7 @@ fn every_copy_of_the_metadata_ruined_on_three() -> Result<()> {
     all_five_are_needed(story, [a, b, c])
 }
 
+/// Copies are other directories, and two cannot admit three. But the two have every write.
 #[test]
 fn older_copies_of_three_directories() -> Result<()> {
     let mut story = Story::begin()?;
@@ -164,7 +165,12 @@ fn older_copies_of_three_directories() -> Result<()> {
     story.write_segments(2)?;
     story.power_loss(&[a, b, c])?;
     backups.iter().try_for_each(|(node, backup)| story[*node].restore(backup))?;
-    all_five_are_needed(story, [a, b, c])
+    story.start(&[a, b])?;
+    story.expect_waiting(&[a, b], &[c])?;
+    story.start(&[c])?;
+    crate::forced_recovery::wait_for_state(&story, &[a, b, c], State::Lost)?;
+    crate::forced_recovery::accept_loss(&story)?;
+    story.finish_after_a_loss()
 }
 
 /// Written into the same files, an older image cannot be told from the disk itself. With commits on four nodes

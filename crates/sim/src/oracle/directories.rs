@@ -132,7 +132,7 @@ impl Oracle {
         unsettled.iter().copied().chain(top).any(|entry| is_outranked(entry) && is_on_a_majority(entry))
     }
 
-    /// `None` if nothing is left that says, so that a start would take it for a new one.
+    /// `None` if it is a copy, or if nothing is left that says, so that a start would take it for a new one.
     pub fn directory(&self, member: NodeId) -> Option<String> {
         let mut in_name = None;
         raw_disk::visit(self.host(member), |name, _| {
@@ -140,6 +140,8 @@ impl Oracle {
                 in_name = name.rsplit('-').next().map(String::from);
             }
         });
-        raw_disk::metadata(self.host(member)).directory.or(in_name)
+        let (host, copied) = (self.host(member), &self.nodes[member].copied_metadata);
+        let is_copy = || !copied.is_empty() && raw_disk::metadata(host).metadata_copies > 0;
+        raw_disk::metadata_in_place(host, copied).directory.or_else(|| in_name.filter(|_| !is_copy()))
     }
 }

@@ -48,33 +48,4 @@ impl Oracle {
             && is_known_elsewhere
             && sets.any(|voters| voters.with(reporter).iter().all(misses_it))
     }
-
-    /// Whether a copy of `member`'s disk, whose log ends at `end`, could begin a second history. It could if it were the
-    /// only voter, or if half of some replaced voters would then deny that they were replaced.
-    pub fn could_fork_from_a_copy(&self, member: NodeId, end: Index) -> bool {
-        let is_denied = |it: Replacement| {
-            let old = it.old_voters;
-            let denying = || self.unaware_of(&it).with(member).filter(|node| old.contains(node));
-            end < it.at && old.contains(member) && denying().len() >= old.half()
-        };
-        self.possible_voter_sets().contains(&NodeSet::default().with(member))
-            || self.replacements().any(is_denied)
-    }
-
-    /// The copy that has just been put back is of a directory that is not mounted.
-    pub fn handle_twin(&mut self, member: NodeId) {
-        let id = self.directory(member);
-        self.nodes[member].twins.extend(id);
-    }
-
-    /// Whether two directories have this id. Each is then an older copy of the other.
-    pub fn has_twin(&self, member: NodeId, id: Option<&String>) -> bool {
-        id.is_some_and(|id| self.nodes[member].twins.contains(id))
-    }
-
-    /// The last commit that `member`'s metadata names, so the least that a copy of its disk would show.
-    pub fn synced_commit(&self, member: NodeId) -> Index {
-        let synced_to = raw_disk::synced_to(self.host(member));
-        synced_to.filter(|&entry| self.ledger.is_committed(entry)).unwrap_or_default().index
-    }
 }

@@ -85,8 +85,10 @@ impl Oracle {
         };
         let wiped = self.setup.everyone().filter(|other| self.nodes[other].wiped).with(member);
         let is_fatal = lost.iter().any(|entry| matters(entry) && self.copies(entry).is_empty())
-            || matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)))
-                && wiped.len() >= self.setup.majority()
+            || matches!(
+                cause,
+                Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy)
+            ) && wiped.len() >= self.setup.majority()
             || !self.can_rebuild(self.setup.everyone());
         let reopened_end = !before.saved_open_end && self.has_saved_open_end(member);
         let is_local = matches!(cause, Cause::DiskDamage(DiskDamage::At(..) | DiskDamage::Unreadable(_)));
@@ -107,28 +109,19 @@ impl Oracle {
         {
             self.look_for_new_entries(member);
         }
-        let is_silent = match cause {
-            Cause::PowerLoss { lied, .. } => lied,
-            Cause::DiskDamage(DiskDamage::OlderCopy) => true,
-            Cause::DiskDamage(DiskDamage::Remount(Some(_))) => {
-                self.has_twin(member, self.directory(member).as_ref())
-            }
-            Cause::DiskDamage(_) => false,
-        };
-        let is_damage = matches!(cause, Cause::DiskDamage(_)) && !is_silent;
+        let is_silent = matches!(cause, Cause::PowerLoss { lied: true, .. });
+        let is_copy = matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
+        if is_copy {
+            let files = raw_disk::metadata_fingerprints(self.host(member));
+            self.nodes[member].copied_metadata.extend(files);
+        }
+        let is_damage = matches!(cause, Cause::DiskDamage(_));
         if let Cause::DiskDamage(DiskDamage::Unreadable(_)) = cause {
             self.nodes[member].unreadable.extend(lost.iter().cloned());
         }
         let known = &mut self.nodes[member];
         let taken_back = lost.iter().filter(|_| is_silent).map(|entry| entry.id.term_index());
         known.taken_back = taken_back.fold(known.taken_back, TermIndex::max);
-        if let Cause::DiskDamage(DiskDamage::OlderCopy) = cause {
-            let highest = lost.iter().map(|entry| entry.id.term_index()).max().unwrap_or_default();
-            known.left_in_memo = known.left_in_memo.map(|left| left.max(highest));
-            // This machine's memo also names the entries that damage took before the copy came.
-            let here = &mut known.left_in_memo[self.hosts[member.position()].state().machine];
-            *here = known.reached.max(*here);
-        }
         for entry in lost {
             let fate = entry.fate.get();
             // A tear can leave less than a word of the fill, and then looks just like damage.
@@ -173,26 +166,27 @@ impl Oracle {
         let known = &mut self.nodes[member];
         known.end_hidden |= match cause {
             Cause::PowerLoss { lied, since, .. } => lied && known.end_hidden_at >= Some(since),
-            Cause::DiskDamage(_) => is_silent && known.end_hidden_at.is_some(),
+            Cause::DiskDamage(_) => is_copy,
         };
         if reopened_end && known.end_hidden_at.is_some() {
             known.end_blurred = Some(Excuse::OldMetadata);
         }
-        if is_silent {
+        if is_silent || is_copy {
             (known.reached, known.has_lied) = (TermIndex::default(), true);
         }
         if is_silent || is_damage {
             known.reported_damage.clear();
             known.synced.clear();
         }
-        // An older copy cannot be told from a disk that has run elsewhere, of which the memo knows nothing.
-        known.memo_lost |= matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
+        // A copy is another directory, of which the memo knows nothing.
+        known.memo_lost |= is_copy;
         if let Cause::DiskDamage(DiskDamage::Remount(earlier)) = cause {
             (known.remounted, known.may_be_learner) = (earlier.is_some(), earlier.is_some());
             // It may have been left before it had recovered from being empty.
             known.end_hidden |= has_open_end;
         }
-        known.wiped |= matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)));
+        known.wiped |=
+            is_copy || matches!(cause, Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_)));
         known.unproven |= matches!(
             cause,
             Cause::DiskDamage(DiskDamage::Wipe | DiskDamage::Remount(_) | DiskDamage::OlderCopy)
@@ -201,7 +195,6 @@ impl Oracle {
         known.write_spoiled |= matches!(cause, Cause::PowerLoss { torn: true, .. });
         known.damaged_while_running |= matches!(cause, Cause::DiskDamage(_));
         self.look_for_metadata(member);
-        let is_copy = matches!(cause, Cause::DiskDamage(DiskDamage::OlderCopy));
         if self.nodes[member].damaged && (is_copy || raw_disk::synced_to(self.host(member)).is_none()) {
             self.look_for_gap(member);
         }

@@ -78,9 +78,6 @@ struct NodeHistory {
     served_on: Option<String>,
     /// The highest entry that its disk held whole and then silently lost, since it last served.
     taken_back: TermIndex,
-    /// For each of its two machines, the highest entry that went when an older copy was put back, and that the memo there may
-    /// still name. Serving on one machine does nothing to the other's memo.
-    left_in_memo: [TermIndex; 2],
     /// For each machine, where its log ended when its disk left there. The memo still says so.
     end_when_it_left: [TermIndex; 2],
     /// The same, if it has come back to that memo in the middle of a recovery. Its disk then cannot show that it had
@@ -101,8 +98,8 @@ struct NodeHistory {
     ever_lost_metadata: bool,
     /// The entries that damage has taken from it since it last served.
     ruined: Vec<Rc<Written>>,
-    /// The ids of its directories that were not mounted while a backup of them was put back.
-    twins: Vec<String>,
+    /// The files of metadata that were put back from backups.
+    copied_metadata: Vec<raw_disk::Fingerprint>,
     /// It has been damaged, and has not since read its whole disk and repaired it.
     damaged: bool,
     damaged_while_running: bool,
@@ -257,10 +254,6 @@ impl Oracle {
         let known = &mut self.nodes[member];
         known.led_at_start = leader;
         let host = self.hosts[member.position()].state();
-        if !host.has_memo() {
-            known.left_in_memo[host.machine] = TermIndex::default();
-        }
-        known.taken_back = known.taken_back.max(known.left_in_memo[host.machine]);
         let end_in_memo =
             Some(std::mem::take(&mut known.end_when_it_left[host.machine])).filter(|_| host.has_memo());
         let memo_hides_end = std::mem::take(&mut known.left_with_end_hidden[host.machine]) && host.has_memo();
@@ -373,7 +366,6 @@ impl Oracle {
             (known.unproven, known.memo_lost, known.end_hidden, known.wiped) = Default::default();
             (known.misread, known.end_blurred, known.fell_back, known.lost_metadata) = Default::default();
             (known.taken_back, known.torn_unseen, known.has_lied, known.write_spoiled) = Default::default();
-            known.left_in_memo[self.hosts[member.position()].state().machine] = TermIndex::default();
             known.damaged &= !status.verified || known.damaged_while_running;
         }
         if has_failed {

@@ -75,7 +75,7 @@ pub fn extent(host: &Host) -> Range<Offset> {
 }
 
 pub fn inspect(host: &Host) -> Inspection {
-    inspect_files(host, "")
+    inspect_files(host, |_| true)
 }
 
 /// `None` if no copy of the metadata can be read.
@@ -84,13 +84,39 @@ pub fn synced_to(host: &Host) -> Option<EntryId> {
 }
 
 pub fn metadata(host: &Host) -> Inspection {
-    inspect_files(host, "meta-")
+    inspect_files(host, |name| name.starts_with("meta-"))
 }
 
-fn inspect_files(host: &Host, prefix: &str) -> Inspection {
+/// A file's inode and first bytes. Those of the metadata have a hash of the rest, so they change when it is written.
+pub type Fingerprint = (u64, Vec<u8>);
+
+fn fingerprint(inode: u64, bytes: &[u8]) -> Fingerprint {
+    (inode, bytes.iter().take(64).copied().collect())
+}
+
+pub fn metadata_fingerprints(host: &Host) -> Vec<Fingerprint> {
+    let mut found = Vec::new();
+    host.disk.visit(|name, inode, bytes| {
+        found.extend(name.starts_with("meta-").then(|| fingerprint(inode, bytes)))
+    });
+    found
+}
+
+/// The metadata, without the files that are among `copied`.
+pub fn metadata_in_place(host: &Host, copied: &[Fingerprint]) -> Inspection {
+    let mut names = Vec::new();
+    host.disk.visit(|name, inode, bytes| {
+        if name.starts_with("meta-") && !copied.contains(&fingerprint(inode, bytes)) {
+            names.push(name.to_owned());
+        }
+    });
+    inspect_files(host, |name| names.iter().any(|wanted| wanted == name))
+}
+
+fn inspect_files(host: &Host, is_wanted: impl Fn(&str) -> bool) -> Inspection {
     let copy = MemoryDisk::new(BLOCK_BYTES);
     visit(host, |name, bytes| {
-        if name.starts_with(prefix) {
+        if is_wanted(name) {
             copy.create(name).and_then(|file| file.write(0, bytes)).expect("memory does not fail");
         }
     });

@@ -67,15 +67,8 @@ impl Story {
             "status" => return Ok(self.status()),
             "loaded" => return Ok(self.loaded()),
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
-            "may-restore" => {
-                return Ok(format!("{:?} may be restored", nodes.filter(|node| world.may_restore(node))));
-            }
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),
-            "may-mount-earlier" => {
-                let may = |node| (0..world[node].shelf.len()).all(|at| world.may_mount_earlier(node, at));
-                return Ok(format!("{:?} may be remounted", nodes.filter(may)));
-            }
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),

@@ -60,10 +60,8 @@ pub struct Site {
     pub host: Arc<Host>,
     pub process: Option<Process>,
     pub backup: Option<Backup>,
-    /// The backup surely knows of the commits up to here.
-    pub backed_up_to: caulk_consensus::Index,
     /// The directories that it has had, and that are not mounted.
-    pub shelf: Vec<Shelved>,
+    pub shelf: Vec<Image>,
     /// What happens when the host's fuse blows.
     pub pending_kill: Option<Kill>,
     /// Counts the processes that have run here.
@@ -75,29 +73,10 @@ pub struct Site {
     pub held: Option<(String, Vec<Job>)>,
 }
 
-/// A directory that is not mounted.
-pub struct Shelved {
-    pub image: Image,
-    pub id: Option<String>,
-    /// It surely knows of the commits up to here.
-    pub synced_commit: caulk_consensus::Index,
-}
-
 impl Site {
     pub fn new(host: Arc<Host>, address: String) -> Site {
-        let (process, backup, backed_up_to, shelf, pending_kill, held) = Default::default();
-        Site {
-            host,
-            process,
-            backup,
-            backed_up_to,
-            shelf,
-            pending_kill,
-            life: 0,
-            address,
-            program: OLD_PROGRAM,
-            held,
-        }
+        let (process, backup, shelf, pending_kill, held) = Default::default();
+        Site { host, process, backup, shelf, pending_kill, life: 0, address, program: OLD_PROGRAM, held }
     }
 }
 

@@ -103,8 +103,8 @@ impl Storage {
         let version =
             copies.iter().map(|copy| copy.version).chain(told).fold(version::marked(&files), Version::max);
         Unsupported::check("this data directory", version, settings.versions).map_err(Refusal::from)?;
-        let directory =
-            identify::directory(&files, cluster, &mut copies).or(fallback.directory).unwrap_or(NO_DIRECTORY);
+        let known = identify::directory(&files, cluster, &mut copies).filter(|_| !identify::is_copy(&copies));
+        let directory = known.or(fallback.directory).unwrap_or(NO_DIRECTORY);
         let memo = memo.filter(|memo| memo.cluster == cluster);
         let segments = Segments::new(disk, cluster, directory, &files);
         let opened = Storage::boot(segments, memory, settings.clone(), seed, files, copies, memo);

@@ -48,6 +48,18 @@ fn the_id_outlasts_the_loss_of_all_metadata_but_not_of_everything() {
 }
 
 #[test]
+fn a_copy_gets_a_new_id_and_keeps_all_that_it_holds_even_if_its_first_start_is_cut_short() {
+    let node = three_segments();
+    node.disk.state().origin.inode += 1;
+    // Neither start saves the metadata, so the second finds the segments under other names than that has.
+    for _ in 0..2 {
+        let boot = start(&node.disk, &mut TestMemory::default());
+        assert_eq!((boot.storage.directory(), &boot.found.holdings), (FRESH, &node.metadata.holdings));
+        assert_eq!(boot.found.metadata.as_ref(), Some(&node.metadata));
+    }
+}
+
+#[test]
 fn a_segment_from_a_peer_is_taken_in_and_does_not_change_the_id() {
     let node = three_segments();
     give_a_segment_a_peers_name(&node);
