@@ -17,6 +17,8 @@ pub struct Answer {
     pub written_at_least: TermIndex,
     /// The highest that it may have acknowledged.
     pub acked_at_most: AckBound,
+    /// See [`crate::Metadata::term_may_be_old`].
+    pub term_may_be_old: bool,
     /// The directory that it runs on. Unless that is the named one, it only offers copies (R12).
     pub directory: DirectoryId,
     /// Which quorums it cannot have been part of (R3).
@@ -78,8 +80,7 @@ pub enum LossCause {
     OtherDirectories(Members),
     /// The log is trimmed, and no checkpoint can be pieced together to stand for the trimmed part.
     Checkpoints,
-    /// There are two histories. A node was asked to cut an entry that it knew to be committed (R7), or the best chain
-    /// would replace one that a majority hold (R12).
+    /// There are two histories. A node was asked to cut an entry that it knew to be committed (R7).
     Diverged,
     /// Nothing need be lost yet, but `caulk recover` has halted the node (R10).
     Fenced,

@@ -20,8 +20,8 @@ pub struct Metadata {
     /// The end of the target, once an unproven node has one. A gap in the log before that is one that the node has yet
     /// to fill, so a boot must not take it for a ruined entry of a later term.
     pub refilling: AckBound,
-    /// The term came from a lone copy of the metadata, which may be out of date. So a garbled entry may be of any term.
-    /// A target clears this.
+    /// The term came from a lone copy of the metadata, which may be out of date, or from none. So a garbled entry may be of
+    /// any term, and the node may have forgotten an epoch that had aged. A target clears this.
     pub term_may_be_old: bool,
     /// Damage that was known when this was written is left out, and so is still known after a crash.
     pub holdings: Holdings,

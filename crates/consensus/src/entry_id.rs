@@ -1,7 +1,7 @@
 //! How entries are named.
 //!
-//! Raft names an entry by its term and index. That is not enough here, because every disk can forget a term, which is
-//! then used again. So each leadership has a [`LeaderId`], which is its term and a random number, and a leader id and
+//! Raft names an entry by its term and index. That is not enough here, because every disk can forget a term, which
+//! may then be used again. So each leadership has a [`LeaderId`], which is its term and a random number, and a leader id and
 //! an index name one entry for ever.
 //!
 //! The log is one sequence of bytes, and an entry lies at the same offset on every node. One leader's entries never
@@ -17,6 +17,20 @@ use std::sync::Arc;
 /// Raft's term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(pub u32);
+
+/// R12: how many terms make an *epoch*.
+const EPOCH_TERMS: u32 = 1024;
+
+impl Term {
+    pub(crate) fn epoch(self) -> u32 {
+        self.0 / EPOCH_TERMS
+    }
+
+    /// The first term of the next epoch.
+    pub(crate) fn next_epoch(self) -> Term {
+        Term((self.epoch() + 1).saturating_mul(EPOCH_TERMS))
+    }
+}
 
 /// An entry's number. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

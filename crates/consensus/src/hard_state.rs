@@ -73,6 +73,8 @@ pub(crate) struct HardStateWriter {
     halted: Option<Halt>,
     /// Its era only rises.
     forced_recovery: Option<ForcedRecovery>,
+    /// When no power loss can take this node back to an earlier epoch. It is `None` until the term has been synced.
+    epoch_aged_at: Option<Time>,
     /// Something has changed since the last save was queued.
     is_unsaved: bool,
 }
@@ -81,7 +83,15 @@ impl HardStateWriter {
     pub fn new(saved: HardState) -> HardStateWriter {
         let HardState { term, vote, records, halted, forced_recovery } = saved;
         let records = RecordKeeper::new(records);
-        HardStateWriter { term, vote, records, halted, forced_recovery, is_unsaved: false }
+        HardStateWriter {
+            term,
+            vote,
+            records,
+            halted,
+            forced_recovery,
+            epoch_aged_at: None,
+            is_unsaved: false,
+        }
     }
 
     pub fn to_saved(&self) -> HardState {
@@ -106,6 +116,11 @@ impl HardStateWriter {
     pub fn on_synced(&mut self, aged_at: Time) {
         assert!(!self.is_unsaved, "a permit must not age before it is on disk");
         self.records.on_synced(aged_at);
+        self.epoch_aged_at.get_or_insert(aged_at);
+    }
+
+    pub fn is_epoch_aged(&self, now: Time) -> bool {
+        self.epoch_aged_at.is_some_and(|at| at <= now)
     }
 
     pub fn term(&self) -> Term {
@@ -141,6 +156,7 @@ impl HardStateWriter {
     /// Does nothing unless `term` is higher.
     pub fn raise_term(&mut self, term: Term) {
         if term > self.term {
+            self.epoch_aged_at.take_if(|_| term.epoch() > self.term.epoch());
             (self.term, self.vote, self.is_unsaved) = (term, Vote::Free, true);
         }
     }

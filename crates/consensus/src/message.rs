@@ -168,6 +168,8 @@ pub struct Ack {
     pub upto: EntryId,
     /// As much of that as is beyond the reach of a power loss.
     pub aged: EntryId,
+    /// So is the epoch of the follower's term.
+    pub is_epoch_aged: bool,
     pub conditions: Conditions,
     pub read_seq: u64,
     /// Where the follower's log ends, if that is further than `upto`.

@@ -40,10 +40,8 @@ pub enum Excuse {
     SyncedToCameBack,
     /// Refused: every voter lost its metadata before the first commit, so nothing says who the members are.
     MembersUnknown,
-    /// Refused: a majority hold an entry that a higher log would replace. Raft's figure 8 looks just like the next case.
-    MajorityOutranked,
-    /// Halted: an earlier directory came back with entries of a term that every mounted disk had forgotten.
-    OldDirectoryOutranks,
+    /// Refused: a voter is on another directory, and with those who have lost their terms or their ends, that is a majority.
+    TermsUnknown,
 }
 
 impl Excuse {
@@ -70,15 +68,10 @@ impl Excuse {
             Excuse::OtherDirectories => {
                 "refused because too many voters are on directories that were not admitted"
             }
-            Excuse::OldDirectoryOutranks => {
-                "halted because an earlier directory brought back a forgotten term"
-            }
             Excuse::MembersUnknown => {
                 "refused because no disk says who the members are, and nothing was committed"
             }
-            Excuse::MajorityOutranked => {
-                "refused because a higher log would replace an entry that a majority hold"
-            }
+            Excuse::TermsUnknown => "refused because a majority have lost their terms or their directories",
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"
             }

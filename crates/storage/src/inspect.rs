@@ -36,6 +36,9 @@ pub struct Inspection {
     /// The `acked_at_most` that a node in mid-recovery has saved.
     #[serde(skip)]
     pub saved_bound: Option<AckBound>,
+    /// The metadata says that its term may be out of date.
+    #[serde(skip)]
+    pub term_may_be_old: bool,
     /// How many copies of the metadata can be read.
     #[serde(skip)]
     pub metadata_copies: usize,
@@ -103,6 +106,7 @@ pub fn inspect(disk: Arc<dyn Disk>, supported: Versions) -> io::Result<Inspectio
     report.term = metadata.as_ref().map(|metadata| metadata.hard_state.term.0);
     report.synced_to = metadata.as_ref().map(|metadata| metadata.synced_to.end());
     report.saved_bound = metadata.as_ref().and_then(|metadata| metadata.acked_at_most);
+    report.term_may_be_old = metadata.as_ref().is_some_and(|metadata| metadata.term_may_be_old);
     if report.saved_bound.is_some() {
         report.notes.push("the node had not finished recovering".into());
     }

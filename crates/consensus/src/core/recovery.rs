@@ -184,6 +184,7 @@ impl Consensus {
             is_repairing: self.is_repairing(),
             written_at_least: evidence.written_at_least.term_index(),
             acked_at_most: evidence.acked_at_most,
+            term_may_be_old: evidence.term_may_be_old,
             directory: config.own.directory,
             records: hard.records().to_saved(),
             holdings: log.holdings().clone(),
@@ -279,6 +280,11 @@ impl Consensus {
         self.health.doubt(evidence.with_bound(evidence.acked_at_most));
         // It may have voted in any term up to the highest that it has heard of, and forgotten it.
         self.raise_term_quietly(target.highest_term);
+        let configuration = target.configurations.at_end_of(&target.chain);
+        let is_lone = configuration.is_some_and(|logged| logged.configuration.is_lone());
+        if target.ends_epoch && !is_lone && !self.cx.config.trusts_disks() {
+            self.raise_term(self.cx.term().next_epoch());
+        }
         self.cx.hard.spend_vote();
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });

@@ -18,7 +18,7 @@ use crate::{
 
 /// How far a new era's first term is above the reported ones. The members that did not report are too few to elect
 /// anyone, so their terms cannot get this far ahead.
-pub(crate) const TERM_JUMP: u32 = 100_000;
+pub(crate) const TERM_JUMP: u32 = 4_000_000;
 
 /// A forced recovery that has yet to be applied, and what a person must be told about it.
 #[derive(Clone, Debug)]

@@ -187,7 +187,8 @@ fn evidence(
         None => (bound, bound),
     };
     let Metadata { refilling, .. } = *metadata;
-    let (written_at_least, term_may_be_old) = (metadata.synced_to.end(), found.term_may_be_old);
+    let (written_at_least, term_may_be_old) =
+        (metadata.synced_to.end(), found.term_may_be_old || found.metadata.is_none());
     Evidence { written_at_least, acked_at_most, bound_to_save, refilling, term_may_be_old }
 }
 

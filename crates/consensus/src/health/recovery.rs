@@ -58,6 +58,8 @@ pub struct Target {
     /// The members whose answers gave it, this node among them.
     pub answered: Members,
     pub highest_term: Term,
+    /// Terms above that may have entries, on directories that are not mounted. So the rest of its epoch is skipped (R12).
+    pub ends_epoch: bool,
     pub trim: EntryId,
     /// What each member knew to be committed.
     pub commits: Vec<EntryId>,
@@ -252,11 +254,22 @@ impl Recovery {
         let held = answers.values().flatten().flat_map(|answer| &answer.checkpoints);
         let usable = held.filter(|copy| copy.is_whole() && chain.contains(copy.at)).map(|copy| copy.at);
         let checkpoint = usable.max_by_key(|at| at.end).filter(|_| self.has_target);
+        let ends_epoch = grounds == Grounds::Everyone && !self.has_target;
         (self.has_target, self.loss, self.waiting_for, self.since) = (true, None, None, now);
         let (trim, configurations) = (survey::highest_trim(&answers), survey::configurations(&answers));
         let commits = answers.values().flatten().map(|answer| answer.commit).collect();
         let answered =
             answers.iter().filter(|(_, answer)| answer.is_some()).map(|(member, _)| member).collect();
-        Target { chain, grounds, answered, highest_term, trim, commits, checkpoint, configurations }
+        Target {
+            chain,
+            grounds,
+            answered,
+            highest_term,
+            ends_epoch,
+            trim,
+            commits,
+            checkpoint,
+            configurations,
+        }
     }
 }

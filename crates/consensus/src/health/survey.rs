@@ -155,37 +155,20 @@ fn by_everyone(
     }
     // Another directory knows nothing of what the named one acknowledged.
     let named = on_named_directories(configuration, answers);
-    let denying = who(answers, |answer| answer.acked_at_most <= AckBound::of(end))
-        .filter(|member| named.contains(member));
+    // The named one may also have entries of a later epoch than any that is mounted. A majority had that epoch for good, so
+    // those who deny would know of it, unless they have lost their terms.
+    let is_one_unmounted = configuration.voter_sets().iter().any(|&voters| !named.contains_all(voters));
+    let denies = |answer: &Answer| {
+        answer.acked_at_most <= AckBound::of(end) && !(is_one_unmounted && answer.term_may_be_old)
+    };
+    let denying = who(answers, denies).filter(|member| named.contains(member));
     for voters in configuration.voter_sets() {
         if voters.except(denying).len() >= voters.majority() {
             return Err(loss_after(best, answers, LossCause::MayBeAcked(voters.except(denying))));
         }
     }
-    if let Some(first) = outranked_commit(configuration, best, answers) {
-        return Err(Loss { first, last: None, certain: false, cause: LossCause::Diverged });
-    }
     let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
     from_a_base(trim, best, answers).ok_or(loss)
-}
-
-/// R12's gap. If every mounted disk has forgotten a term, an old directory can return with entries of that term, and
-/// outrank what was committed since. So `best` may not replace an entry that a majority of the voters hold. Returns the
-/// first such entry's index.
-fn outranked_commit(configuration: &Configuration, best: &Chain, answers: &Answers) -> Option<Index> {
-    let is_on_a_majority = |entry: EntryId| {
-        let holders = who(answers, |answer| answer.intact().any(|range| range.contains(entry)));
-        configuration
-            .voter_sets()
-            .iter()
-            .any(|voters| voters.filter(|voter| holders.contains(voter)).len() >= voters.majority())
-    };
-    let outranked = all(answers)
-        .flat_map(Answer::intact)
-        .filter(|range| best.replaces(range.last) && is_on_a_majority(range.last));
-    outranked
-        .map(|range| Index(best.overlap(range).map_or(range.after, |shared| shared.last).index.0 + 1))
-        .min()
 }
 
 /// The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it. Returns `best`,

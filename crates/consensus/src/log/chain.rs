@@ -46,11 +46,6 @@ impl Chain {
         entry.end < self.start().end || self.contains(entry)
     }
 
-    /// Whether `entry` is on another branch, which Raft would give up for this one.
-    pub(crate) fn replaces(&self, entry: EntryId) -> bool {
-        entry.term_index() <= self.end().term_index() && !self.allows(entry)
-    }
-
     /// The newest entry that is in both chains. That is always a corner of one of them.
     pub fn shared(&self, other: &Chain) -> Option<EntryId> {
         let newest_in = |a: &Chain, b: &Chain| a.0.iter().rev().copied().find(|&corner| b.contains(corner));

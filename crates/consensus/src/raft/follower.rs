@@ -199,6 +199,7 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
         upto,
         directory: cx.config.own.directory,
         aged: cx.aged_up_to(upto),
+        is_epoch_aged: cx.hard.is_epoch_aged(cx.now),
         conditions: cx.conditions(append.attendance, Some(upto.index)),
         read_seq: append.read_seq,
         further: Some(cx.log.end()).filter(|&end| end != upto),

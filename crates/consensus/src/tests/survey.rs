@@ -20,6 +20,7 @@ fn holding(intact: &[u64]) -> Answer {
         is_repairing: false,
         written_at_least: e(0).term_index(),
         acked_at_most: AckBound::of(e(unbroken)),
+        term_may_be_old: false,
         directory: NAMED,
         records: Records::default(),
         holdings: holdings(intact),
@@ -322,4 +323,16 @@ fn a_proposed_trim_counts_only_past_a_gap_and_if_a_wiped_member_may_have_acted_o
     assert!(matches!(with(gapped(), Answer { commit: e(1), ..rebuilt() }), Verdict::Lost(_)));
     // This one has its own metadata, and never finished an entry.
     assert!(matches!(with(gapped(), wiped()), Verdict::Lost(_)));
+}
+
+#[test]
+fn row_4_beside_another_directory_a_node_that_has_lost_its_term_denies_nothing() {
+    let termless = || Answer { term_may_be_old: true, ..whole(3) };
+    assert_eq!(verdict([termless(), termless(), termless(), whole(3), whole(3)]), by_everyone(chain(3)));
+    assert_eq!(verdict([termless(), whole(3), stranger(wiped()), whole(3), whole(3)]), by_everyone(chain(3)));
+    let cause = LossCause::MayBeAcked(members(&[1, 2, 3]));
+    assert_eq!(
+        verdict([termless(), termless(), stranger(wiped()), whole(3), whole(3)]),
+        Verdict::Lost(Loss { first: Index(4), last: None, certain: false, cause })
+    );
 }

@@ -141,12 +141,6 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
                 roster.list(who)
             ),
         ),
-        LossCause::Diverged if !loss.certain => (
-            status::LossCause::TwoHistories,
-            format!(
-                "two histories: a majority hold an entry {first} that a higher log would replace; both are kept"
-            ),
-        ),
         LossCause::Diverged => (
             status::LossCause::TwoHistories,
             format!(

@@ -100,38 +100,6 @@ impl Oracle {
         }
     }
 
-    /// The known gap of R12: a directory that was mounted again holds an entry that outranks the commits, and is not of
-    /// their history. A survey of everyone would choose it, and the nodes that know of those commits must halt.
-    pub(super) fn has_outranking_directory(&self) -> bool {
-        let outranks = |entry: &Rc<Written>| {
-            entry.id.term_index() > self.ledger.top().term_index()
-                && matches!(self.ledger.fork(entry.id), Ok(Some(_)))
-        };
-        let remounted = self.setup.everyone().filter(|member| self.nodes[member].remounted);
-        remounted.iter().any(|member| self.intact_entries(member).iter().any(outranks))
-    }
-
-    /// Whether a majority hold an entry, and some disk holds a higher one of another history.
-    pub(super) fn is_a_majority_outranked(&self) -> bool {
-        let held: Vec<_> =
-            self.setup.everyone().iter().flat_map(|member| self.intact_entries(member)).collect();
-        let unsettled: Vec<_> = held.iter().filter(|entry| !self.ledger.is_committed(entry.id)).collect();
-        let top = self.ledger.get(self.ledger.top());
-        let is_outranked = |entry: &Written| {
-            let replaces = |other: &&Rc<Written>| {
-                other.id.term_index() > entry.id.term_index() && !self.leads_to(entry.id, other.id)
-            };
-            unsettled.iter().copied().chain(top).any(|other| replaces(&other))
-        };
-        let is_on_a_majority = |entry: &Written| {
-            let copies = self.copies(entry);
-            self.voter_sets
-                .iter()
-                .any(|voters| voters.filter(|voter| copies.contains(voter)).len() >= voters.majority())
-        };
-        unsettled.iter().copied().chain(top).any(|entry| is_outranked(entry) && is_on_a_majority(entry))
-    }
-
     /// `None` if it is a copy, or if nothing is left that says, so that a start would take it for a new one.
     pub fn directory(&self, member: NodeId) -> Option<String> {
         let mut in_name = None;

@@ -355,9 +355,6 @@ impl Oracle {
                 ),
             });
         }
-        if self.has_outranking_directory() {
-            return Some(Stop::Excused(Excuse::OldDirectoryOutranks));
-        }
         let top = self.ledger.top();
         let mut beyond =
             self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.id.term_index() > top.term_index());
@@ -385,15 +382,14 @@ impl Oracle {
         if liars.iter().filter_map(|member| raw_disk::synced_to(self.host(member))).any(names_the_gone) {
             return Some(Stop::Excused(Excuse::SyncedToCameBack));
         }
-        let outranked = || self.is_a_majority_outranked().then_some(Excuse::MajorityOutranked);
-        self.why_tails_are_unknown(voters).or_else(outranked).map(Stop::Excused)
+        self.why_tails_are_unknown(voters).map(Stop::Excused)
     }
 
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished
     /// writing that far, or a majority that cannot rule it out.
     fn is_pointed_to(&self, entry: &Written, voters: NodeSet) -> bool {
         let position = entry.id.term_index();
-        let named = self.surely_named();
+        let named = self.surely_named().except(self.without_terms());
         let knows =
             |member| self.nodes[member].end.term_index().max(self.witnesses_up_to(member)) >= position;
         let doubts = |member| {
@@ -449,6 +445,28 @@ impl Oracle {
             of == voters
                 && (unnamed.len() >= voters.half() || unnamed.union(hidden).len() >= voters.majority())
         };
-        self.unnamed_voters().iter().any(is_stuck).then_some(Excuse::OtherDirectories)
+        if self.unnamed_voters().iter().any(is_stuck) {
+            return Some(Excuse::OtherDirectories);
+        }
+        let unsure = hidden.union(self.without_terms());
+        let may_hide_an_epoch = |&(of, unnamed): &(NodeSet, NodeSet)| {
+            of == voters
+                && voters.filter(|voter| unnamed.union(unsure).contains(voter)).len() >= voters.majority()
+        };
+        self.unnamed_voters().iter().any(may_hide_an_epoch).then_some(Excuse::TermsUnknown)
+    }
+
+    /// R12: while a voter is on another directory, those that have started from one copy of their metadata or none.
+    fn without_terms(&self) -> NodeSet {
+        let is_one_unmounted = self.surely_named() != self.setup.everyone();
+        let is_without = |member| {
+            let known: &NodeHistory = &self.nodes[member];
+            // What it has saved is no excuse alone: that must once have been true.
+            let is_back_there = || raw_disk::metadata(self.host(member)).term_may_be_old;
+            known.fell_back
+                || known.lost_metadata
+                || (known.ever_fell_back || known.ever_lost_metadata) && is_back_there()
+        };
+        self.setup.everyone().filter(|member| is_one_unmounted && is_without(member))
     }
 }

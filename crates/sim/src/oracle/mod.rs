@@ -115,6 +115,8 @@ struct NodeHistory {
     end_blurred: Option<Excuse>,
     /// Since it last served, it has started from its one resting copy of the metadata, which no memo may know.
     fell_back: bool,
+    /// A disk that goes back in time can return to that state too.
+    ever_fell_back: bool,
     wiped: bool,
     /// Its directory is one that it had before, and had left.
     remounted: bool,
@@ -268,6 +270,7 @@ impl Oracle {
         // With no metadata it begins to recover, even if it dies before it is seen to.
         known.recovering |= known.unproven || copies == Some(0);
         known.fell_back |= copies == Some(1);
+        known.ever_fell_back |= known.fell_back;
         // Only the metadata could show that the disk has run elsewhere since, and is not an older copy.
         known.end_hidden |= memo_hides_end && copies == Some(0);
         self.nodes[member].intact_at_start = known.damaged.then(|| self.intact_entries(member).len());
@@ -459,16 +462,7 @@ impl Oracle {
 
     /// An excuse is for what may lie past the newest commit. It does not cover a report that names a committed entry.
     fn judge_by(&self, reason: Stop, loss: Option<&Loss>, context: &str) -> Stop {
-        // Two excuses are for a report of two histories, and for no other.
         let has_two = loss.is_some_and(|loss| loss.cause == LossCause::TwoHistories);
-        match reason {
-            Stop::Excused(Excuse::OldDirectoryOutranks) if has_two => return reason,
-            Stop::Excused(_) if has_two && self.is_a_majority_outranked() => {
-                return Stop::Excused(Excuse::MajorityOutranked);
-            }
-            Stop::Excused(Excuse::MajorityOutranked) => return self.deny_loss(loss, context),
-            _ => {}
-        }
         if !has_two && loss.is_some_and(|loss| self.is_only_on_learners(Index(loss.first))) {
             return self.deny_loss(loss, context);
         }
@@ -497,11 +491,8 @@ impl Oracle {
 
     /// Even a report of loss that is soon taken back wakes a person. But a failed read is damage while it lasts.
     pub fn check_report(&self, member: NodeId, loss: &Loss, context: &str) -> Check {
-        let fits = |reason| {
-            reason != Stop::Excused(Excuse::MajorityOutranked) || loss.cause == LossCause::TwoHistories
-        };
         let is_founded = self.has_misread()
-            || self.reasons_to_refuse().any(fits)
+            || self.reasons_to_refuse().next().is_some()
             || self.is_lost_to_some_voters(member, Index(loss.first));
         if is_founded { Ok(()) } else { Err(self.deny_loss(Some(loss), context)) }
     }

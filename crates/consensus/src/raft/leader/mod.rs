@@ -156,7 +156,8 @@ impl Leader {
     pub fn may_propose(&self, cx: &Context) -> bool {
         let backlog = cx.log.end().end - cx.log.commit().end;
         // A commit index that is merely not yet known must not keep the opening entry out.
-        self.transfer.is_none() && (!self.has_opened(cx) || backlog < self.backlog_limit(cx))
+        self.transfer.is_none()
+            && if self.has_opened(cx) { backlog < self.backlog_limit(cx) } else { self.may_open(cx) }
     }
 
     /// While a majority is stalled nothing can commit, and a longer log gains nothing. If those nodes have lost power, it
@@ -266,7 +267,7 @@ impl Leader {
         let resting = self.alive(cx).filter(|peer| self.followers[peer].ack().is_some_and(is_content));
         let is_settled =
             self.attendance.trio.is_none() && self.shunned.is_empty() && !self.is_reconfiguring(cx);
-        is_settled && resting == cx.fellow_voters() && cx.log.commit() == cx.log.end()
+        is_settled && self.has_opened(cx) && resting == cx.fellow_voters() && cx.log.commit() == cx.log.end()
     }
 
     /// The other voters that have lately answered from their named directories.

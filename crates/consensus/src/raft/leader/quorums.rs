@@ -66,6 +66,16 @@ impl Leader {
         self.count_acks(cx);
     }
 
+    /// R12: the first entry of an epoch waits until a majority cannot forget that epoch. So every later survey of everyone
+    /// hears of it, even if all its entries are on directories that are not mounted.
+    pub(super) fn may_open(&self, cx: &Context) -> bool {
+        let own = cx.hard.is_epoch_aged(cx.now);
+        cx.log.end().leader_id.term.epoch() == self.id.term.epoch()
+            || cx.config.fsync_window.is_zero()
+            || cx.log.configuration().is_lone()
+            || self.majority_reaches(cx.voters().all(), own, |ack| ack.is_epoch_aged, |&aged| aged.into(), cx)
+    }
+
     /// An entry that no power loss can take from a majority of the voters.
     pub(super) fn aged_on_majority(&self, cx: &Context) -> EntryId {
         self.majority_reaches(
