@@ -1,6 +1,7 @@
 //! R11 and R12: who the members are, changing that, and following the log as a learner.
 
 use super::Consensus;
+use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::{History, Learn, Note, Reply};
 use crate::{
@@ -152,6 +153,15 @@ impl Consensus {
     /// above all that this node knows of, and the node can no longer say what it acknowledged.
     fn learn(&mut self, History { chain, trim, configurations }: History) {
         let (log, end) = (&self.cx.log, chain.end());
+        // R7: both are committed, so one must be a part of the other. Otherwise the voters have gone on without a commit.
+        let commit = log.commit();
+        let is_forked = match end.end > commit.end {
+            true => !chain.allows(commit),
+            false => log.chain().contains(commit) && !log.chain().allows(end),
+        };
+        if is_forked {
+            return self.halt(Halt::Diverged(commit.index));
+        }
         // A node that restarted in the middle of a refill knows of commits beyond all that it holds.
         let own = log.intact().map(|range| range.last).chain([log.end(), log.commit()]);
         let own = own.map(|entry| entry.term_index()).max();

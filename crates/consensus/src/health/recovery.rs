@@ -11,6 +11,9 @@ use crate::message::Request;
 use crate::nonces::RecoveryId;
 use crate::{Chain, Configurations, EntryId, Event, Grounds, Loss, Member, Members, Term, Time};
 
+/// How long a survey of everyone waits for a learner, once the voters have answered.
+const LEARNER_PATIENCE: Time = Time::from_secs(10);
+
 /// While there is one, the node acknowledges nothing. It has a survey, or a target, or both.
 pub struct Recovery {
     /// Kept across retries, so that peers change their nonces only once.
@@ -36,8 +39,31 @@ struct Survey {
     /// When this round's first request went out. A round is renewed now and then, so that a peer that has gone away
     /// since it answered is waited for.
     began_at: Option<Time>,
+    /// Since when the voters' answers have been enough for a verdict, with a learner's still missing.
+    lacks_learner_since: Option<Time>,
     /// Answers are given at different moments, so a loss is reported only when two rounds agree on it.
     suspected: Option<Loss>,
+}
+
+impl Survey {
+    /// A learner may have the only copy of a commit, if every voter's disk has gone back in time. But it was in no quorum,
+    /// and a dead one cannot be removed with no leader. So only strict recovery waits for it without end.
+    fn await_learners(&mut self, verdict: Verdict, is_settled: bool, cx: &Context) -> Verdict {
+        let is_endless = match verdict {
+            Verdict::Target { grounds: Grounds::Everyone, .. } => cx.config.strict_recovery,
+            Verdict::Lost(_) => false,
+            _ => {
+                self.lacks_learner_since.take_if(|_| is_settled && matches!(verdict, Verdict::Waiting(_)));
+                return verdict;
+            }
+        };
+        let silent = survey::silent_learners(&self.answers);
+        if silent.is_empty() {
+            return verdict;
+        }
+        let since = *self.lacks_learner_since.get_or_insert(cx.now);
+        if is_endless || cx.now < since + LEARNER_PATIENCE { Verdict::Waiting(silent) } else { verdict }
+    }
 }
 
 /// What the node should do about the answers so far.
@@ -186,7 +212,8 @@ impl Recovery {
         // Answers get a moment to arrive before anyone is named, or anything is concluded without them.
         let is_settled = survey.began_at.is_some_and(|at| at + cx.config.heartbeat_interval * 3 <= cx.now);
         let may_hear_more = !is_settled && known.iter().any(|member| survey.answers[member].is_none());
-        match survey::decide(&cx.config, known, &survey.answers) {
+        let verdict = survey::decide(&cx.config, known, &survey.answers);
+        match survey.await_learners(verdict, is_settled, cx) {
             Verdict::NotAdmitted => {
                 // If no leader comes, the voters may be waiting for this node to say for sure what it holds.
                 let manifests = survey::manifests_to_fetch(cx.config.me, &survey.answers);
@@ -197,7 +224,7 @@ impl Recovery {
                     true => Decision::FetchManifests(manifests),
                 }
             }
-            // The voters have answered, but a learner may have a copy that they all lack, or know of newer voters.
+            // The voters have answered, but some other node may have a copy that they all lack, or know of newer voters.
             Verdict::Lost(_) | Verdict::Target { grounds: Grounds::Everyone, .. } if may_hear_more => {
                 Decision::Wait
             }

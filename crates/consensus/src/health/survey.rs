@@ -236,6 +236,17 @@ fn on_named_directories(configuration: &Configuration, answers: &Answers) -> Mem
     configuration.everyone().filter(is_named)
 }
 
+/// The members of the best chain that have a directory on record, and have not answered. Once the voters have, those are
+/// learners. One that has never started holds nothing.
+pub fn silent_learners(answers: &Answers) -> Members {
+    let configurations = configurations(answers);
+    let best = Chain::piece_together(highest_trim(answers), all(answers).flat_map(Answer::intact).copied());
+    let members =
+        configurations.at_end_of(&best).into_iter().flat_map(|logged| logged.configuration.members());
+    let started = members.filter(|info| info.directory.is_some()).map(|info| info.member());
+    started.filter(|&member| answers[member].is_none()).collect()
+}
+
 /// All that anyone knows of.
 pub fn configurations(answers: &Answers) -> Configurations {
     let mut known = Configurations::default();
