@@ -95,7 +95,9 @@ impl Replace {
         self.learn_endpoints(&members, old);
         let Some(new) = new else {
             let old = old.with_context(|| format!("there is no member {}; nothing was changed", self.old))?;
-            let add = pb::MemberAddRequest { peer_ur_ls: vec![self.peer_url.to_string()], is_learner: true };
+            // A lone voter's leader may refuse to promote anyone. It says so at once if it is asked for a voter.
+            let is_learner = members.iter().filter(|member| !member.is_learner).count() > 1;
+            let add = pb::MemberAddRequest { peer_ur_ls: vec![self.peer_url.to_string()], is_learner };
             cluster.member_add(add).await?;
             return Ok(Round::Advanced(format!(
                 "Added a learner at {}, to take {}'s place.",

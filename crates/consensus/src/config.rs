@@ -18,6 +18,8 @@ pub struct Config {
     pub survives: Outage,
     /// No node's records rule out a quorum (R5), so a recovery needs a majority of witnesses or everyone.
     pub strict_recovery: bool,
+    /// While this node leads, the voters may change from one to two, or from two to one (R11).
+    pub allows_lone_voter_changes: bool,
     /// Raft's. A busy leader is suspected after one and a half of these.
     pub heartbeat_interval: Duration,
     /// Raft's.

@@ -130,6 +130,11 @@ pub enum ChangeError {
     TooManyMembers,
     #[error("the last voter cannot be removed")]
     LastVoter,
+    #[error(
+        "a change to or from a single voter is refused, because an old image of that voter's disk could then start a second \
+         history; restore a backup on the new members instead, or start the leader with --allow-lone-voter-changes"
+    )]
+    LoneVoter,
     #[error("only {live} of the voters that would be left are working, and they need {needed}")]
     NoQuorum { live: usize, needed: usize },
     #[error("an address must not be empty, and no address, name or rack may be over {MAX_LABEL_BYTES} bytes")]

@@ -26,6 +26,8 @@ pub struct Config {
     pub survives: Outage,
     /// `--strict-recovery`: no node's records rule out a quorum, so a recovery needs more of the members.
     pub strict_recovery: bool,
+    /// `--allow-lone-voter-changes`: while this node leads, the voters may change from one to two, or from two to one.
+    pub allows_lone_voter_changes: bool,
     /// Raft's.
     pub heartbeat_interval: Duration,
     /// Raft's.
@@ -108,6 +110,7 @@ impl Config {
             fsync_window: Duration::from_secs(2),
             survives: Outage::Three,
             strict_recovery: false,
+            allows_lone_voter_changes: false,
             heartbeat_interval: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(7),

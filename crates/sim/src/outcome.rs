@@ -42,6 +42,8 @@ pub enum Excuse {
     MembersUnknown,
     /// Refused: a voter is on another directory, and with those who have lost their terms or their ends, that is a majority.
     TermsUnknown,
+    /// Refused: a change that leaves one voter was announced, and that one cannot show that it did not go on alone.
+    LoneVoterUnproven,
 }
 
 impl Excuse {
@@ -72,6 +74,9 @@ impl Excuse {
                 "refused because no disk says who the members are, and nothing was committed"
             }
             Excuse::TermsUnknown => "refused because a majority have lost their terms or their directories",
+            Excuse::LoneVoterUnproven => {
+                "refused because the one voter that a change leaves may have gone on alone"
+            }
             Excuse::OldMetadata => {
                 "refused because a majority cannot tell where their logs end, one having only old metadata"
             }

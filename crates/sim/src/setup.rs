@@ -240,6 +240,7 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
         fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]).max(is_rack.into()) / 2,
         strict_recovery: rng.percent(10) && !is_rack,
         survives: rng.pick(&[&[Outage::Three; 5][..], &[Outage::Rack, Outage::Rack, Outage::All]].concat()),
+        allows_lone_voter_changes: rng.percent(80),
         heartbeat_interval: election_timeout / rng.pick(&[4, 5, 10]),
         election_timeout,
         request_timeout: election_timeout * rng.pick(&[2, 7]),

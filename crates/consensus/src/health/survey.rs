@@ -15,7 +15,7 @@
 use crate::answer::{Answer, lacking_everywhere};
 use crate::{
     AckBound, Chain, Checkpoint, Config, Configuration, Configurations, EntryId, Grounds, Index, Loss,
-    LossCause, Member, Members, PerMember, TermIndex,
+    LossCause, Member, Members, PerMember, Step, TermIndex,
 };
 
 /// The answers of one round, the asker's own among them.
@@ -61,6 +61,10 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
         |test: &dyn Fn(&Answer) -> bool| who(answers, test).filter(|member| voters.contains(member));
     let repairing = among_voters(&|answer| answer.is_repairing);
     let unsearched = among_voters(&|answer| answer.searched_to <= best.end().end);
+    // R11: a lone voter's disk may be an image from before the others joined. Only its flags would show that.
+    let listed = config.seeds.iter().map(|address| Member::at(address)).filter(|_| voters.len() == 1);
+    let unheard: Members =
+        listed.filter(|&member| known.contains(member) && answers[member].is_none()).collect();
     let outcome = match configuration {
         Some(configuration) => {
             check_directories(configuration, &best, answers).and_then(|()| match vouched {
@@ -75,6 +79,7 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
         // A report of loss ends clients' watches and wakes a person, so it waits for those who may yet become witnesses.
         Err(_) if !repairing.is_empty() => Verdict::Doubtful(repairing),
         Err(loss) => Verdict::Lost(loss),
+        Ok(Some(_)) if !unheard.is_empty() => Verdict::Waiting(unheard),
         Ok(Some(_)) if !unsearched.is_empty() => Verdict::Doubtful(unsearched),
         Ok(Some(chain)) if configuration.is_some_and(is_admitted) => {
             Verdict::Target { chain, grounds: Grounds::Everyone }
@@ -166,6 +171,13 @@ fn by_everyone(
         if voters.except(denying).len() >= voters.majority() {
             return Err(loss_after(best, answers, LossCause::MayBeAcked(voters.except(denying))));
         }
+    }
+    // R11: the one voter that a change leaves may have gone on alone, and have been put back to an image from before that.
+    let [_, next] = configuration.voter_sets();
+    let is_serving =
+        |voter| named.contains(voter) && answers[voter].as_ref().is_some_and(|it| it.serving.is_some());
+    if configuration.step() == Step::Announce && next.len() == 1 && !next.iter().all(is_serving) {
+        return Err(loss_after(best, answers, LossCause::MayBeAcked(next)));
     }
     let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
     from_a_base(trim, best, answers).ok_or(loss)

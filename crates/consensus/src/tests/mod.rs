@@ -28,6 +28,7 @@ fn config() -> Config {
         fsync_window: Duration::from_secs(2),
         survives: Default::default(),
         strict_recovery: false,
+        allows_lone_voter_changes: false,
         heartbeat_interval: Duration::from_millis(100),
         election_timeout: Duration::from_secs(1),
         commit_delay: Duration::from_millis(1),

@@ -474,6 +474,7 @@ impl Context {
             fsync_window: config.fsync_window,
             survives: config.survives,
             strict_recovery: config.strict_recovery,
+            allows_lone_voter_changes: config.allows_lone_voter_changes,
             heartbeat_interval: config.heartbeat_interval,
             election_timeout: config.election_timeout,
             commit_delay: (config.batch_interval * 3 / 2).max(Duration::from_micros(500)),

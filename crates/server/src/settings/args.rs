@@ -102,6 +102,10 @@ pub struct StorageArgs {
     /// Recover only with the help of three serving members, or of all five
     #[arg(long)]
     pub strict_recovery: bool,
+    /// While this member leads, let the cluster grow from one voter or shrink to one, as kubeadm needs. An image of a
+    /// disk from before that change must then never be put back
+    #[arg(long)]
+    pub allow_lone_voter_changes: bool,
     /// How much log to keep
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
     pub retain_bytes: u64,

@@ -91,6 +91,7 @@ impl ServeArgs {
             fsync_window: storage.fsync_window,
             survives: storage.survive_power_loss_of,
             strict_recovery: storage.strict_recovery,
+            allows_lone_voter_changes: storage.allow_lone_voter_changes,
             heartbeat_interval: tuning.heartbeat_interval,
             election_timeout: tuning.election_timeout,
             request_timeout: tuning.request_timeout,

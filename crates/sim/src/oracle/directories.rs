@@ -5,7 +5,7 @@
 use super::{Oracle, Written, format, raw_disk};
 use crate::nodes::{NodeId, NodeSet};
 use crate::setup::address;
-use caulk_consensus::{Configuration, Index, Member, Offset, TermIndex};
+use caulk_consensus::{Configuration, Index, Member, Offset, Step, TermIndex};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -98,6 +98,16 @@ impl Oracle {
             let named = newest.and_then(|it| it.get(Member::at(&address(member)))?.directory);
             named.is_some_and(|named| Some(format!("{:016x}", named.0)) == self.directory(member))
         }
+    }
+
+    /// R11: whether one of those configurations announces a lone voter, which does not serve.
+    pub(super) fn may_have_gone_on_alone(&self) -> bool {
+        let in_doubt =
+            self.setup.everyone().filter(|node| self.nodes[node].unproven || self.nodes[node].recovering);
+        self.possible_configurations().iter().filter(|it| it.step() == Step::Announce).any(|it| {
+            let next = it.other_voters();
+            next.len() == 1 && in_doubt.iter().any(|node| next.contains(Member::at(&address(node))))
+        })
     }
 
     /// `None` if it is a copy, or if nothing is left that says, so that a start would take it for a new one.

@@ -382,7 +382,8 @@ impl Oracle {
         if liars.iter().filter_map(|member| raw_disk::synced_to(self.host(member))).any(names_the_gone) {
             return Some(Stop::Excused(Excuse::SyncedToCameBack));
         }
-        self.why_tails_are_unknown(voters).map(Stop::Excused)
+        let lone = || self.may_have_gone_on_alone().then_some(Excuse::LoneVoterUnproven);
+        self.why_tails_are_unknown(voters).or_else(lone).map(Stop::Excused)
     }
 
     /// Whether anything is left to show that `entry` may have been acknowledged: a node that knows it finished

@@ -37,6 +37,7 @@ impl Story {
         if args.has("verify-tail") {
             config.verify_on_start = VerifyOnStart::Tail;
         }
+        config.allows_lone_voter_changes = args.has("lone-voter-changes");
         config.survives = args.get("survives").map_or(Ok(config.survives), str::parse)?;
         config.fsync_window = args.time("window")?.unwrap_or(config.fsync_window);
         config.background_batch_commands =

@@ -38,6 +38,9 @@ impl Leader {
         let next = match change {
             Change::Add { address, promote } => {
                 let next = current.with_learner(address, promote)?;
+                if promote {
+                    check_not_lone(current.voters(), cx)?;
+                }
                 let joining = next.members().iter().filter(|info| info.promote).count();
                 if promote && current.voters().len() + joining > MAX_VOTERS {
                     return Err(ChangeError::TooManyVoters);
@@ -207,8 +210,11 @@ impl Leader {
 
     fn promotion(&self, member: Member, cx: &Context) -> Result<Configuration, ChangeError> {
         let voters = cx.voters().all();
+        if voters.contains(member) {
+            return Err(ChangeError::NotLearner);
+        }
+        check_not_lone(voters, cx)?;
         match () {
-            () if voters.contains(member) => Err(ChangeError::NotLearner),
             // In this order, so that `caulk replace` can learn that the learner is ready before it makes room for it.
             () if !self.has_caught_up(member, cx) => Err(ChangeError::LearnerBehind),
             () if voters.len() == MAX_VOTERS => Err(ChangeError::TooManyVoters),
@@ -230,6 +236,7 @@ impl Leader {
 
     fn announcement(&self, voters: Members, cx: &Context) -> Result<Configuration, ChangeError> {
         let next = cx.log.configuration().announce(voters)?;
+        check_not_lone(voters, cx)?;
         self.check_live_majority(voters, cx).map(|()| next)
     }
 
@@ -251,6 +258,11 @@ impl Leader {
             follower.learner().is_some_and(|it| cx.log.configuration().names(member, it.own.directory));
         is_named && follower.lags_less_than(cx.patience(), cx.now)
     }
+}
+
+/// R11: a lone voter asks nobody, so its disk alone decides whether a change to or from it has happened.
+fn check_not_lone(voters: Members, cx: &Context) -> Result<(), ChangeError> {
+    if voters.len() > 1 || cx.config.allows_lone_voter_changes { Ok(()) } else { Err(ChangeError::LoneVoter) }
 }
 
 fn label(info: &mut MemberInfo, own: &Introduction) {

@@ -51,7 +51,7 @@ pub fn members(error: ChangeError) -> Status {
             Code::FailedPrecondition,
             format_args!("re-configuration failed due to not enough started members: {error}"),
         ),
-        ChangeError::TooManyVoters | ChangeError::HeldUp(_) => {
+        ChangeError::TooManyVoters | ChangeError::LoneVoter | ChangeError::HeldUp(_) => {
             Status::failed_precondition(format!("caulk: {error}"))
         }
         ChangeError::NotLeader | ChangeError::Busy => Status::unavailable(format!("caulk: {error}")),
