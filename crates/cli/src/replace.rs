@@ -193,9 +193,11 @@ impl Replace {
         let others = members.iter().filter(|member| member.peer_ur_ls != [&*url]).map(|member| {
             format!("{}={}", if member.name == name { "" } else { &member.name }, member.peer_ur_ls.join(""))
         });
+        // It will lead when the old member is removed.
+        let flag = if members.len() == 2 { " --allow-lone-voter-changes" } else { "" };
         format!(
             "Start the new machine on an empty directory, with the usual flags and these:\n    --name {name} \
-             --initial-advertise-peer-urls {url} --initial-cluster-state existing --initial-cluster {name}={url},{}",
+             --initial-advertise-peer-urls {url} --initial-cluster-state existing --initial-cluster {name}={url},{}{flag}",
             Vec::from_iter(others).join(",")
         )
     }

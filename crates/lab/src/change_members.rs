@@ -56,10 +56,9 @@ struct Drill {
 pub fn run(args: &Args) -> Result<Report> {
     let spare_machines = 2 * MOST_MEMBERS - 1;
     let cluster = Cluster::found(&Options {
-        nodes: 1,
         spare_machines,
         parent: args.dir.clone(),
-        ..Options::default()
+        ..Options::of_one_that_may_grow()
     })?;
     let urls = [cluster.endpoints(), cluster.spare_endpoints()].concat();
     let all = Endpoint::all(&grpc::plain(&urls)?)?;

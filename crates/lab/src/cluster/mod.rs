@@ -72,6 +72,12 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    pub fn of_one_that_may_grow() -> Options {
+        Options { nodes: 1, args: vec!["--allow-lone-voter-changes".into()], ..Options::default() }
+    }
+}
+
 /// Dropping it kills its nodes and removes its files. They stay after a panic or [`Cluster::keep`].
 pub struct Cluster {
     nodes: Vec<Node>,

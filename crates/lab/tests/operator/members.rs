@@ -54,7 +54,7 @@ fn printed_flags(printed: &str) -> String {
 
 #[test]
 fn etcdctl_adds_promotes_and_removes_members() -> Result<()> {
-    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let mut cluster = Cluster::found(&Options::of_one_that_may_grow())?;
     let [voter, learner] = [cluster.add_machine()?, cluster.add_machine()?];
     let first = &cluster[0];
     let add = |node: usize, flag| {
@@ -103,7 +103,9 @@ fn a_removal_that_would_leave_no_quorum_is_refused_with_the_reason() -> Result<(
 
 /// The leader is replaced, through its own endpoint alone, by a run that is killed half way and then repeated.
 fn replace_the_leader_of(nodes: usize) -> Result<()> {
-    let mut cluster = Cluster::found(&Options { nodes, ..Options::default() })?;
+    let options =
+        if nodes == 1 { Options::of_one_that_may_grow() } else { Options { nodes, ..Options::default() } };
+    let mut cluster = Cluster::found(&options)?;
     let (old, new) = (cluster.wait_for_leader()?, cluster.add_machine()?);
     post(&cluster[old].endpoint(), "/v3/kv/put", r#"{"key": "YQ==", "value": "Yg=="}"#)?;
     let rest = format!("--peer-url {} --endpoints {}", peer_url(&cluster[new]), cluster[old].endpoint());
@@ -137,7 +139,7 @@ fn replace_the_leader_of(nodes: usize) -> Result<()> {
 
 #[test]
 fn replace_needs_the_administrator_once_there_are_users() -> Result<()> {
-    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let mut cluster = Cluster::found(&Options::of_one_that_may_grow())?;
     let new = cluster.add_machine()?;
     for line in ["user add root:secret", "role add root", "user grant-role root root", "auth enable"] {
         expect(&cluster[0], line, true, "")?;
@@ -178,4 +180,15 @@ fn replace_moves_one_of_three() -> Result<()> {
 #[test]
 fn replace_moves_a_lone_member() -> Result<()> {
     replace_the_leader_of(1)
+}
+
+#[test]
+fn by_default_a_lone_member_is_neither_joined_nor_replaced() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let new = cluster.add_machine()?;
+    let url = peer_url(&cluster[new]);
+    expect(&cluster[0], &format!("member add n2 --peer-urls {url}"), false, "--allow-lone-voter-changes")?;
+    fails(&format!("replace n1 --peer-url {url} --endpoints {}", cluster[0].endpoint()), "restore a backup")?;
+    ensure!(cluster[0].status()?.members.len() == 1);
+    Ok(())
 }

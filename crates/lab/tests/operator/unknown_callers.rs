@@ -71,7 +71,7 @@ fn a_member_that_was_down_while_others_joined_goes_on_with_them_alone() -> Resul
 
 #[test]
 fn a_lone_voter_from_before_its_cluster_grew_stops_serving_when_it_is_called() -> Result<()> {
-    let mut cluster = Cluster::found(&Options { nodes: 1, ..Options::default() })?;
+    let mut cluster = Cluster::found(&Options::of_one_that_may_grow())?;
     eventually(&cluster[0], "/v3/kv/put", PUT)?;
     cluster.power_loss(&[0])?;
     let files = std::fs::read_dir(&cluster[0].data_dir)?.map(|file| {

@@ -1,8 +1,8 @@
-"""A cluster grows from one voter to three. n1 then gets back a copy of its directory from when it was alone, and starts
-while the other two are silent.
+"""With --allow-lone-voter-changes, a cluster grows from one voter to three. An image from when n1 was alone is then written
+over its files, and it starts with its first flags while the other two are silent.
 
-What happens: n1 answers a linearizable read with an overwritten value, and goes on with a history of its own.
-What should: it catches up, or refuses. A cluster that refuses to grow from one voter passes too.
+What happens: n1 answers a linearizable read with an overwritten value, until one of the others calls it.
+What should: it catches up, or refuses.
 """
 
 import shutil
@@ -17,22 +17,23 @@ def has_voters(count):
     return not status["change"] and sum(member["kind"] == "voter" for member in status["members"]) == count
 
 
-c = Cluster(1, "--segment-bytes=1MiB").found()
+c = Cluster(1, "--segment-bytes=1MiB --allow-lone-voter-changes").found()
 assert c.put(1, "key", "old")
 time.sleep(3)
 c.send_signal(signal.SIGSTOP, 1)
 shutil.copytree(c.dir(1), SCRATCH / "image")
 c.send_signal(signal.SIGCONT, 1)
 for n in (2, 3):
-    if not until(lambda: "header" in c.call(1, "/v3/cluster/member/add", {"peerURLs": [peer_url(n)]}), 10):
-        judge(False, "the cluster does not grow from one voter")
+    assert until(lambda: "header" in c.call(1, "/v3/cluster/member/add", {"peerURLs": [peer_url(n)]}), 10)
     c.start(n, flags=[initial_cluster(*range(1, n + 1))])
     assert until(lambda: has_voters(n) and c.put(1, "key", "old"))
 assert until(lambda: c.put(1, "key", "new"))
 time.sleep(3)
 c.cut_power(1)
-c.wipe(1)
-shutil.copytree(SCRATCH / "image", c.dir(1))
+for file in c.dir(1).iterdir():
+    if not (SCRATCH / "image" / file.name).exists():
+        file.unlink()
+shutil.copytree(SCRATCH / "image", c.dir(1), dirs_exist_ok=True)
 c.send_signal(signal.SIGSTOP, 2, 3)
 c.start(1)
 read = until(lambda: c.get(1, "key"), 15)
