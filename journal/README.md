@@ -128,6 +128,10 @@ The entries assume that you know Raft and etcd, and these six things.
 - [Testing failures that are silent](silent-failures.md)
 - [An outage when two members are down already](two-members-down.md)
 
+## Bugs
+
+[One file for each bug](bugs/README.md), fixed or open.
+
 ## Findings
 
 These are diaries, not decisions.

@@ -13,3 +13,5 @@ filled. [H2](h02-scattered-damage-is-found-one-entry-at-a-time.md) made such dam
 their syncs.
 
 **Test.** `cargo xtask audit last-sectors-torn`, beside `last-sectors-dropped`. It depends on timing, so CI does not run it.
+A scale model, [`h31_a_tail_is_repaired_one_hole_at_a_time`](../../crates/sim/open-bugs/h31_a_tail_is_repaired_one_hole_at_a_time), is
+expected to fail.

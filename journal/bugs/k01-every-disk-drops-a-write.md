@@ -1,0 +1,15 @@
+# K1: a write vanishes if every disk that has it drops it
+
+**Status: open.**
+
+**How it shows.** Four or five nodes acknowledge a write, lose power together, and each disk drops its last syncs. The cluster
+goes on without the write.
+
+**Cause.** The disks are byte for byte what they would be if the write had never been sent.
+
+**Why no fix can exist.** No recovery can tell the two histories apart. The only way out is to acknowledge nothing until no disk
+can forget it, which adds `--fsync-window` to every write. `--survive-power-loss-of all` does that, and is too slow to be the
+default. A client's receipt from `caulk log append` does reveal the loss.
+
+**Test,** expected to fail:
+[`k01_four_disks_drop_a_write`](../../crates/sim/open-bugs/k01_four_disks_drop_a_write).

@@ -1,0 +1,14 @@
+# K3: a loss is reported that may be none
+
+**Status: open.**
+
+**How it shows.** Three disks are wiped. The other two nodes have every write, and yet the cluster is `lost` until a person runs
+`caulk recover`.
+
+**Cause.** The three may have run alone, and acknowledged writes that the two never saw.
+
+**Why no fix can exist.** [The disks would look the same](../excuses.md) if they had. To go on would break promise 2 in that
+case.
+
+**Test,** expected to fail:
+[`k03_three_wiped_disks_report_a_loss_that_is_none`](../../crates/sim/open-bugs/k03_three_wiped_disks_report_a_loss_that_is_none).

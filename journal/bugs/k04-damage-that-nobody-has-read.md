@@ -1,0 +1,14 @@
+# K4: a node votes with damage that nobody has read yet
+
+**Status: open.**
+
+**How it shows.** An old entry is ruined on all five disks. The nodes vote, one leads, and writes are taken until a scrubber
+reaches the entry.
+
+**Cause.** A start [verifies only the newest log](../lazy-verification.md).
+
+**Why no fix can exist.** Nobody knows of a flipped bit before reading it, and one can flip just after it was read.
+`--verify-on-start full` closes the case at a start. But that takes 100 s on a full machine, and so breaks promise 5.
+
+**Test,** expected to fail:
+[`k04_damaged_nodes_serve_until_they_read_the_damage.py`](../../bug-tests/open/k04_damaged_nodes_serve_until_they_read_the_damage.py).

@@ -1,0 +1,18 @@
+# K5: an image of a disk looks like a power loss
+
+**Status: open.**
+
+**How it shows.** An old image is put back block by block, or over the same files, and the cluster goes on without later writes.
+It takes the image of a lone voter, even one that has since been allowed to grow, or of a majority, or of one of three that had
+run alone while the other two of them are down.
+
+**Cause.** The files keep their inodes and birth times. So the disk looks as if it had lost power, and is trusted to have
+forgotten no more than `--fsync-window`.
+
+**Why no fix can exist.** Nothing on such a disk shows its age, and every node that knows better is away. `--strict-recovery`
+closes the last of the three cases, and gives up resuming on three nodes.
+
+**Tests,** expected to fail:
+
+- [`k05_an_old_image_of_a_founder_serves_until_it_is_called.py`](../../bug-tests/open/k05_an_old_image_of_a_founder_serves_until_it_is_called.py)
+- [`k05_a_disk_is_put_back_block_by_block`](../../crates/sim/open-bugs/k05_a_disk_is_put_back_block_by_block)
