@@ -37,6 +37,10 @@ class NotStaged(Exception):
     """The scenario could not be set up. What was recorded until then is still judged."""
 
 
+class LoneVoterChangeRefused(NotStaged):
+    """caulk will not make a change to or from one voter."""
+
+
 def shell(script):
     subprocess.run(["sh", "-ec", script], check=True)
 
@@ -420,6 +424,8 @@ class Cluster:
             op, answer = self.do(self.client.call("admin", path, ask, self.leader().number, timeout=30))
             if not op.error or "already exists" in op.error or "not found" in op.error:
                 return answer
+            if "--allow-lone-voter-changes" in op.error:
+                raise LoneVoterChangeRefused(op.error)
             sleep(0.2)
         raise NotStaged(f"{path}: {op.error}")
 

@@ -12,7 +12,7 @@ import subprocess
 from time import monotonic as now, sleep
 
 from clients import ALL, REQUEST_TIMEOUT
-from cluster import CAULK, LAB, LONG_LOG, SHORT_LOG, WINDOW, patch, until
+from cluster import CAULK, LAB, LONG_LOG, SHORT_LOG, WINDOW, LoneVoterChangeRefused, patch, until
 
 SCENARIOS = {}
 
@@ -201,6 +201,7 @@ def replace(c):
         node.peers, c.board.targets[node.number] = members, node in members or node is old
     with c.window("P25", [old], serve=False):
         c.due("after a replacement", "P37")
+        c.do(c.client.write(("/a/probe/0",), node=old.number, timeout=WINDOW + 1))
         sleep(1)
     c.board.targets[old.number] = False
 
@@ -471,15 +472,23 @@ def switch_then_power(c, racks, seconds):
     c.expect("P35" if racks else "P5", c.writes_resume(1 + WINDOW), "no write is taken after the outage")
 
 
-@scenario(quick=["lone_voter"], lone_voter=dict(size=1), removed_member=dict(size=2))
-def image_before_change(c, size):
-    """n1 gets an image from before the voters changed. The two new voters hold every write."""
-    first, *removed = c.found(size, flags=LONG_LOG)
-    c.may_be_lost, (_, images) = True, c.images([first])
-    for node in removed:
-        c.remove(node)
-    for node in c.machines[size:size + 2]:
-        c.add(node)
+@scenario(quick=["lone_voter"], lone_voter=dict(size=1), removed_member=dict(size=2),
+          allowed_lone=dict(size=1, allowed=True), allowed_removed=dict(size=2, allowed=True))
+def image_before_change(c, size, allowed=False):
+    """n1 gets an image from before the voters changed. The two new voters hold every write. Without the flag that allows it,
+    caulk may refuse the change instead, and must then go on as it was."""
+    first, *removed = c.found(size, flags=LONG_LOG + " --allow-lone-voter-changes" * allowed)
+    _, images = c.images([first])
+    try:
+        for node in removed:
+            c.remove(node)
+        for node in c.machines[size:size + 2]:
+            c.add(node)
+    except LoneVoterChangeRefused:
+        c.stage(not allowed, "the change is refused in spite of the flag")
+        c.expect("P11", len(c.admin("cluster/member/list", {})["members"]) == size, "a refused change of members took effect")
+        return c.measured.append("the change was refused")
+    c.may_be_lost = True
     sleep(WINDOW)
     c.power_off([first])
     first.put_back(images[first])
