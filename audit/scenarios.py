@@ -507,10 +507,14 @@ def slow_learner(c):
     _, images = c.images(voters)
     sleep(1)
     c.quiet()
-    sleep(8)  # the leases end, which makes commits too
-    last = c.do(c.client.read(("/a/probe/0", ""), node=c.leader().number)).rev
-    c.stage(last and until(lambda: c.do(c.client.read(("/a/probe/0", ""), "stale", node=learner.number)).rev >= last, 20),
-            "the learner did not get the last write")
+    def has_everything():
+        """Leases go on ending for a while, and a learner gets only what has aged. Its reads prove nothing, for it forwards them."""
+        leader = c.leader()
+        commit, leases = leader.status()["commit_index"], c.do(c.client.read(("/a/lease/", "/a/lease0"), node=leader.number))
+        sleep(2 * WINDOW)
+        own, is_idle = learner.status(), leader.status()["commit_index"] == commit and leases.views and not leases.views[0][2]
+        return is_idle and own["commit_index"] == commit and not own["lacking_bytes"]
+    c.stage(until(has_everything, 60), "the learner did not get the last commit")
     c.pause([learner])
     c.power_off(voters)
     for node in voters:
