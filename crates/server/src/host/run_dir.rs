@@ -61,21 +61,22 @@ impl RunDir {
         let host = host.unwrap_or_else(|| rustix::system::uname().nodename().to_bytes().into());
         Ok(Memo {
             machine: xxh3_64(&[&host, data_dir, self.path.as_os_str().as_bytes()].join(&0)),
+            keeper: self.keeper(&name),
             name,
             last_at_address: None,
             _claim: claim,
             run_dir: self.clone(),
-            keeper: self.keeper(),
             file: None,
         })
     }
 
-    fn keeper(&self) -> Keeper {
+    fn keeper(&self, name: &str) -> Keeper {
         if self.directory.lock().is_in_memory() {
             return Keeper::RunDir;
         }
         let on_disk = format!("--run-dir {} is not in memory", self.path.display());
-        match RunDir::open(None).ok().filter(|default| default.directory.lock().is_in_memory()) {
+        let default = RunDir::open(None).ok().filter(|default| default.directory.lock().is_in_memory());
+        match default.filter(|default| default.file(&self.name_elsewhere(name)).is_ok()) {
             Some(default) => {
                 tracing::info!("{on_disk}, so the memo is kept in {}", default.path.display());
                 Keeper::Default(default)
@@ -239,6 +240,8 @@ impl Memory for Memo {
         match &self.keeper {
             Keeper::RunDir => self.run_dir.remove(&self.name),
             Keeper::Default(default) => default.remove(&self.run_dir.name_elsewhere(&self.name)),
+            // An earlier run's memo may come within reach again. Without its tag, it will not count.
+            Keeper::Nobody if self.run_dir.tag(&self.name).is_some() => self.run_dir.remove(&self.name),
             Keeper::Nobody => Ok(()),
         }
     }
@@ -306,6 +309,30 @@ mod tests {
         assert_eq!(open().load().unwrap(), b"new");
         open().delete().unwrap();
         assert_eq!(open().load(), None);
+    }
+
+    #[test]
+    fn a_default_folder_that_cannot_be_written_costs_the_memo_and_no_more() {
+        let root = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let run_dir = RunDir::open(Some(&root.path().join("run"))).unwrap();
+        let open = || run_dir.memory(root.path()).unwrap();
+        let mut memo = open();
+        let Keeper::Default(_) = memo.keeper else { return };
+        let file = default_path().join(run_dir.name_elsewhere(&memo.name));
+        memo.store(b"old").unwrap();
+        drop(memo);
+
+        // Like a file on a read-only mount, a directory can be neither written nor unlinked.
+        let old = fs::read(&file).unwrap();
+        fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+        let mut memo = open();
+        let outcome = memo.store(b"new").or_else(|_| memo.delete());
+        drop(memo);
+        fs::remove_dir(&file).and_then(|()| fs::write(&file, old)).unwrap();
+        let stale = open().load();
+        fs::remove_file(&file).unwrap();
+        outcome.unwrap();
+        assert_eq!(stale, None);
     }
 
     #[test]
