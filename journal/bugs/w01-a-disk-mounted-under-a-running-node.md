@@ -14,6 +14,9 @@ second, and once another directory can be locked there, the process runs its pro
 the watches and the jobs under way are all of the old directory, and a start already handles whatever can be found. `init` looks at a
 blank node's directory again, and never founds one that holds another cluster's files.
 
+The first version of this exited if `--data-dir` was relative and the working directory had been removed with it. The program now starts
+afresh in the directory that has been made at that path.
+
 **Cost.** Two `stat` calls for each sync. When the directory changes, clients' connections are closed as in a crash.
 
 **Test.** `crates/lab/tests/operator/mounts.rs`, with real mounts in a private namespace and with renames. In storage,

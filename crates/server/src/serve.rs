@@ -37,7 +37,7 @@ const TASKS_PER_POLL: u32 = 256;
 pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<dyn Disk>) -> Result<()> {
     take_over_process(&args)?;
     let limits = connection_limits(&args)?;
-    let data_dir = args.data_dir();
+    let (data_dir, began_in) = (args.data_dir(), std::env::current_dir().ok());
     // The lock is taken before the ports. A second start of one node would find both in use, and the lock's error is
     // the clearer.
     let existing = data_dir.exists().then(|| open_data_dir(&data_dir)).transpose()?;
@@ -106,7 +106,7 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     std::mem::forget(runtime);
     match result.with_context(|| format!("cannot run on {}", data_dir.display()))? {
         End::Stopped => Ok(()),
-        End::DirectoryReplaced => Err(process::start_afresh()).context("cannot start afresh"),
+        End::DirectoryReplaced => Err(process::start_afresh(began_in)).context("cannot start afresh"),
     }
 }
 

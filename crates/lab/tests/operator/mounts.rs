@@ -124,6 +124,28 @@ fn a_node_goes_on_with_the_disk_that_is_mounted_at_its_path() -> Result<()> {
 }
 
 #[test]
+fn a_node_outlives_the_removal_of_the_directory_that_its_path_is_relative_to() -> Result<()> {
+    let mut cluster = Cluster::found(&Options { nodes: 3, ..Options::default() })?;
+    cluster.wait_until_whole()?;
+    let old = cluster[0].status()?.directory;
+    cluster.crash(&[0]);
+    let home = std::mem::replace(&mut cluster[0].data_dir, ".".into());
+    cluster[0].launcher = vec!["env".into(), format!("--chdir={}", home.display())];
+    cluster.start(&[0])?;
+    cluster.wait_for(&[0], "serving", PROMISED_RECOVERY, |status| status.state == State::Serving)?;
+
+    cluster[0].pause();
+    // A file that was being made as it paused may appear late.
+    poll(PROMISED_RECOVERY, || fs::remove_dir_all(&home).ok()).context("cannot remove it")?;
+    cluster[0].resume();
+    let served = cluster.wait_for(&[0], "serving from a new directory", PROMISED_RECOVERY, |status| {
+        status.directory != old && status.state == State::Serving
+    });
+    cluster[0].data_dir = home;
+    served.map(drop)
+}
+
+#[test]
 fn init_is_refused_once_files_have_been_put_in_a_blank_nodes_directory() -> Result<()> {
     let all = [0, 1, 2];
     let (cluster, _) = started_too_early(3, &all)?;

@@ -6,6 +6,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -47,12 +48,16 @@ pub(crate) fn abort_on_panic() {
 }
 
 /// Runs this program again in this process, with the same command line. To the node that is a crash and a start. It
-/// returns only if that fails.
-pub(crate) fn start_afresh() -> io::Error {
+/// returns only if that fails. `began_in` is the path that the working directory had at first.
+pub(crate) fn start_afresh(began_in: Option<PathBuf>) -> io::Error {
     // The process takes its name from the path. That is gone if an upgrade has replaced the file.
     let program = std::env::current_exe().ok().filter(|path| path.exists());
     let mut words = std::env::args_os();
     let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    // No relative path leads anywhere from a directory that has been removed.
+    if let Some(path) = began_in.filter(|path| std::env::current_dir().is_err() && path.exists()) {
+        command.current_dir(path);
+    }
     command.arg0(words.next().unwrap_or_default()).args(words).exec()
 }
 
