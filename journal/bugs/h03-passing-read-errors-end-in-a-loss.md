@@ -13,9 +13,13 @@ and a bound on the log's end that would be saved. But a bad sector is cured only
 apart by writing a new block and reading it back. A disk that cannot do that is waited for without end. Blocks that stay unreadable for 10 s
 on a disk that can are damage, as before.
 
+The first version of this waited for ever on a full disk with bad sectors, since the new block found no room. There, any old file that can be
+read now shows that the disk works.
+
 **Cost.** A node with real bad sectors in those places starts 10 s later. Errors that last longer than that, and yet spare a new block, still
 count as damage.
 
 **Test.** Scripts `regressions/passing_errors_destroy_no_metadata`, `a_disk_that_can_read_nothing_is_waited_for`,
-`bad_blocks_put_a_report_off_only_once` and
+`bad_blocks_put_a_report_off_only_once`, `bad_blocks_on_a_full_disk_are_not_waited_for_for_ever`,
+`a_full_disk_that_can_read_nothing_is_waited_for` and
 `metadata_that_stays_unreadable_is_replaced`, and `crates/storage/src/tests/unreadable.rs`.

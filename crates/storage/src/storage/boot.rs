@@ -72,7 +72,10 @@ impl Storage {
     ) -> Result<Option<Boot>, OpenError> {
         let opened = Storage::identify_and_boot(disk.clone(), memory, settings, seed, fallback);
         if let Err(OpenError::Disk(Failure::Unreadable(_))) = opened {
-            try_a_new_block(&*disk)?;
+            match try_a_new_block(&*disk) {
+                Err(failure) if failure.is_disk_full() && can_read_an_old_block(&*disk)? => {}
+                tried => tried?,
+            }
         }
         opened
     }
@@ -387,6 +390,13 @@ fn try_a_new_block(disk: &dyn Disk) -> Result<(), Failure> {
     let read = disk.open(&name).and_then(|file| file.read(0, &mut block));
     disk.remove(&name)?;
     read.map(drop).map_err(Failure::Read)
+}
+
+/// The next best evidence, on a disk that has no room for a new one.
+fn can_read_an_old_block(disk: &dyn Disk) -> Result<bool, Failure> {
+    let mut block = vec![0; disk.block_bytes() as usize];
+    let mut reads = |name: &str| matches!(disk.open(name).and_then(|file| file.read(0, &mut block)), Ok(1..));
+    Ok(disk.list()?.iter().any(|(name, _)| reads(name)))
 }
 
 fn newest(copies: &[Copy]) -> Option<&Copy> {
