@@ -17,7 +17,7 @@ The first version of this waited for ever on a full disk with bad sectors, since
 read now shows that the disk works.
 
 **Cost.** A node with real bad sectors in those places starts 10 s later. Errors that last longer than that, and yet spare a new block, still
-count as damage.
+count as damage ([H32](h32-long-read-errors-in-some-files-count-as-damage.md)).
 
 **Test.** Scripts `regressions/passing_errors_destroy_no_metadata`, `a_disk_that_can_read_nothing_is_waited_for`,
 `bad_blocks_put_a_report_off_only_once`, `bad_blocks_on_a_full_disk_are_not_waited_for_for_ever`,
