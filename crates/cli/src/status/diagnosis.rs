@@ -155,6 +155,11 @@ impl Heard<'_> {
         } else {
             let mut finding = self.refusing_writes();
             finding.sentences.extend(self.repairs());
+            // A repair that finds no source soon turns into a wait.
+            for node in self.0.iter().filter(|node| node.state == State::Waiting && node.lacking_bytes > 0) {
+                let bytes = format_size(node.lacking_bytes);
+                finding.sentences.push(format!("{} has {bytes} left to fetch.", node.name));
+            }
             finding
         }
     }
