@@ -63,6 +63,10 @@ pub(crate) async fn answer(handle: &Handle, request: Request<Incoming>, is_prove
 }
 
 async fn route(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> Result<String, Refusal> {
+    // The node has the last word. But where this is known already, a stranger's request is not even read.
+    if !is_proven && handle.header_info().auth_enabled {
+        return Err((StatusCode::FORBIDDEN, caulk_node::RecoverError::Guarded.to_string()));
+    }
     match (request.method(), request.uri().path()) {
         (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
         (&Method::POST, RECOVER) => {
