@@ -9,8 +9,11 @@ their older checkpoints. That node's disk died before they had fetched the new o
 only for a checkpoint that has aged on a majority.
 
 **Fix.** If the plan gives up log for a checkpoint, the command first carries its chunks to a majority, and waits until those copies have aged. Halted
-members fetch nothing, and stand-ins may not reach their peers yet. If no chunk is stored for a whole `--timeout`, as on full disks, it says so and goes on.
+members fetch nothing, and stand-ins may not reach their peers yet. If no chunk is stored for a whole `--timeout`, as on full disks, it stops
+with nothing given up, unless `--accept-few-copies` is given.
 
-**Cost.** Such a `recover` takes W more, and the time to copy what the members' own checkpoints lack. With 60 MB of values on one node and four wiped, the whole command took 27 s, on an overloaded machine.
+**Cost.** Such a `recover` takes W more, and the time to copy what the members' own checkpoints lack. With 150 MB of values on one node and four wiped, the
+whole command took 15 s, on an overloaded machine.
 
-**Test.** Script `forced_recovery/the_checkpoint_that_is_kept_is_on_a_majority`. Planted bug `recovery-rests-on-one-disk`.
+**Test.** Script `forced_recovery/the_checkpoint_that_is_kept_is_on_a_majority`. In
+`crates/lab/tests/faults`, `no_log_is_given_up_unasked_for_a_checkpoint_that_the_others_cannot_store`. Planted bug `recovery-rests-on-one-disk`.

@@ -29,6 +29,9 @@ pub struct Recover {
     /// Go on although authentication may then be off, because the entry that turned it on may be given up
     #[arg(long)]
     accept_auth_off: bool,
+    /// Go on although most members cannot store the checkpoint that is kept, until they have given up their log
+    #[arg(long)]
+    accept_few_copies: bool,
     /// Go by the disks alone, and give up what is only in the members' memory. For when they cannot write that out
     #[arg(long)]
     without_memory: bool,
@@ -92,11 +95,13 @@ impl Recover {
              again, and add --accept-auth-off."
         );
         let unfinished = "recover did not finish, and the cluster may be halted; run it again";
-        if !inquiry.fence(self.timeout).await.context(unfinished)? {
-            tell(
-                "Most members could not store the checkpoint that is kept. Free some space, so that they can fetch it.",
-            );
-        }
+        let is_on_a_majority = inquiry.fence(self.timeout).await.context(unfinished)?;
+        ensure!(
+            is_on_a_majority || self.accept_few_copies,
+            "most members could not store the checkpoint that is kept, so one disk might be left with the only copy of the \
+             store. They are halted, and have given up nothing. Free some space and run this again, or copy the data \
+             directories and add --accept-few-copies."
+        );
         inquiry.plan.recovery.partial_checkpoints.clear();
         let decided = describe(&inquiry.plan);
         if decided != foreseen {

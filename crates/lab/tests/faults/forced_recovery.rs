@@ -1,13 +1,14 @@
 //! R10: `caulk recover` gives up what it says that it will, and nothing else, and the cluster goes on.
 
-use crate::story::{EVENTUALLY, Landmark, Story};
+use crate::story::{EVENTUALLY, Landmark, Story, lying_disk};
 use crate::trimming;
 use anyhow::{Context, Result, ensure};
 use caulk_lab::clients::Clients;
 use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
+use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_lab::grpc::{Failure, Pool, WatchStream};
-use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State, Status};
 use caulk_server::proto::etcdserverpb::{PutRequest, RangeRequest, RangeResponse, WatchCreateRequest};
 use std::time::{Duration, Instant};
 use tonic::Code;
@@ -312,6 +313,36 @@ fn rot_on_five_running_nodes_costs_no_write_for_the_state_is_kept_from_memory() 
 }
 
 #[test]
+fn no_log_is_given_up_unasked_for_a_checkpoint_that_the_others_cannot_store() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let all @ [remembers, full @ ..] = story.cast::<5>()?;
+    let (ruined, after) = (story.landmark(&all)?, story.landmark(&all)?);
+    let end = story[story.wait_for_leader()?].status()?.last_index;
+    story.wait_for(&[remembers], "applied", EVENTUALLY, |status| status.applied_index >= end)?;
+    story.power_loss(&full)?;
+    story.flip(&all, &ruined)?;
+    story.start(&full)?;
+    wait_for_state(&story, &all, State::Lost)?;
+    let has_found = |status: &Status| !status.damage.is_empty();
+    story.wait_for(&all, "the damage", EVENTUALLY, has_found)?;
+    let (_, printed) = recover(&story, &["--without-memory"])?;
+    ensure!(printed.contains("Clients may have been told") && !printed.contains("Unreadable"), "{printed}");
+
+    full.iter().try_for_each(|&node| story[node].steer(Faults { capacity: Some(0), ..lying_disk() }))?;
+    // A slow run may stop sooner, for another reason.
+    let is_decided =
+        |(succeeded, printed): &(bool, String)| *succeeded || printed.contains("--accept-few-copies");
+    let run = || recover(&story, &["--accept-loss", "--timeout=3s"]).ok().filter(is_decided);
+    let (succeeded, printed) = poll(EVENTUALLY, run).context("it never got as far as the copying")?;
+    ensure!(!succeeded, "{printed}");
+
+    full.iter().try_for_each(|&node| story[node].steer(lying_disk()))?;
+    accept_loss(&story)?;
+    expect_history(&story, &all, &[&ruined, &after], &[])?;
+    live_on(story)
+}
+
+#[test]
 fn the_last_copy_of_a_chunk_is_found_in_a_file_that_nothing_names() -> Result<()> {
     let (mut story, values) = trimming::begin(&[])?;
     let all @ [a, b, c, _, _] = story.cast()?;
@@ -392,6 +423,7 @@ fn interrupted(fenced: usize, told: usize) -> Result<()> {
     story.start(&all)?;
     // A plan that reached anyone is carried out with no more help.
     if told == 0 {
+        wait_for_state(&story, &all, State::Lost)?;
         story.expect_refusal(&all[..fenced], "halted", |status| status.detail.contains("run it again"))?;
         accept_loss(&story)?;
     }

@@ -16,7 +16,24 @@ const UNITS_PER_STEP: u64 = 2;
 pub struct ChunkRun {
     at: EntryId,
     first: u32,
+    #[serde(with = "as_text")]
     bytes: Vec<Bytes>,
+}
+
+/// JSON would have a number for each byte, and the cluster is halted while a whole checkpoint goes that way.
+mod as_text {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    pub fn serialize<S: Serializer>(chunks: &[Bytes], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(chunks.iter().map(|chunk| BASE64_STANDARD.encode(chunk)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Bytes>, D::Error> {
+        let decode = |text| BASE64_STANDARD.decode(text).map(Bytes::from).map_err(de::Error::custom);
+        Vec::<String>::deserialize(from)?.into_iter().map(decode).collect()
+    }
 }
 
 /// What one member has of checkpoints, and the chunks that it was last asked for.

@@ -166,8 +166,7 @@ impl Inquiry {
             // Copying takes as long as it takes.
             if let Some(left) = self.plan.chunks_to_copy().filter(|&left| left < least) {
                 (retry, least) = (Retry::within(timeout), left);
-            }
-            if !retry.again().await {
+            } else if !retry.again().await {
                 let was_copying = self.plan.chunks_to_copy().is_some();
                 self.plan = self.plan.revise(&replies, false)?;
                 let is_ready = self.plan.next_step().is_none();
