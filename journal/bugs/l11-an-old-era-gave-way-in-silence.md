@@ -10,7 +10,7 @@ then, and not what they commit afterwards.
 
 **Fix.** A node that has a leader when it hears of a newer era, and a commit that the era lacks, halts and reports two histories. It enters only a
 later era, which a person must make. If the old side has no leader at that moment, nothing shows that its commits came after the forced recovery,
-and they are set aside as before. That is why replaced machines must stay off.
+and they are set aside as before ([L31](l31-an-old-era-without-a-leader-gives-way.md)). That is why replaced machines must stay off.
 
 **Cost.** A new reason for a halt, in the metadata and between peers.
 
