@@ -18,6 +18,8 @@ pub struct Headline {
     pub revision: i64,
     /// See [`Status::auth_enabled`].
     pub auth_enabled: bool,
+    /// Authentication has been on, so `recover` needs an administrator.
+    pub is_guarded: bool,
     /// While commits are slow, how much that may add to a call. Otherwise zero.
     pub ageing: std::time::Duration,
 }

@@ -21,6 +21,7 @@ impl Replica {
             term: self.context.term.0,
             leader_silence: self.leader().map(|_| self.leader_silence()),
             has_lone_voter: self.context.roster.voters().len() == 1,
+            is_guarded: self.is_guarded(),
             ..Headline::default()
         }
     }

@@ -13,6 +13,7 @@ use crate::host::RunDir;
 use crate::settings::Url;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use caulk_node::RecoverError;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::{Method, Request, Response, StatusCode, header};
@@ -24,6 +25,8 @@ use std::time::Duration;
 pub(crate) const PREFIX: &str = "/admin/";
 const FOUNDING: &str = "/admin/founding";
 const RECOVER: &str = "/admin/recover";
+/// An id and a configuration. This route is open to a stranger even once authentication is on.
+const MAX_FOUNDING_BYTES: usize = 64 << 10;
 /// A manifest names every chunk of a checkpoint.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 /// A fenced member answers with the manifests of all its damaged checkpoints.
@@ -68,22 +71,28 @@ async fn route(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> 
         return Err((StatusCode::FORBIDDEN, caulk_node::RecoverError::Guarded.to_string()));
     }
     match (request.method(), request.uri().path()) {
-        (&Method::POST, FOUNDING) => Ok(encode(&handle.found(decode(request).await?).await)),
+        (&Method::POST, FOUNDING) => {
+            Ok(encode(&handle.found(decode(request, MAX_FOUNDING_BYTES).await?).await))
+        }
+        // A stranger is not to make the node read and decode so large a request.
+        (&Method::POST, RECOVER) if !is_proven && handle.is_guarded() => {
+            Err((StatusCode::FORBIDDEN, RecoverError::Guarded.to_string()))
+        }
         (&Method::POST, RECOVER) => {
-            let reply = handle.recover(decode(request).await?, is_proven).await;
+            let reply = handle.recover(decode(request, MAX_REQUEST_BYTES).await?, is_proven).await;
             Ok(encode(&reply.map(|reply| reply.at_time(recover::wall_clock()))))
         }
         _ => Err((StatusCode::NOT_FOUND, "no such route".into())),
     }
 }
 
-async fn decode<T: DeserializeOwned>(request: Request<Incoming>) -> Result<T, Refusal> {
-    let bad = |reason: String| (StatusCode::BAD_REQUEST, reason);
+async fn decode<T: DeserializeOwned>(request: Request<Incoming>, limit: usize) -> Result<T, Refusal> {
+    let bad = |reason: String| (StatusCode::BAD_REQUEST, format!("{reason:.300}"));
     // A web page can make a browser post to loopback, but not with this type.
     if request.headers().get(header::CONTENT_TYPE).is_none_or(|kind| kind != "application/json") {
         return Err(bad("expected application/json".into()));
     }
-    let body = Limited::new(request.into_body(), MAX_REQUEST_BYTES).collect();
+    let body = Limited::new(request.into_body(), limit).collect();
     let late =
         |_| (StatusCode::REQUEST_TIMEOUT, format!("the request did not arrive within {BODY_TIMEOUT:?}"));
     let body = tokio::time::timeout(BODY_TIMEOUT, body).await.map_err(late)?;

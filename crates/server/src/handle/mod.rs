@@ -289,6 +289,11 @@ impl Handle {
         answer.await.unwrap_or(Err(FoundingError::NotReserved))
     }
 
+    /// As of the node's last step. It is false while the node is opening, so only [`Handle::recover`] has the last word.
+    pub(crate) fn is_guarded(&self) -> bool {
+        self.0.published.lock().headline.is_guarded
+    }
+
     pub(crate) async fn recover(
         &self,
         step: RecoverStep,
