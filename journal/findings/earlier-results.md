@@ -103,3 +103,9 @@ the p99. With 4 ms between peers it took off 19% and 25%. It costs more batches,
 The chaos run and the run on five machines also passed at 9ed88a2, before the last two fixes to `caulk recover`. There,
 five machines also kept the promises under `bench --clients 3000`, at 17,619 writes a second with the outages included:
 through a kill, a pause, a partition and two power cuts with damage.
+
+## The first audit
+
+At 92ae161 on one machine, and at 27f5a7c on five, an audit of 3.3 million calls found no promise broken. It took the documented limits
+for granted: when one cluster was taken past a limit on purpose, 718 acknowledged writes vanished, and that was not counted. Its code was not
+kept. [The present audit](../../docs/results/promises.md) takes the promises at their word.
