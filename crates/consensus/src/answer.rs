@@ -15,6 +15,8 @@ pub struct Answer {
     pub is_repairing: bool,
     /// The highest entry that it surely finished writing.
     pub written_at_least: TermIndex,
+    /// The highest that its machine knows to have been written, though this disk may never have had it (R6).
+    pub remembered: TermIndex,
     /// The highest that it may have acknowledged.
     pub acked_at_most: AckBound,
     /// See [`crate::Metadata::term_may_be_old`].

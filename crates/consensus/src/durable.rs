@@ -2,7 +2,7 @@
 
 use crate::{
     AckBound, Batch, Chain, Checkpoint, Configuration, Configurations, EntryId, EntryRange, HardState,
-    Holdings, Index, LoggedConfiguration, Offset, Term, Unchained,
+    Holdings, Index, LoggedConfiguration, Offset, Term, TermIndex, Unchained,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -81,6 +81,8 @@ pub struct MemoFile {
     pub acked_at_most: Option<AckBound>,
     /// However often its disk is wiped, a node that has seen a term is not one that `caulk init` may found afresh.
     pub term: Term,
+    /// The highest entry that the machine remembers, though this disk may never have had it.
+    pub remembered: TermIndex,
 }
 
 /// A memo file that a boot found, and how it relates to the disk.

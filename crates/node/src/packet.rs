@@ -3,7 +3,7 @@
 //! The stamp and the checksum are the same in every version, so that a node can tell why it cannot read the rest.
 
 use bytes::Bytes;
-use caulk_consensus::{LeaderId, Message, Version, Versions};
+use caulk_consensus::{LeaderId, Message, TermIndex, Version, Versions};
 use caulk_storage::ClusterId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +34,8 @@ pub enum Packet {
         /// After a forced recovery the same index or revision may name something else, so other eras are
         /// ignored.
         era: LeaderId,
+        /// The sender's. Whatever the responses tell of is at or before it.
+        commit: TermIndex,
         /// The rest of the message, which is not copied out of it.
         #[serde(skip)]
         forwarded: Bytes,
@@ -57,7 +59,7 @@ impl Outgoing {
     pub(crate) fn new(stamp: Stamp, packet: Packet) -> Outgoing {
         Outgoing(match &packet {
             #[cfg(feature = "next-version")]
-            Packet::ForwardBatch { era, forwarded }
+            Packet::ForwardBatch { era, forwarded, .. }
                 if stamp.version >= Version(2) && *era == LeaderId::default() =>
             {
                 Form::ForwardBatch(Packet::FirstEraBatch(forwarded.clone()).encode(stamp))
@@ -150,7 +152,11 @@ impl Packet {
         }
         #[cfg(feature = "next-version")]
         if let Packet::FirstEraBatch(forwarded) = packet {
-            return Some(Packet::ForwardBatch { era: LeaderId::default(), forwarded });
+            return Some(Packet::ForwardBatch {
+                era: LeaderId::default(),
+                commit: TermIndex::default(),
+                forwarded,
+            });
         }
         Some(packet)
     }

@@ -52,7 +52,11 @@ impl StoredMemo {
         let file = StoredMemo::load(memory, node, supported);
         memory.delete()?;
         let Some(file) = file else { return Ok(()) };
-        let kept = MemoFile { acked_at_most: file.acked_at_most(), ..MemoFile::default() };
+        let kept = MemoFile {
+            acked_at_most: file.acked_at_most(),
+            remembered: file.kept.remembered,
+            ..MemoFile::default()
+        };
         StoredMemo { kept, revoked: true, ..file }.store(memory)
     }
 

@@ -152,7 +152,12 @@ impl Context {
         };
         let memo = evidence.is_none().then(memo);
         let acked_at_most = evidence.map(|evidence| self.bound_for_next_boot(evidence));
-        self.out.write(Write::Memo(Box::new(MemoFile { memo, acked_at_most, term: self.term() })));
+        self.out.write(Write::Memo(Box::new(MemoFile {
+            memo,
+            acked_at_most,
+            term: self.term(),
+            remembered: self.remembered,
+        })));
     }
 }
 

@@ -20,7 +20,7 @@ use crate::nonces::Nonces;
 use crate::quorum::{Conditions, Voters};
 use crate::{
     Config, Configuration, Configurations, EntryId, Event, HardState, Index, LeaderId, Log, Member, Members,
-    Message, Rng, Term, Time, Versions,
+    Message, Rng, Term, TermIndex, Time, Versions,
 };
 pub use address_book::AddressBook;
 use ageing::LogAgeing;
@@ -50,6 +50,9 @@ pub(crate) struct Context {
     pub keeps_leading_until: Time,
     /// The last leadership that it tried to give up for that reason.
     pub made_way_in: Option<LeaderId>,
+    /// R6: the highest entry that this machine knows to have been written, from the memo of a directory that is gone, or from
+    /// an answer that it passed on to a client. It may be all that is left of a commit.
+    pub remembered: TermIndex,
     /// What the node around consensus says of itself. `serving` is filled in when it is sent.
     pub fitness: Fitness,
 }
@@ -71,6 +74,7 @@ impl Context {
             lag,
             keeps_leading_until: Time::ZERO,
             made_way_in: None,
+            remembered: TermIndex::default(),
             fitness,
             book,
             ageing,

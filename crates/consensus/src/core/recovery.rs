@@ -11,7 +11,7 @@ use crate::raft::Follower;
 use crate::repair::{Outcome, Repair};
 use crate::{
     AckBound, Chain, Config, Configurations, EntryId, EntryRange, Event, Found, Grounds, Log, Loss, Members,
-    Offset, Rng, Stage, Task, Time, Write,
+    Offset, Rng, Stage, Task, TermIndex, Time, Write,
 };
 
 /// How well this node has searched its own disk. A boot reads only the newest part of the log, and a read that failed may
@@ -55,6 +55,7 @@ impl Consensus {
             start.configurations,
         );
         let mut cx = Context::new(config, now, Rng::new(seed), start.hard_state, log);
+        cx.remembered = start.remembered;
         let mut health = Health::Unproven(start.evidence);
         if cx.is_halted() {
             health.halt();
@@ -157,6 +158,11 @@ impl Consensus {
         }
     }
 
+    /// The process has been told that `commit` is committed, and may have told a client.
+    pub fn remember(&mut self, commit: TermIndex) {
+        self.cx.remembered = self.cx.remembered.max(commit);
+    }
+
     /// This boot searched the disk thoroughly. A `loss` from before it stands until there is a target.
     pub fn handle_second_look(&mut self, loss: Option<Loss>) {
         self.search.is_thorough = true;
@@ -183,6 +189,7 @@ impl Consensus {
             serving: self.is_serving().then(|| log.chain().clone()),
             is_repairing: self.is_repairing(),
             written_at_least: evidence.written_at_least.term_index(),
+            remembered: Some(self.cx.remembered).filter(|it| it.term >= hard.era().term).unwrap_or_default(),
             acked_at_most: evidence.acked_at_most,
             term_may_be_old: evidence.term_may_be_old,
             directory: config.own.directory,
@@ -285,6 +292,8 @@ impl Consensus {
         if target.ends_epoch && !is_lone && !self.cx.config.trusts_disks() {
             self.raise_term(self.cx.term().next_epoch());
         }
+        // A target has every commit.
+        self.cx.remembered = TermIndex::default();
         self.cx.hard.spend_vote();
         self.cx.peers.forget_reported_losses();
         self.cx.out.tell(Event::Decided { target: target.chain.end(), grounds: target.grounds });

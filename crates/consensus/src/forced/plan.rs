@@ -110,6 +110,7 @@ pub fn plan_recovery(
     let named = all().flat_map(|report| {
         [
             report.answer.written_at_least.index,
+            report.answer.remembered.index,
             report.answer.commit.index,
             report.applied.unwrap_or(end).index,
         ]

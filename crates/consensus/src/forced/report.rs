@@ -52,6 +52,6 @@ impl MemberReport {
     pub(super) fn last_entries(&self) -> impl Iterator<Item = TermIndex> {
         let held = self.answer.intact().map(|range| range.last);
         let entries = held.chain([self.answer.commit, self.chain.end()]).chain(self.applied);
-        entries.map(|entry| entry.term_index()).chain([self.answer.written_at_least])
+        entries.map(|entry| entry.term_index()).chain([self.answer.written_at_least, self.answer.remembered])
     }
 }

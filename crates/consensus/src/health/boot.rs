@@ -4,7 +4,8 @@
 
 use crate::evidence::Evidence;
 use crate::{
-    AckBound, Chain, Config, Configurations, EntryId, Found, HardState, Memo, Metadata, Records, Term,
+    AckBound, Chain, Config, Configurations, EntryId, Found, FoundMemo, HardState, Memo, Metadata, Records,
+    Term, TermIndex,
 };
 
 /// The boot table. The first row that applies decides.
@@ -18,7 +19,7 @@ use crate::{
 /// | `HonestDisk` | none | readable, W = 0 with no strict recovery, and the log is whole | proven | the metadata's |
 /// | `LostPower` | none | readable | unproven | the metadata's |
 ///
-/// A memo of another directory counts as none. Whether *this* directory counts for its member is not decided here, but by
+/// A memo of another directory counts as none here. Whether *this* directory counts for its member is not decided here, but by
 /// the configuration (R12).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Row {
@@ -54,6 +55,8 @@ pub struct Start {
     pub hard_state: HardState,
     /// A term that it has seen, if the disk does not show that.
     pub seen_term: Term,
+    /// The highest entry that the memo names, if the disk cannot answer for it.
+    pub remembered: TermIndex,
     /// The history up to `evidence.written_at_least`.
     pub synced_to: Chain,
     pub configurations: Configurations,
@@ -110,12 +113,20 @@ pub fn weigh(config: &Config, found: &Found) -> Start {
         proven: memo.map(|memo| (memo.chain, memo.trim)),
         evidence,
         seen_term: remembered_term.max(hard_state.records.promised_at_most().term),
+        remembered: found.memo.as_ref().map(remembered).unwrap_or_default(),
         hard_state,
         synced_to: metadata.synced_to,
         configurations,
         trim,
         commit: metadata.commit,
     }
+}
+
+/// The memo of another directory proves nothing of this one. But its node did finish writing that log.
+fn remembered(kept: &FoundMemo) -> TermIndex {
+    let end =
+        kept.file.memo.as_ref().filter(|_| !kept.is_same_directory).map(|memo| memo.chain.end().term_index());
+    kept.file.remembered.max(end.unwrap_or_default())
 }
 
 fn recollect(found: &Found) -> Recollection<'_> {

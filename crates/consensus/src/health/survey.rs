@@ -154,7 +154,7 @@ fn by_everyone(
 ) -> Result<Chain, Loss> {
     let end = best.end();
     // An entry that a node finished writing may have been dropped without a trace by the rest of its quorum.
-    let written = written_beyond(best, answers);
+    let written = written_beyond(best, answers).union(who(answers, |it| it.remembered > end.term_index()));
     if !written.is_empty() {
         return Err(loss_after(best, answers, LossCause::Written(written)));
     }

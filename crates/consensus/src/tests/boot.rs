@@ -42,7 +42,7 @@ pub fn wiped() -> Found {
 pub fn memo(last: u64) -> FoundMemo {
     let hard_state = disk().metadata.unwrap().hard_state;
     let memo = Memo { hard_state, chain: chain(last), configurations: founded(5), trim: e(0) };
-    let file = MemoFile { memo: Some(memo), acked_at_most: None, term: Term(1) };
+    let file = MemoFile { memo: Some(memo), acked_at_most: None, term: Term(1), ..MemoFile::default() };
     FoundMemo { file, is_same_directory: true, is_same_run: true, is_revoked: false, is_superseded: false }
 }
 
@@ -165,7 +165,12 @@ fn a_corrupt_entry_beyond_a_gap_may_have_been_acknowledged_if_disks_can_drop_wri
 #[test]
 fn a_crash_in_mid_recovery_does_not_raise_the_bound_but_a_power_loss_may() {
     let half_refilled = || Found { tail: AckBound::of(e(5)), ..disk() };
-    let file = MemoFile { memo: None, acked_at_most: Some(AckBound::of(e(3))), term: Term(1) };
+    let file = MemoFile {
+        memo: None,
+        acked_at_most: Some(AckBound::of(e(3))),
+        term: Term(1),
+        ..MemoFile::default()
+    };
     assert_eq!(bound(&boot(half_refilled(), Some(FoundMemo { file, ..memo(0) }))), AckBound::of(e(3)));
     assert_eq!(bound(&boot(half_refilled(), None)), AckBound::of(e(5)));
 }

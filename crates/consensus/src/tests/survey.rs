@@ -20,6 +20,7 @@ fn holding(intact: &[u64]) -> Answer {
         is_repairing: false,
         written_at_least: e(0).term_index(),
         acked_at_most: AckBound::of(e(unbroken)),
+        remembered: e(0).term_index(),
         term_may_be_old: false,
         directory: NAMED,
         records: Records::default(),

@@ -69,7 +69,8 @@ impl Replica {
             self.context.send(to, Packet::Consensus(Box::new(news)));
         }
         let era = self.era().leader_id;
-        self.context.send(to, Packet::ForwardBatch { era, forwarded });
+        let commit = self.log().map(|log| log.commit().term_index()).unwrap_or_default();
+        self.context.send(to, Packet::ForwardBatch { era, commit, forwarded });
     }
 
     /// The end of this node's log.
@@ -211,7 +212,7 @@ impl Replica {
         self.opened().map(|open| &open.consensus)
     }
 
-    fn consensus_mut(&mut self) -> Option<&mut Consensus> {
+    pub(super) fn consensus_mut(&mut self) -> Option<&mut Consensus> {
         match &mut self.life {
             Life::Open(open) => Some(&mut open.consensus),
             _ => None,

@@ -38,7 +38,7 @@ use crate::status::Counters;
 use bytes::Bytes;
 use caulk_consensus::{
     self as consensus, AckBound, Configuration, Consensus, DirectoryId, EntryId, LeaderId, Link, Loss,
-    Member, PerMember, Rng, Term, Time, Unchained, Version,
+    Member, PerMember, Rng, Term, TermIndex, Time, Unchained, Version,
 };
 use caulk_storage::{self as storage, ClusterId, Effort, Failure, Fallback, Guard, Refusal, Storage};
 use door::Door;
@@ -76,6 +76,8 @@ pub struct Replica {
     /// Since when every opening of the disk has met [`Failure::Unreadable`]. It is kept until the log is whole, or each
     /// second look would wait afresh.
     unreadable_since: Option<Time>,
+    /// The highest commit that this process may have told a client of, whatever state its disk was in (R6).
+    passed_on: TermIndex,
     overheard: Option<Overheard>,
     /// When each peer last sent a message of the protocol.
     heard_at: PerMember<Time>,
@@ -188,6 +190,7 @@ impl Replica {
             known_bound: None,
             displaced: None,
             unreadable_since: None,
+            passed_on: TermIndex::default(),
             overheard: None,
             heard_at: PerMember::default(),
         };
@@ -225,7 +228,9 @@ impl Replica {
                     open.on_message(context, from, *message)
                 });
             }
-            Packet::ForwardBatch { era, forwarded } if is_ours && era == self.era().leader_id => {
+            Packet::ForwardBatch { era, commit, forwarded } if is_ours && era == self.era().leader_id => {
+                self.passed_on = self.passed_on.max(commit);
+                self.consensus_mut().into_iter().for_each(|consensus| consensus.remember(commit));
                 return Some(forwarded);
             }
             _ => {}
@@ -408,6 +413,7 @@ impl Replica {
                 {
                     open.consensus.handle_known_ack_bound(bound);
                 }
+                open.consensus.remember(self.passed_on);
                 if let Occasion::SecondLook(loss) = occasion {
                     open.consensus.handle_second_look(loss);
                 }

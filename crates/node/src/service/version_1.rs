@@ -56,8 +56,11 @@ fn packets_are_written_and_read_as_ever() {
         cluster: Some(0x1234),
         is_guarded: false,
     };
-    let [asked, answered] =
-        forward_batches().map(|forwarded| Packet::ForwardBatch { era: LEADER, forwarded });
+    let [asked, answered] = forward_batches().map(|forwarded| Packet::ForwardBatch {
+        era: LEADER,
+        commit: Default::default(),
+        forwarded,
+    });
     let packets = [
         ("hello", Stamp { cluster: None, ..stamp }, Packet::Hello),
         ("welcome", stamp, Packet::Welcome(Some(ClusterId(u128::MAX - 1)))),

@@ -360,7 +360,8 @@ impl Oracle {
             self.ledger.ending_in(0..Offset::MAX).filter(|entry| entry.id.term_index() > top.term_index());
         let was_finished_and_is_gone = |entry: &Rc<Written>| {
             let is_in_old_memo =
-                voters.iter().any(|voter| self.nodes[voter].in_old_memo >= entry.id.term_index());
+                voters.iter().any(|voter| self.nodes[voter].in_old_memo >= entry.id.term_index())
+                    || self.is_in_another_memo(entry);
             (entry.fate.get().dropped || entry.fate.get().destroyed || is_in_old_memo) && is_gone(entry)
         };
         if beyond.any(|entry| {
@@ -412,7 +413,13 @@ impl Oracle {
                 || self.has_ruined_copy(member, entry)
                 || remembers()
         };
-        self.setup.everyone().iter().any(knows) || voters.filter(doubts).len() >= voters.majority()
+        self.setup.everyone().iter().any(knows)
+            || self.is_in_another_memo(entry)
+            || voters.filter(doubts).len() >= voters.majority()
+    }
+
+    fn is_in_another_memo(&self, entry: &Written) -> bool {
+        self.nodes.0.iter().flat_map(|known| known.in_other_memo).any(|end| end >= entry.id.term_index())
     }
 
     fn why_tails_are_unknown(&self, voters: NodeSet) -> Option<Excuse> {

@@ -83,6 +83,12 @@ struct NodeHistory {
     /// The same, if it has come back to that memo in the middle of a recovery. Its disk then cannot show that it had
     /// finished an earlier one elsewhere, and rightly cut those entries.
     in_old_memo: TermIndex,
+    /// For each machine, the directory on which it was last proven there.
+    memo_of: [Option<String>; 2],
+    /// For each machine, the most that another directory's memo can have named, if it has started beside one since it served there.
+    in_other_memo: [TermIndex; 2],
+    /// The highest that `proven_end` has been.
+    highest_proven_end: TermIndex,
     /// For each machine, whether its disk left there while it could not tell where its log ended. The memo still says so.
     left_with_end_hidden: [bool; 2],
     /// The highest entry that a tear has left looking like damage, since it last served.
@@ -279,6 +285,22 @@ impl Oracle {
             self.nodes[member].end_hidden = true;
         }
         self.look_for_metadata(member);
+        self.look_for_other_memo(member);
+    }
+
+    fn look_for_other_memo(&mut self, member: NodeId) {
+        let (has_memo, machine) = {
+            let host = self.host(member).state();
+            (host.has_memo(), host.machine)
+        };
+        let of = &self.nodes[member].memo_of[machine];
+        if has_memo && of.is_some() && *of != self.directory(member) {
+            let known = &mut self.nodes[member];
+            let ruined = known.ruined.iter().map(|entry| entry.id.term_index());
+            known.in_other_memo[machine] = ruined.fold(known.highest_proven_end, TermIndex::max);
+        } else if !has_memo {
+            self.nodes[member].in_other_memo[machine] = TermIndex::default();
+        }
     }
 
     /// Its disk is about to go to the other machine.
@@ -354,6 +376,10 @@ impl Oracle {
         known.recovering = !status.proven && (known.recovering || !has_failed);
         if status.proven {
             known.proven_end = seen.end.term_index();
+            known.highest_proven_end = known.highest_proven_end.max(known.proven_end);
+            let machine = self.hosts[member.position()].state().machine;
+            known.memo_of[machine].clone_from(&status.directory);
+            known.in_other_memo[machine] = TermIndex::default();
         }
         self.highest_trim_heard = self.highest_trim_heard.max(known.trim);
         // Another directory may have acknowledged anything for this member, and the node cannot say until it has recovered.
