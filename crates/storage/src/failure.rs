@@ -29,9 +29,9 @@ impl Failure {
         matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
     }
 
-    /// Whether the disk works, but somebody has removed or replaced what was open.
+    /// Whether the disk works, but somebody has removed or replaced a file that was in use.
     pub fn is_displacement(&self) -> bool {
-        matches!(self, Failure::Write(error) if is_displacement(error))
+        matches!(self, Failure::Write(error) if is_displacement(error) || error.kind() == io::ErrorKind::NotFound)
     }
 
     fn of_sync(error: io::Error) -> Failure {
