@@ -299,9 +299,10 @@ fn a_strangers_unfinished_handshakes_take_little_memory_and_keep_nobody_out() ->
     let (before, hello) = (peak()?, [&b"\x01\x00\xff\xf0"[..], &[0; 65_000]].concat());
     let record = |part: &[u8]| [b"\x16\x03\x01", &(part.len() as u16).to_be_bytes()[..], part].concat();
     let records = Vec::from_iter(hello.chunks(16 << 10).flat_map(record));
-    let stall = |_| {
+    // From two addresses, since one may not have so many connections.
+    let stall = |number: usize| {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
-        socket.bind(&SocketAddr::from((secured.cluster[2].client_address.ip(), 0)).into())?;
+        socket.bind(&SocketAddr::from((secured.cluster[1 + number % 2].client_address.ip(), 0)).into())?;
         socket.connect(&secured.cluster[0].client_address.into())?;
         socket.set_nonblocking(true)?;
         _ = socket.send(&records);

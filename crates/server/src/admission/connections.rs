@@ -8,6 +8,9 @@
 //! 2. Otherwise the newcomer's own source loses its oldest that is not established and has had its time of grace. So a
 //!    client gets past idle connections even from its own address.
 //! 3. Otherwise the newcomer is refused.
+//!
+//! A connection can be made to hold about 200 kB of unfinished TLS records and HTTP/2 frames, inside libraries where no
+//! pool sees them. So one source never gets all of a large allowance: at its share, rules 2 and 3 apply to it.
 
 use super::{Refusals, Source};
 use caulk_node::OverloadCause;
@@ -17,6 +20,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+/// One source may have a fifth of an allowance, or this many if that is more.
+const LEAST_SHARE: usize = 2000;
 
 pub(crate) struct Allowance {
     /// Such as "the client port", for the log.
@@ -81,8 +87,10 @@ impl Allowance {
 
     fn enter(self: &Arc<Self>, source: Source) -> Option<Slot> {
         let mut table = self.table.lock();
-        if table.total == self.limit {
-            let victim = table.victim(source, self.grace);
+        let has_its_share = table.count(source) >= LEAST_SHARE.max(self.limit / 5);
+        if has_its_share || table.total == self.limit {
+            let of_another = table.victim_for(source).filter(|_| !has_its_share);
+            let victim = of_another.or_else(|| table.victim_of(source, self.grace));
             self.report(&table, victim.map_or(source, |victim| victim.source));
             table.remove(victim?).expect("the victim is in the table").evicted.notify_one();
         }
@@ -131,14 +139,16 @@ impl Drop for Slot {
 }
 
 impl Table {
-    /// The rules in the module's header.
-    fn victim(&self, newcomer: Source, grace: Duration) -> Option<Key> {
-        let &(most, largest) = self.by_count.last()?;
-        if most >= self.count(newcomer) + 2 {
-            let Connections { new, established } = &self.sources[&largest];
-            let (&serial, _) = new.first_key_value().or(established.last_key_value())?;
-            return Some(Key { source: largest, serial });
-        }
+    /// The first rule in the module's header.
+    fn victim_for(&self, newcomer: Source) -> Option<Key> {
+        let &(_, largest) = self.by_count.last().filter(|(most, _)| *most >= self.count(newcomer) + 2)?;
+        let Connections { new, established } = &self.sources[&largest];
+        let (&serial, _) = new.first_key_value().or(established.last_key_value())?;
+        Some(Key { source: largest, serial })
+    }
+
+    /// The second.
+    fn victim_of(&self, newcomer: Source, grace: Duration) -> Option<Key> {
         let (&serial, oldest) = self.sources.get(&newcomer)?.new.first_key_value()?;
         (oldest.since.elapsed() >= grace).then_some(Key { source: newcomer, serial })
     }
@@ -227,6 +237,18 @@ mod tests {
         second[0].establish();
         assert!(fill(&port, 1, 1).is_empty());
         assert_eq!(evicted(&first), [1]);
+    }
+
+    #[test]
+    fn one_source_gets_only_a_share_of_a_large_allowance() {
+        for (limit, share) in [(320, 320), (5000, 2000), (10_000, 2000), (15_000, 3000)] {
+            assert_eq!(fill(&allowance(limit, NEVER), 1, limit).len(), share);
+        }
+        let port = allowance(10_000, Duration::ZERO);
+        let (large, small) = (fill(&port, 1, 2000), fill(&port, 2, 1));
+        large[0].establish();
+        let _newest = fill(&port, 1, 1);
+        assert_eq!([evicted(&large), evicted(&small)], [vec![1], vec![]]);
     }
 
     #[tokio::test]

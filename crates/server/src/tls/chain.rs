@@ -13,6 +13,8 @@ use x509_parser::asn1_rs::{Any, Class, FromDer};
 
 /// The library follows no longer path.
 const MAX_AUTHORITIES: usize = 6;
+/// Of all the authorities together. A connection keeps them for as long as it lasts, and its caller can pad them.
+const MAX_BYTES: usize = 16 << 10;
 
 /// What is needed of a certificate, as it is written there.
 pub(super) struct Fields<'a> {
@@ -38,6 +40,9 @@ impl Fields<'_> {
 }
 
 fn check_shape(authorities: &[CertificateDer]) -> Result<(), Error> {
+    if authorities.iter().map(|it| it.len()).sum::<usize>() > MAX_BYTES {
+        return Err(Error::General(format!("its authorities' certificates are over {MAX_BYTES} bytes long")));
+    }
     let forks = || {
         let mut names = Vec::from_iter(authorities.iter().filter_map(|it| Some(Fields::of(it)?.subject)));
         names.sort();

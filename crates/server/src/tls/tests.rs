@@ -103,6 +103,14 @@ async fn a_chain_with_many_paths_is_refused_unsearched_at_either_end() {
 }
 
 #[tokio::test]
+async fn a_good_certificate_is_refused_with_padding_behind_it() {
+    let root = Authority::new("root", None);
+    let padding = Authority::new(&"x".repeat(10_000), None);
+    let [honest, padded] = [Party::new(&root, &[&root], 1), Party::new(&root, &[&root, &padding], 2)];
+    assert_refused(&call(&padded, &honest).await[1], "bytes long");
+}
+
+#[tokio::test]
 async fn a_chain_of_several_authorities_is_accepted_though_one_is_cross_signed() {
     let root = Authority::new("root", None);
     let upper = Authority::new("upper", Some(&root));
