@@ -4,5 +4,6 @@ A program stages its story with `assert`, and ends with `judge`. It has a networ
 it uses fixed ports and cleans nothing up.
 """
 
+from .certified import Certified
 from .cluster import Cluster, b64, client_port, client_url, endpoints, initial_cluster, peer_url
 from .machine import CAULK, DISK, SCRATCH, caulk, judge, launch, mount, overwrite, until

@@ -1,6 +1,6 @@
 # H6: a member that was down refuses those who joined meanwhile
 
-**Status: fixed.**
+**Status: open.** It is fixed in plain text, and where the members share a certificate. It remains where each has its own.
 
 **How it showed.** n5 was down while n1 and n2 were replaced by n6 and n7. Then n3 and n4 failed, and n5 started. Three healthy
 voters took no write, until n5's flags were edited.
@@ -11,10 +11,13 @@ voters took no write, until n5's flags were edited.
 had no leader for 5 s takes it as hearsay, if it is later than its own, of the same era, lists both, and is not a removed member's.
 The same card shows a lone voter that its disk is from before the cluster grew, and it then stops serving.
 
-**Cost.** Such an outage lasts 5 s longer than it must. A removed member knows the secret, so one that lies can forge a card until its
-certificate is revoked; only a secret that changes with each removal would close that. The lone voter serves until the first call
-reaches it, after each start.
+**What remains.** A removed member knows the secret too, and got back in with a card of its own making
+([S30](s30-a-removed-member-forges-a-card.md)). That is worse than this outage, so the fix was undone where a card would be the only
+proof. There the status names the caller, and says to start the node with the present `--initial-cluster`, which ends the outage.
+
+**Cost.** Such an outage lasts 5 s longer than it must. The lone voter serves until the first call reaches it, after each start.
 
 **Test.** `a_member_that_was_down_while_others_joined_goes_on_with_them_alone` and
 `a_lone_voter_from_before_its_cluster_grew_stops_serving_when_it_is_called`, in `crates/lab/tests/operator/unknown_callers.rs`.
 The tests of cards in `crates/consensus/src/tests/configuration.rs` have those that are not believed.
+`bug-tests/open/h06_a_member_with_its_own_certificate_refuses_newcomers.py` shows what remains.

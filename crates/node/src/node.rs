@@ -51,8 +51,9 @@ impl Node {
     }
 
     /// Takes any bytes, from a caller that was refused as no member, and has a certificate for its `address`.
-    pub fn handle_card(&mut self, address: &str, card: &[u8]) {
-        self.replica.handle_card(address, card);
+    /// `could_pose` is whether the handshake would also have let it pass for one of the present members.
+    pub fn handle_card(&mut self, address: &str, could_pose: bool, card: &[u8]) {
+        self.replica.handle_card(address, could_pose, card);
     }
 
     /// Takes a client's request. It gets exactly one [`Output::Reply`].

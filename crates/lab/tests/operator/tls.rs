@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 const SECRET: &str = "a-secret-for-members-only";
+const HONEST_DISKS: &str = "--fsync-window=0";
 
 struct Secured {
     running: Vec<Running>,
@@ -286,6 +287,61 @@ fn a_certificate_alone_does_not_draw_a_blank_node_into_a_cluster() -> Result<()>
 fn a_blank_node_joins_callers_whose_names_it_was_told_to_allow() -> Result<()> {
     let secured = a_blank_node_is_called_by_a_cluster("--peer-cert-allowed-cn=n2,n3")?;
     wait_for_words(&secured.cluster[0].log, "joining it").map(drop)
+}
+
+/// While n3 is down, n4 is added. Then only those two run, and n3 has nothing but n4's card to go by. That is just what a
+/// removed member can forge.
+fn a_newcomer_shows_its_card() -> Result<Secured> {
+    let mut secured = Secured::start_all(HONEST_DISKS)?;
+    let root = secured.client("root")?;
+    succeeds(&format!("init {root}"))?;
+    let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
+    let etcdctl = |client: &str, words: &str| {
+        let run = || {
+            let mut etcdctl = std::process::Command::new(format!("{tools}/etcdctl"));
+            etcdctl.args(client.split_whitespace()).args(words.split(' '));
+            outcome(etcdctl).ok().filter(|(succeeded, _)| *succeeded)
+        };
+        poll(PROMISED_RECOVERY, run).map(|(_, printed)| printed).with_context(|| format!("etcdctl {words}"))
+    };
+    let only = |secured: &Secured, node: usize| {
+        let (_, credentials) = root.split_once(" --cacert").expect("it names an authority");
+        format!("--endpoints https://{} --cacert{credentials}", secured.cluster[node].client_address)
+    };
+    let first = only(&secured, 0);
+    let added = etcdctl(&first, "member add gone --learner --peer-urls https://127.0.0.1:1")?;
+    etcdctl(&first, &format!("member remove {}", added.split_whitespace().nth(1).context("no id")?))?;
+    // Without n2, a write shows that n3 has all that on its disk.
+    secured.running.remove(1);
+    etcdctl(&first, "put a b")?;
+    secured.start(1, None, HONEST_DISKS)?;
+    let is_healthy = || succeeds(&format!("status {root}")).ok().filter(|it| it.contains("healthy: "));
+    poll(PROMISED_RECOVERY, is_healthy).context("n2 did not come back")?;
+    secured.running.remove(1);
+    etcdctl(&first, "put a c")?;
+    let new = secured.cluster.add_machine()?;
+    let address = secured.cluster[new].peer_address;
+    etcdctl(&first, &format!("member add n4 --learner --peer-urls https://{address}"))?;
+    etcdctl(&first, "put c caught-up")?;
+    secured.start(new, None, HONEST_DISKS)?;
+    let fourth = only(&secured, new);
+    let has_caught_up =
+        || etcdctl(&fourth, "get c --consistency=s").ok().filter(|it| it.contains("caught-up"));
+    poll(PROMISED_RECOVERY, has_caught_up).context("n4 did not catch up")?;
+    secured.running.drain(..2);
+    secured.start(2, None, HONEST_DISKS)?;
+    Ok(secured)
+}
+
+#[test]
+fn a_card_that_a_removed_member_could_have_made_admits_nobody_until_the_operator_does() -> Result<()> {
+    let mut secured = a_newcomer_shows_its_card()?;
+    let log = wait_for_words(&secured.cluster[2].log, "says that it joined while n3 was away")?;
+    ensure!(!log.contains(" is up"), "{log}");
+    secured.running.pop();
+    secured.cluster[2].peers = secured.cluster[3].peers.clone();
+    secured.start(2, None, HONEST_DISKS)?;
+    wait_for_words(&secured.cluster[2].log, "the link to n4 is up").map(drop)
 }
 
 /// If all were read at once, they would take about 300 MB.

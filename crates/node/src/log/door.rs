@@ -28,13 +28,15 @@ pub struct Door {
     pub last_caller: Option<Caller>,
     /// The caller whose card showed that this node is [`Standing::Outgrown`].
     pub outgrown_by: Option<String>,
+    /// The last caller whose card was in order, but proved nothing, since a removed member could have made it.
+    pub doubted: Option<String>,
     /// When it last had a leader, or else when the process began.
     in_touch_at: Time,
 }
 
 impl Door {
     pub fn new(now: Time) -> Door {
-        Door { last_caller: None, outgrown_by: None, in_touch_at: now }
+        Door { last_caller: None, outgrown_by: None, doubted: None, in_touch_at: now }
     }
 }
 
@@ -61,13 +63,21 @@ impl Replica {
         Some(seal(open.storage.cluster(), postcard::to_stdvec(&open.consensus.card()?).ok()?))
     }
 
-    pub fn handle_card(&mut self, caller: &str, sealed: &[u8]) {
+    pub fn handle_card(&mut self, caller: &str, could_pose: bool, sealed: &[u8]) {
+        // It may have become a peer since it was refused, by a configuration that is not yet known to be committed.
+        if self.context.roster.is_peer(Member::at(caller)) {
+            return;
+        }
         let is_cut_off = self.is_cut_off();
         let Life::Open(open) = &mut self.life else { return };
         let card = unseal(open.storage.cluster(), sealed).map(postcard::from_bytes::<Card>);
         let Some(Ok(card)) = card else { return };
-        match card.weigh(caller, &self.context.config.address, open.consensus.card().as_ref()) {
-            Some(Standing::Behind) if is_cut_off => open.consensus.believe(card),
+        let (config, own) = (&self.context.config, open.consensus.card());
+        // A removed member knows the id too, and can seal whatever it likes, for any other port of its machine.
+        let is_credible = could_pose || config.seeds().any(|seed| seed == caller);
+        match card.weigh(caller, &config.address, own.as_ref()) {
+            Some(Standing::Behind) if is_cut_off && is_credible => open.consensus.believe(card),
+            Some(Standing::Behind) if is_cut_off => self.door.doubted = Some(caller.into()),
             Some(Standing::Outgrown) => {
                 let error = format!("it is from before the cluster had the member {caller}");
                 let text = format!("this node serves no more, since its disk is out of date: {error}");
@@ -82,7 +92,7 @@ impl Replica {
 
     pub(super) fn step_door(&mut self) {
         if self.leader().is_some() {
-            self.door.in_touch_at = self.now();
+            (self.door.in_touch_at, self.door.doubted) = (self.now(), None);
         }
     }
 

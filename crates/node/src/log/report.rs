@@ -44,6 +44,14 @@ impl Replica {
             Life::Open(open) => {
                 open.describe(&self.context, &mut status);
                 status.scrub_overdue = open.scrubber.is_overdue(self.now());
+                if let Some(caller) = &self.door.doubted {
+                    let caller = caller.escape_debug();
+                    status.misplaced.get_or_insert(format!(
+                        "{caller} says that it joined while {0} was away. If `etcdctl member list` shows it, start {0} \
+                         with the present members in --initial-cluster.",
+                        config.name
+                    ));
+                }
             }
             Life::Failed { error, .. } if self.door.outgrown_by.is_some() => {
                 status.state = State::Lost;

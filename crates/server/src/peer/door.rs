@@ -2,6 +2,7 @@
 
 use super::handshake::Claim;
 use super::{Event, Links};
+use crate::tls::Credentials;
 use caulk_node::Caller;
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,7 +30,17 @@ impl Links {
                 self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
                 self.last_caller.set(Some(address));
             }
-            Claim::Card { address, card } => self.events.post(Event::Card(address, card)),
+            Claim::Card { address, shown, card } => {
+                let could_pose = shown.is_none_or(|shown| self.is_a_members(&shown));
+                self.events.post(Event::Card { address, could_pose, card });
+            }
         }
+    }
+
+    /// Whether a certificate is also valid for another member's host, as one that all of them share is.
+    fn is_a_members(&self, shown: &Credentials) -> bool {
+        let (configuration, peers) = (self.configuration.borrow(), self.peers.borrow());
+        let members = configuration.iter().flat_map(|known| known.members());
+        members.filter_map(|info| peers.get(&info.member())).any(|peer| shown.is_valid_at(&peer.url))
     }
 }

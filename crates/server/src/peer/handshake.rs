@@ -68,8 +68,8 @@ pub(super) struct Caller {
 pub(super) enum Claim {
     /// It is of a cluster.
     Cluster { address: Url, has_our_settings: bool },
-    /// Its answer to being told that it is no member.
-    Card { address: String, card: Vec<u8> },
+    /// Its answer to being told that it is no member. In plain text it has `shown` nothing.
+    Card { address: String, shown: Option<Credentials>, card: Vec<u8> },
 }
 
 /// Why a caller is turned away. Both ends log it. Later variants say more about where the caller stands.
@@ -186,7 +186,11 @@ impl Handshaker {
                 if let Refusal::NotAMember { .. } = refusal
                     && let Ok(Some(card)) = receive(&mut stream).await
                 {
-                    hear(Claim::Card { address: hello.address, card });
+                    hear(Claim::Card {
+                        address: hello.address,
+                        shown: self.tls.is_some().then_some(shown),
+                        card,
+                    });
                 }
                 Ok(None)
             }

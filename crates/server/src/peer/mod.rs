@@ -50,8 +50,12 @@ pub(crate) enum Event {
     Message(Member, Bytes),
     Link(Member, Link),
     Caller(Caller),
-    /// From the caller at this address.
-    Card(String, Vec<u8>),
+    /// For [`caulk_node::Node::handle_card`].
+    Card {
+        address: String,
+        could_pose: bool,
+        card: Vec<u8>,
+    },
 }
 
 pub(crate) struct Links {

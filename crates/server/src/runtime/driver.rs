@@ -127,7 +127,9 @@ impl Driver {
                 Event::Message(from, message) => self.node.handle_message(from, message),
                 Event::Link(peer, link) => self.node.handle_link(peer, link),
                 Event::Caller(caller) => self.node.handle_caller(caller),
-                Event::Card(address, card) => self.node.handle_card(&address, &card),
+                Event::Card { address, could_pose, card } => {
+                    self.node.handle_card(&address, could_pose, &card)
+                }
             }
         }
         let arrived = Monotonic.now();

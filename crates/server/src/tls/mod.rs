@@ -76,6 +76,15 @@ impl Credentials {
         let (_, certificate) = x509_parser::parse_x509_certificate(self.0.first()?).ok()?;
         Some(certificate.subject().iter_common_name().last()?.as_str().ok()?.into())
     }
+
+    pub fn is_valid_at(&self, url: &Url) -> bool {
+        server_name(url).is_ok_and(|host| self.is_valid_for(&host))
+    }
+
+    fn is_valid_for(&self, host: &ServerName) -> bool {
+        let own = self.0.first().and_then(|own| ParsedCertificate::try_from(own).ok());
+        own.is_some_and(|own| rustls::client::verify_server_name(&own, host).is_ok())
+    }
 }
 
 impl Tls {
@@ -158,12 +167,9 @@ impl Tls {
     }
 
     fn admit(&self, chain: &[CertificateDer<'static>]) -> io::Result<Credentials> {
-        let is_valid_for = |host| {
-            let own = chain.first().and_then(|own| ParsedCertificate::try_from(own).ok());
-            own.is_some_and(|own| rustls::client::verify_server_name(&own, host).is_ok())
-        };
-        if self.allowed_hosts.is_empty() || self.allowed_hosts.iter().any(is_valid_for) {
-            return Ok(Credentials(chain.into()));
+        let shown = Credentials(chain.into());
+        if self.allowed_hosts.is_empty() || self.allowed_hosts.iter().any(|host| shown.is_valid_for(host)) {
+            return Ok(shown);
         }
         let reason = "its certificate is for no host in --client-cert-allowed-hostname or --peer-cert-allowed-hostname";
         Err(io::Error::new(io::ErrorKind::InvalidData, reason))

@@ -1,0 +1,33 @@
+"""n1 founds a cluster, hands it to n2, and is removed. Whoever has n1's machine writes an old image over its files, starts it at
+another port, and adds n2 to that as a learner. So it shows n2 a card, as an altered program could without the image.
+
+What happens: n2 takes its own disk for one from before the cluster grew, and serves no more until it is restarted.
+What should: a removed member can do nothing.
+"""
+
+import shutil
+import signal
+import time
+
+from plumbing import SCRATCH, Certified, judge, until
+
+c = Certified(1, "--fsync-window=0 --allow-lone-voter-changes").found()
+first = c.call(1, "/v3/cluster/member/list", {})["members"][0]["ID"]
+c.kill(1, how=signal.SIGTERM)
+shutil.copytree(c.dir(1), SCRATCH / "image")
+c.start(1)
+assert until(lambda: c.add(1, 2))
+c.start(2, members=[1, 2])
+assert until(lambda: c.status(2).get("counts") and c.remove(2, first))
+c.kill(1)
+assert until(lambda: c.put(2, "key"))
+
+c.forget_memos(1)
+for file in c.dir(1).iterdir():
+    if not (SCRATCH / "image" / file.name).exists():
+        file.unlink()
+shutil.copytree(SCRATCH / "image", c.dir(1), dirs_exist_ok=True)
+c.start(1, port=2381)
+assert until(lambda: c.add(1, 2, learner=True))
+time.sleep(8)
+judge(c.seconds_to_write(2, most=10) > 10, f"n2 is {c.state(2)}: {c.status(2).get('detail')}")
