@@ -82,6 +82,9 @@ fn etcdctl_adds_promotes_and_removes_members() -> Result<()> {
     let promote = || expect(first, &format!("member promote {learner_id}"), true, "promoted").ok();
     poll(PROMISED_RECOVERY, promote).context("it was never promoted")?;
     expect(first, &format!("member promote {learner_id}"), false, "can only promote a learner")?;
+    // A new voter first recovers, and a removal that counted on it sooner would rightly be refused.
+    poll(PROMISED_RECOVERY, || is_ready(&cluster[learner]).then_some(()))
+        .context("it never came to count")?;
 
     let update = |url: String| format!("member update {voter_id} --peer-urls {url}");
     expect(first, &update(peer_url(&cluster[voter])), true, "updated")?;

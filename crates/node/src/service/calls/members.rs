@@ -37,6 +37,8 @@ impl Calls {
         match cx.replica.change_members(change) {
             Ok(()) => call.may_have_begun = true,
             Err(ChangeError::NotLeader | ChangeError::Busy) => {}
+            // A new leader has yet to hear from everyone, and a new voter has yet to be heard from.
+            Err(ChangeError::NoQuorum { .. }) if cx.now < call.arrived + cx.config.election_timeout / 2 => {}
             Err(error) => self.finish(number, Err(Error::Members(error)), cx),
         }
     }
