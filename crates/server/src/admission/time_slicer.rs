@@ -5,6 +5,7 @@
 //! peers for seconds. Instead, each source's tasks run for a slice of time, and then wait until the sockets have been
 //! looked at and everybody else has run.
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -56,9 +57,14 @@ impl TimeSlicers {
 
 impl TimeSlicer {
     pub fn spawn(&self, task: impl Future + Send + 'static) {
+        tokio::spawn(self.slice(task).map(drop));
+    }
+
+    /// For the part of a task that is done for the source.
+    pub fn slice<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
         // Boxed, or the wrapping future would hold it twice.
         let (slice, mut task, mut has_waited) = (self.0.clone(), Box::pin(task), false);
-        tokio::spawn(poll_fn(move |context| {
+        poll_fn(move |context| {
             has_waited = slice.is_over() && slice.wait(context.waker(), has_waited);
             if has_waited {
                 return Poll::Pending;
@@ -66,8 +72,8 @@ impl TimeSlicer {
             let began = Instant::now();
             let poll = task.as_mut().poll(context);
             slice.charge(began.elapsed());
-            poll.map(drop)
-        }));
+            poll
+        })
     }
 }
 

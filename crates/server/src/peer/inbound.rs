@@ -3,11 +3,13 @@
 //! Anybody can connect to the peer port, certificate or not. So a connection counts as a stranger's until it has passed
 //! the handshake, and then moves to an allowance that only members can enter. Neither allowance ever refuses a newcomer
 //! in favour of an older connection from its own address: the newest is the likeliest to be a member that has restarted.
+//!
+//! A stranger's first message costs a signature, so handshakes take turns with the node, and by source with each other.
 
 use super::handshake::{Caller, Lane};
 use super::state::Peer;
 use super::{Event, Links, TIMEOUT, founding, frame, restoring};
-use crate::admission::{Allowance, ConnectionLimits, Slot};
+use crate::admission::{Account, Allowance, ConnectionLimits, Pools, Slot};
 use crate::net::{self, Port, Stream};
 use std::io;
 use std::net::SocketAddr;
@@ -27,16 +29,23 @@ pub(super) fn listen(links: &Rc<Links>, ports: Vec<Port>, limits: ConnectionLimi
         |name, limit| Allowance::new(name, limit, Duration::ZERO, links.handle.refusals().clone());
     let strangers = allowance("the peer port's handshake", limits.strangers);
     let members = allowance("the peer port", limits.members);
+    let pools = Pools::new(links.handle.refusals().clone(), links.handle.ageing().clone());
     for port in ports {
-        spawn_local(accept(links.clone(), port, strangers.clone(), members.clone()));
+        spawn_local(accept(links.clone(), port, pools.clone(), strangers.clone(), members.clone()));
     }
 }
 
-async fn accept(links: Rc<Links>, port: Port, strangers: Arc<Allowance>, members: Arc<Allowance>) {
+async fn accept(
+    links: Rc<Links>,
+    port: Port,
+    pools: Arc<Pools>,
+    strangers: Arc<Allowance>,
+    members: Arc<Allowance>,
+) {
     port.accept(&strangers, |stream, from, slot| {
-        let (links, members) = (links.clone(), members.clone());
+        let (links, members, account) = (links.clone(), members.clone(), pools.account(from.into()));
         spawn_local(async move {
-            if let Err(error) = serve(&links, stream, from, slot, &members).await
+            if let Err(error) = serve(&links, stream, from, account, slot, &members).await
                 && error.kind() == io::ErrorKind::InvalidData
             {
                 let line = format_args!("closed a connection from {from} to the peer port: {error}");
@@ -51,6 +60,7 @@ async fn serve(
     links: &Links,
     stream: TcpStream,
     from: SocketAddr,
+    account: Arc<Account>,
     as_stranger: Slot,
     members: &Arc<Allowance>,
 ) -> io::Result<()> {
@@ -58,12 +68,13 @@ async fn serve(
     links.naps.end_at(&stream)?;
     let admit = |name: &str, address: &str| links.admit(name, address);
     let handshake = links.handshaker.answer(stream, from, admit, |claim| links.hear_claim(claim));
+    let handshake = account.slicer.slice(handshake);
     let Some(answered) = as_stranger.until_evicted(net::within(TIMEOUT, handshake)).await else {
         return Ok(());
     };
     let Some((stream, peer, Caller { lane, process })) = answered? else { return Ok(()) };
     let Some(slot) = members.admit(from).await else { return Ok(()) };
-    drop(as_stranger);
+    drop((as_stranger, account));
     if lane == Lane::Founding {
         return founding::answer(links, stream).await;
     }

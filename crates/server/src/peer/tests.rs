@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::settings::tests::parse;
+use crate::tls::{Files, Tls};
 use std::collections::VecDeque;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, LocalRuntime};
@@ -37,12 +38,16 @@ impl Network {
     }
 
     fn start(&self, member: usize, flags: &str) -> Process {
+        self.start_with(member, flags, None)
+    }
+
+    fn start_with(&self, member: usize, flags: &str, tls: Option<Arc<Tls>>) -> Process {
         let [a, b] = [A, B].map(|member| self.0[member].url());
         let name = ["a", "b"][member];
         let line = format!("--name {name} --initial-cluster a={a},b={b},c=127.0.0.1:1 {flags}");
         let roster = parse(&line).roster().unwrap();
         let runtime = Builder::new_current_thread().enable_all().build_local(Default::default()).unwrap();
-        let handshaker = Handshaker::new(roster.clone(), Handle::new(&roster), None, Vec::new());
+        let handshaker = Handshaker::new(roster.clone(), Handle::new(&roster), tls, Vec::new());
         let limits = ConnectionLimits::within(1024, 1).unwrap();
         let links = runtime.block_on(async {
             Links::start(
@@ -207,4 +212,50 @@ fn garbage_on_the_port_changes_nothing() {
     assert_eq!(a.refused(), 4);
     b.links.send(network.member(A), Bytes::from("still here").into(), false);
     assert_eq!(a.next(&mut b), network.message(B, "still here"));
+}
+
+/// The order shows that the thread looks at its sockets between one source's signatures.
+#[test]
+fn a_strangers_handshakes_do_not_all_run_before_anything_else() {
+    const FLOOD: usize = 60;
+    let dir = tempfile::TempDir::new().unwrap();
+    let pair = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let file = |name, text: String| {
+        std::fs::write(dir.path().join(name), text).unwrap();
+        Some(dir.path().join(name))
+    };
+    let (certificate, key) = (file("own", pair.cert.pem()), file("key", pair.signing_key.serialize_pem()));
+    let files = Files { authorities: certificate.clone(), certificate, key, revoked: None };
+    let (network, tls) = (Network::new(), Arc::new(Tls::for_dialling(files, &[]).unwrap()));
+    let a = network.start_with(A, "", Some(tls.clone()));
+    a.set_peers([]);
+    let answered = a.runtime.block_on(async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = Url::loopback(listener.local_addr().unwrap().port());
+        let (near, mut hello) = (crate::net::connect(&url).await.unwrap(), Vec::with_capacity(4096));
+        let mut far = listener.accept().await.unwrap().0;
+        tokio::select! {
+            _ = tls.connect(&url, near) => unreachable!("nobody answers"),
+            read = far.read_buf(&mut hello) => read.unwrap(),
+        };
+        let mut callers = Vec::new();
+        for host in std::iter::repeat_n(2, FLOOD).chain([3]) {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+            let to = ([127, 0, 0, 1], network.0[A].url().port).into();
+            callers.push(socket.connect(to).await.unwrap().into_std().unwrap());
+        }
+        // Until all of them are accepted, and wait for their first message.
+        for _ in 0..2 * FLOOD {
+            tokio::task::yield_now().await;
+        }
+        callers.iter().for_each(|mut caller| io::Write::write_all(&mut caller, &hello).unwrap());
+        let has_an_answer =
+            |caller: &std::net::TcpStream| caller.peek(&mut [0]).map_err(|error| error.kind());
+        while has_an_answer(&callers[FLOOD]) == Err(io::ErrorKind::WouldBlock) {
+            tokio::task::yield_now().await;
+        }
+        callers[..FLOOD].iter().filter(|caller| has_an_answer(caller) == Ok(1)).count()
+    });
+    assert!(answered < FLOOD / 2, "{answered} were answered first");
 }
