@@ -1,15 +1,17 @@
-# S33: a stranger can run `caulk recover` through a node that never saw authentication on
+# S33: a stranger could run `caulk recover` through a node that never saw authentication on
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A member was down when authentication was turned on. It starts with a plain-text port, and has not yet heard from a peer.
-A stranger runs `caulk recover` on it, with a blank node of their own. The other members follow, and set aside the users and all later writes.
+**How it showed.** A member was down when authentication was turned on. It started with a plain-text port, and had not yet heard from a peer.
+A stranger ran `caulk recover` on it, with a blank node of their own. The other members followed, and set aside the users and all later writes.
 
-**Cause.** That node cannot know ([S4](s04-recover-needed-no-user.md)), and a forced recovery does not say whether an administrator made it.
+**Cause.** That node cannot know ([S4](s04-recover-needed-no-user.md)), and a forced recovery did not say whether an administrator made it.
 
-**What was tried.** Judging by the sender's stamp is not enough: the stranger can turn authentication on in the new era. The node that
-applies a forced recovery must record in it whether the caller was proven, and members that know of authentication must refuse the rest. Nodes
-that check certificates are safe.
+**Fix.** The node that is given a forced recovery records in it whether the caller was proven. A member whose own history has authentication on
+follows no other. The node that did not know can still be taken out of the cluster in this way, as can one that knows only by hearsay.
+Only certificates close that.
 
-**Test,** expected to fail:
-[`s33_a_stranger_recovers_through_a_node_that_was_away`](../../bug-tests/open/s33_a_stranger_recovers_through_a_node_that_was_away.py).
+**Cost.** One byte in the metadata and between peers. If an operator recovers on such nodes alone, with no proof, a member that knew does
+not follow until it is emptied.
+
+**Test.** [`s33_a_stranger_recovers_through_a_node_that_was_away`](../../bug-tests/fixed/s33_a_stranger_recovers_through_a_node_that_was_away.py).

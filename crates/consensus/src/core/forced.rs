@@ -7,7 +7,7 @@ use crate::hard_state::Halt;
 use crate::health::Recovery;
 use crate::message::{Body, Note};
 use crate::{
-    AckBound, ChunkSet, Configurations, EntryId, Event, ForcedRecovery, LeaderId, Manifest, Member,
+    AckBound, ChunkSet, Configurations, EntryId, Event, ForcedRecovery, Index, LeaderId, Manifest, Member,
     MemberReport, Message, Records, Stage, Term, Time, Write,
 };
 use bytes::Bytes;
@@ -96,6 +96,15 @@ impl Consensus {
             self.enter_era(forced);
         }
         self.era() == era
+    }
+
+    /// Whether `message` tells of a forced recovery that anybody may have made, in place of a history that has had
+    /// authentication on `since` that entry. The nodes that applied it had not heard of that.
+    pub fn is_from_a_strangers_era(&self, message: &Message, since: Index) -> bool {
+        let Body::Note(Note::ForcedRecovery(Some(forced))) = &message.body else { return false };
+        // A node that has lost its metadata may hear again of the era in which authentication was turned on.
+        let end = self.cx.log.end();
+        !forced.is_by_administrator && since <= end.index && end.leader_id.term < forced.era.term
     }
 
     /// Nodes of different eras tell each other of their forced recoveries, and nothing else.

@@ -151,6 +151,7 @@ pub fn plan_recovery(
             configuration: call.configuration.into(),
             chain,
             trim,
+            is_by_administrator: true,
         },
     }
 }

@@ -18,6 +18,8 @@ pub struct ForcedRecovery {
     pub first_revision: u64,
     /// The members that the era begins with.
     pub configuration: std::sync::Arc<Configuration>,
+    /// A node clears this when it is given the forced recovery by a caller who has not shown that it is an administrator.
+    pub is_by_administrator: bool,
 }
 
 impl ForcedRecovery {

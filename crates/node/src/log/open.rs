@@ -47,6 +47,11 @@ impl Open {
         from: Member,
         mut message: Message,
     ) -> Result<(), Failure> {
+        if let storage::Guard::Since(since) = context.guard
+            && self.consensus.is_from_a_strangers_era(&message, since)
+        {
+            return Ok(());
+        }
         if let Some(batch) = message.batch_mut() {
             if !storage::verify(self.storage.cluster(), batch) {
                 return Ok(());

@@ -205,7 +205,12 @@ impl Driver {
             Input::Recover(_, false, reply_to) if self.node.is_guarded() => {
                 drop(reply_to.send(Err(caulk_node::RecoverError::Guarded)))
             }
-            Input::Recover(step, _, reply_to) => drop(reply_to.send(self.node.handle_recover(step))),
+            Input::Recover(mut step, is_proven, reply_to) => {
+                if let caulk_node::RecoverStep::Apply(recovery) = &mut step {
+                    recovery.is_by_administrator = is_proven;
+                }
+                drop(reply_to.send(self.node.handle_recover(step)))
+            }
             Input::Done(done) => self.node.handle_done(done),
             Input::TransferLeadership => self.node.transfer_leadership(),
             // The stream has ended.
