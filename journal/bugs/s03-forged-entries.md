@@ -12,8 +12,8 @@ offset with that as its seed.
 
 **Fix.** Members that are restored apart share nothing but the file and the flags, so no secret can be made then. `caulk restore` now
 only leaves the backup in the directory. At the first start each member draws a share, saves it, and collects the others' over the peer
-port. The cluster's id is the SHA-256 of them all, and the directories' ids are random. There is no coordinator, and a member that is
-interrupted comes to the same result again. `crates/server/src/restoring.rs` has it.
+port. The cluster's id is the SHA-256 of them all, and the directories' ids are random. The first member [decides](w31-restored-members-went-by-an-old-clock.md), and one that is
+interrupted goes on from what it has saved. `crates/server/src/restoring.rs` has it.
 
 Whatever else a client sees of those secrets now goes through SHA-256 first (`crates/node/src/veil.rs`): the salt of the leases' ids, and two that we
 found by looking, and did not exploit. A receipt was the entry's own XXH3, of bytes that the client chose. And in any cluster a directory's id was an output

@@ -8,7 +8,7 @@ then used those revisions for other writes. A watcher that resumed on caulk neve
 **Cause.** A restored cluster went on from the backup's revision, plus a number that the operator chose. For a move, the runbook chose none.
 
 **Fix.** Every restored cluster goes on from the time in microseconds, by the rule of a [forced recovery](../revision-after-recovery.md).
-The time is the median of the members' clocks at their first start. A bump in the file would have cured this case alone: not a
+The time is the median of the members' clocks when all have started. A bump in the file would have cured this case alone: not a
 file that is restored twice, nor a `recover` after the backup.
 
 **Cost.** Every watcher reads afresh after a move, also one that had missed nothing. Revisions have 16 digits, so a client that

@@ -4,16 +4,20 @@
 //! nothing that must be secret or new can come from those: not the cluster's id, which seeds the checksums, nor a
 //! directory's id, nor the revision. `caulk restore` therefore only leaves the backup in the directory, with a note.
 //!
-//! At its first start each member draws a [`Share`], and saves it before it shows it to anyone. Whoever has every
-//! member's share can work out the rest, and all come to the same result. It saves them, unpacks the backup, and deletes
-//! that. The node refuses the directory until then. The note stays, for the sake of members that are slower.
+//! At its first start each member draws a [`Share`], and saves it before it shows it to anyone. Once every member is
+//! ready, the first of them puts their shares and the time into an [`Agreement`], and the others take that over. Each
+//! saves it, unpacks the backup, and deletes that. The node refuses the directory until then. The note stays, for the
+//! sake of members that are slower.
+//!
+//! Members may wait for each other for days, while another cluster serves their clients. So neither the time nor a
+//! member's readiness is saved with its share: both are as of the agreement.
 
 use crate::backup::{self, Backup};
 use crate::settings::{ServeArgs, Url};
 use anyhow::{Context, Result, ensure};
 use caulk_node::kv::Revision;
 use caulk_node::storage::{Disk, PACKED_BACKUP};
-use caulk_node::{Beginning, ClusterId, Config, DirectoryId, MAX_VOTERS, State, Status};
+use caulk_node::{Beginning, ClusterId, Config, DirectoryId, MAX_VOTERS, Member, State, Status};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -21,6 +25,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 const NOTE: &str = "restore-note";
@@ -46,8 +51,8 @@ pub(crate) struct Note {
 pub(crate) struct Share {
     secret: u128,
     directory: DirectoryId,
-    /// In microseconds since 1970.
-    clock: u64,
+    /// Who drew it. A copy of the directory that another member runs on needs a share of its own.
+    member: Member,
 }
 
 /// All that must be the same for members who are restored together.
@@ -64,6 +69,8 @@ struct Recipe {
 pub(crate) struct Agreement {
     recipe: Recipe,
     shares: Vec<Share>,
+    /// The median of the members' clocks, so that one wrong clock does no harm.
+    clock: u64,
 }
 
 /// What a member tells the others.
@@ -72,8 +79,11 @@ pub(crate) struct Offer(Standing);
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Standing {
-    Open(Recipe, Share),
+    /// With the time, in microseconds since 1970.
+    Open(Recipe, Share, u64),
     Agreed(Agreement),
+    /// It has yet to load its backup or to listen, or a running cluster calls it.
+    NotReady,
 }
 
 /// Whom a member waits for, and why.
@@ -149,6 +159,8 @@ pub(crate) struct Restoring {
     machine: u64,
     /// As it is on the disk. `None` if it cannot be read.
     note: Mutex<Option<Note>>,
+    /// This process has loaded the backup, and the note has its share.
+    is_prepared: AtomicBool,
     /// `None` once the node has opened the directory.
     wait: Mutex<Option<Wait>>,
 }
@@ -163,7 +175,8 @@ impl Restoring {
     ) -> Self {
         let backup = data_dir.join(PACKED_BACKUP);
         let wait = backup.exists().then(|| Wait { reason: "it is starting".into(), ..Wait::default() });
-        Restoring { config, disk, backup, machine, note: Mutex::new(note), wait: Mutex::new(wait) }
+        let (note, wait, is_prepared) = (Mutex::new(note), Mutex::new(wait), AtomicBool::new(false));
+        Restoring { config, disk, backup, machine, note, is_prepared, wait }
     }
 
     pub fn is_pending(&self) -> bool {
@@ -191,23 +204,22 @@ impl Restoring {
         true
     }
 
-    /// Blocks on the disk.
-    pub fn load(&self) -> Result<Backup> {
-        let digest = self.note()?.digest;
+    /// Loads the backup, and sees to it that there is a share. Blocks on the disk.
+    pub fn prepare(&self) -> Result<Backup> {
+        let (note, member) = (self.note()?, Member::at(&self.config.address));
         let backup = backup::load(&self.backup)?;
-        ensure!(backup.digest == digest, "{} is not the backup that was restored", self.backup.display());
+        ensure!(
+            backup.digest == note.digest,
+            "{} is not the backup that was restored",
+            self.backup.display()
+        );
+        if note.share.is_none_or(|share| share.member != member) {
+            ensure!(note.agreement.is_none(), "this directory is that of a member at another address");
+            let directory = DirectoryId(rand::random::<u64>().max(1));
+            self.amend(|note| note.share = Some(Share { secret: rand::random(), directory, member }))?;
+        }
+        self.is_prepared.store(true, Ordering::SeqCst);
         Ok(backup)
-    }
-
-    /// Blocks on the disk.
-    pub fn draw_share(&self) -> Result<()> {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let share = Share {
-            secret: rand::random(),
-            directory: DirectoryId(rand::random::<u64>().max(1)),
-            clock: since_1970.as_micros().try_into().unwrap_or_default(),
-        };
-        self.amend(|note| _ = note.share.get_or_insert(share)).map(drop)
     }
 
     fn note(&self) -> Result<Note> {
@@ -223,24 +235,27 @@ impl Restoring {
         Ok(note)
     }
 
-    /// `None` if this directory was not restored, or has no share yet.
-    pub fn offer(&self) -> Option<Offer> {
+    /// `None` if this directory was not restored. `is_quiet` says that no running cluster calls this address.
+    pub fn offer(&self, is_quiet: bool) -> Option<Offer> {
+        // A member that could not go through with it offers no share, so that it can simply be restored again.
+        let is_ready = is_quiet && self.is_prepared.load(Ordering::SeqCst);
         let note = self.note.lock().clone()?;
         let flags =
             Sha256::new_with_prefix(note.bump.to_le_bytes()).chain_update(note.token).finalize().into();
         let recipe = Recipe { digest: note.digest, flags, members: self.config.initial_cluster.clone() };
-        note.agreement
-            .map(Standing::Agreed)
-            .or(note.share.map(|share| Standing::Open(recipe, share)))
-            .map(Offer)
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let clock = since_1970.as_micros().try_into().unwrap_or_default();
+        Some(Offer(match (note.agreement, note.share) {
+            (Some(agreement), _) => Standing::Agreed(agreement),
+            (None, Some(share)) if is_ready => Standing::Open(recipe, share, clock),
+            (None, _) => Standing::NotReady,
+        }))
     }
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
     pub fn unpack(&self, agreement: Agreement, Backup { store, version, .. }: Backup) -> Result<()> {
         let note = self.amend(|note| note.agreement = Some(agreement.clone()))?;
-        let Agreement { recipe, shares } = &agreement;
-        let mut clocks = Vec::from_iter(shares.iter().map(|share| share.clock));
-        clocks.sort_unstable();
+        let Agreement { recipe, shares, clock } = &agreement;
         let founders = recipe.members.iter().zip(shares);
         let beginning = Beginning {
             cluster: agreement.cluster(),
@@ -250,8 +265,7 @@ impl Restoring {
                 .collect(),
             directory: note.share.context("it has no share")?.directory,
             at_least: Revision(store.revision().0.saturating_add(note.bump)),
-            // The median, so that one wrong clock does no harm.
-            clock: clocks[clocks.len() / 2],
+            clock: *clock,
         };
         let (disk, id) = (self.disk.clone(), beginning.cluster.public());
         let revision =
@@ -262,20 +276,25 @@ impl Restoring {
 }
 
 impl Agreement {
-    /// `offers` has what each member said, or why it said nothing, in the order of the recipe. `own` is among them.
+    /// `offers` has what each member said, or why it said nothing, in the order of the recipe. This member's is among
+    /// them. `own` is what it would offer if it were ready.
     pub fn reach(
         own: &Offer,
         offers: Vec<(String, Result<Option<Offer>, String>)>,
     ) -> Result<Agreement, Wait> {
         let (recipe, own) = match &own.0 {
             Standing::Agreed(agreement) => return Ok(agreement.clone()),
-            Standing::Open(recipe, share) => (recipe, share),
+            Standing::Open(recipe, share, _) => (recipe, share),
+            Standing::NotReady => unreachable!("it has been prepared"),
         };
-        let (mut shares, mut wait, mut is_too_late) = (Vec::new(), Wait::default(), false);
+        let (mut shares, mut clocks, mut wait, mut is_too_late) =
+            (Vec::new(), Vec::new(), Wait::default(), false);
+        let first = offers[0].0.clone();
         for (name, offer) in offers {
             let reason = match offer.map(|offer| offer.map(|offer| offer.0)) {
-                Ok(Some(Standing::Open(theirs, share))) if theirs == *recipe => {
+                Ok(Some(Standing::Open(theirs, share, clock))) if theirs == *recipe => {
                     shares.push(share);
+                    clocks.push(clock);
                     continue;
                 }
                 Ok(Some(Standing::Agreed(agreed)))
@@ -295,6 +314,7 @@ impl Agreement {
                     "it was restored from another file, or with other members, another token or another bump"
                         .into()
                 }
+                Ok(Some(Standing::NotReady)) => "it is not ready, and its own status says why".into(),
                 Ok(None) => "it has not been restored".into(),
                 Err(error) => error,
             };
@@ -304,7 +324,18 @@ impl Agreement {
             }
             wait.members.push(name);
         }
-        if wait.members.is_empty() { Ok(Agreement { recipe: recipe.clone(), shares }) } else { Err(wait) }
+        if !wait.members.is_empty() {
+            return Err(wait);
+        }
+        // Each member sees other times, so only one may decide.
+        if shares[0] != *own {
+            return Err(Wait {
+                reason: format!("every member is ready, and {first} is to begin"),
+                members: vec![first],
+            });
+        }
+        clocks.sort_unstable();
+        Ok(Agreement { recipe: recipe.clone(), shares, clock: clocks[clocks.len() / 2] })
     }
 
     fn cluster(&self) -> ClusterId {
@@ -322,7 +353,12 @@ mod tests {
     }
 
     fn open(secret: u128) -> Offer {
-        Offer(Standing::Open(recipe(1), Share { secret, directory: DirectoryId(1), clock: 0 }))
+        open_at(secret, 0)
+    }
+
+    fn open_at(secret: u128, clock: u64) -> Offer {
+        let share = Share { secret, directory: DirectoryId(1), member: Member::default() };
+        Offer(Standing::Open(recipe(1), share, clock))
     }
 
     fn reach(own: &Offer, offers: [Option<&Offer>; 3]) -> Result<Agreement, Vec<String>> {
@@ -334,13 +370,22 @@ mod tests {
     fn every_share_is_needed_and_each_changes_the_cluster() {
         let (a, b, c) = (open(1), open(2), open(3));
         let cluster = |own, last| reach(own, [Some(&a), Some(&b), last]).map(|agreed| agreed.cluster());
-        assert_eq!(cluster(&a, Some(&c)), cluster(&b, Some(&c)));
+        assert!(cluster(&a, Some(&c)).is_ok());
+        assert_eq!(cluster(&b, Some(&c)), Err(vec!["a".into()]), "only the first decides");
         let other_share = open(4);
         assert_ne!(cluster(&a, Some(&c)), cluster(&a, Some(&other_share)));
-        let Standing::Open(_, share) = c.0 else { unreachable!() };
-        let other_backup = Offer(Standing::Open(recipe(2), share));
-        for last in [None, Some(&other_backup)] {
+        let Standing::Open(_, share, _) = c.0 else { unreachable!() };
+        let other_backup = Offer(Standing::Open(recipe(2), share, 0));
+        for last in [None, Some(&other_backup), Some(&Offer(Standing::NotReady))] {
             assert_eq!(cluster(&a, last), Err(vec!["c".into()]));
+        }
+    }
+
+    #[test]
+    fn one_wrong_clock_does_no_harm() {
+        for (wrong, median) in [(0, 100), (u64::MAX, 101)] {
+            let (a, b, c) = (open_at(1, wrong), open_at(2, 100), open_at(3, 101));
+            assert_eq!(reach(&a, [Some(&a), Some(&b), Some(&c)]).unwrap().clock, median);
         }
     }
 

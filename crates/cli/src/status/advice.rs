@@ -160,7 +160,8 @@ impl fmt::Display for Advice {
             Advice::FinishRestore => {
                 write!(
                     f,
-                    "Restore and start every member, and stop the old cluster. Each says what it waits for."
+                    "Restore and start every member, and stop the old cluster. Each says what it waits for. To do \
+                     without a member, empty the others and restore them with an --initial-cluster that lacks it."
                 )
             }
             Advice::FinishRecover => write!(f, "Unless `caulk recover` is still running, run it again."),

@@ -3,8 +3,9 @@
 use crate::backups::{populate, restore, restored, revision, save};
 use crate::etcdctl::{command, etcdctl, json};
 use crate::tools::{PATIENCE, Running, cluster, fail, succeed};
-use caulk_lab::cluster::{Cluster, Node, Options};
-use caulk_node::State;
+use caulk_lab::cluster::{Cluster, Node, Options, poll, status_at};
+use caulk_node::{State, Status};
+use std::path::Path;
 use std::process::Command;
 
 fn without_initial_cluster(node: &Node) -> Command {
@@ -29,12 +30,12 @@ fn members_that_were_named_to_restore_need_not_be_named_again() {
         node.inspect().unwrap();
     }
     let start = |i| Running::new(&mut without_initial_cluster(&copy[i]));
-    let status = |i: usize| caulk_lab::cluster::status_at(&copy[i].endpoint());
+    let status = |i: usize| status_at(&copy[i].endpoint());
     // The second time they have only their logs to go by.
     for value in ["first", "second"] {
         let _running = [0, 1, 2].map(start);
         let is_led = |i| status(i).is_ok_and(|status| status.leader.is_some() && status.loaded);
-        caulk_lab::cluster::poll(PATIENCE, || (0..3).all(is_led).then_some(())).expect("no leader");
+        poll(PATIENCE, || (0..3).all(is_led).then_some(())).expect("no leader");
         assert!((0..3).all(|i| status(i).unwrap().members.len() == 3));
         succeed(&mut command(&copy.endpoints()[..1], &format!("put a {value}")), "");
         assert_eq!(succeed(&mut command(&copy.endpoints()[2..], "get a"), ""), format!("a\n{value}\n"));
@@ -87,7 +88,7 @@ fn a_member_that_is_restored_a_second_time_does_not_pass_for_the_first() {
     copy[0].wipe().unwrap();
     succeed(&mut restore(&file, &copy[0].data_dir, &format!("--run-dir {}", copy[0].run_dir.display())), "");
     copy.start(&[0]).unwrap();
-    let is_told = |status: &caulk_node::Status| {
+    let is_told = |status: &Status| {
         status.state == State::Waiting && status.detail.contains("began without this directory")
     };
     copy.wait_for(&[0], "a refusal", PATIENCE, is_told).unwrap();
@@ -100,23 +101,87 @@ fn a_member_that_is_restored_a_second_time_does_not_pass_for_the_first() {
     assert_eq!(succeed(&mut command(&copy.endpoints()[..1], "get a"), ""), "a\n1\n");
 }
 
+/// Returns once it takes writes, or says this.
+fn settled(node: &Node, words: &str) -> Status {
+    let is_settled = |it: &Status| it.takes_writes || it.detail.contains(words);
+    poll(PATIENCE, || status_at(&node.endpoint()).ok().filter(is_settled)).expect(words)
+}
+
+fn finds_a_leader(node: &Node) -> bool {
+    poll(PATIENCE, || status_at(&node.endpoint()).ok().and_then(|it| it.leader)).is_some()
+}
+
 #[test]
 fn no_cluster_is_restored_beside_one_that_still_calls() {
-    let mut old = cluster();
+    for flags in ["", "--initial-cluster-token=new"] {
+        let mut old = cluster();
+        let file = save(&old);
+        old[0].power_loss().unwrap();
+        old[0].wipe().unwrap();
+        succeed(&mut restore(&file, &old[0].data_dir, flags), "");
+        let _alone = Running::new(without_initial_cluster(&old[0]).args(flags.split_whitespace()));
+        assert!(!settled(&old[0], "a running cluster calls").takes_writes, "{flags}");
+
+        old.crash(&old.all_but(&[0]));
+        assert!(finds_a_leader(&old[0]), "it does not go on once the old cluster has stopped");
+    }
+}
+
+/// The member that comes last is at an address that the old cluster does not call.
+#[test]
+fn no_cluster_is_restored_beside_one_that_returns_while_the_members_wait() {
+    let (mut old, spare) = (cluster(), Cluster::new(&Options { nodes: 2, ..Options::default() }).unwrap());
     let file = save(&old);
-    old[0].power_loss().unwrap();
+    old.power_loss(&[0]).unwrap();
+    old.crash(&old.all_but(&[0]));
     old[0].wipe().unwrap();
-    succeed(&mut restore(&file, &old[0].data_dir, ""), "");
-    let _alone = Running::new(&mut without_initial_cluster(&old[0]));
-    let endpoint = old[0].endpoint();
-    let settled = |is_settled: fn(&caulk_node::Status) -> bool| {
-        caulk_lab::cluster::poll(PATIENCE, || {
-            caulk_lab::cluster::status_at(&endpoint).ok().filter(is_settled)
-        })
+    let entry = |node: &Node| {
+        let (name, at) = node.peers.iter().find(|(name, _)| **name == node.name).unwrap();
+        format!("{name}=http://{at}")
     };
-    let status = settled(|it| it.takes_writes || it.detail.contains("a running cluster calls")).unwrap();
-    assert!(!status.takes_writes);
+    let members = format!("--initial-cluster={},{}", entry(&old[0]), entry(&spare[1]));
+    let start = |node: &Node| {
+        succeed(&mut restore(&file, &node.data_dir, &members), "");
+        Running::new(&mut without_initial_cluster(node))
+    };
+    let _first = start(&old[0]);
+    settled(&old[0], "every member must be restored");
+    old.start(&old.all_but(&[0])).unwrap();
+    settled(&old[0], "a running cluster calls");
+    let _last = start(&spare[1]);
+    assert!(!settled(&spare[1], "it is not ready").takes_writes);
 
     old.crash(&old.all_but(&[0]));
-    settled(|it| it.takes_writes).expect("it does not go on once the old cluster has stopped");
+    assert!(finds_a_leader(&spare[1]));
+}
+
+/// Three members, of which the first two have drawn their shares and wait for the third. All are stopped.
+fn half_restored(file: &Path) -> Cluster {
+    let mut copy = Cluster::new(&Options { nodes: 3, ..Options::default() }).unwrap();
+    copy.all().into_iter().for_each(|i| drop(succeed(&mut restore(file, &copy[i].data_dir, ""), "")));
+    copy.start(&[0, 1]).unwrap();
+    (0..2).for_each(|i| drop(settled(&copy[i], "every member must be restored")));
+    copy.crash(&[0, 1]);
+    copy
+}
+
+#[test]
+fn members_that_waited_for_each_other_go_on_from_when_they_began() {
+    let source = cluster();
+    let file = save(&source);
+    let mut copy = half_restored(&file);
+    let seen = revision(&json(&restored(&file, 1, |_| String::new()), "put meanwhile 1"));
+    copy.start(&copy.all()).unwrap();
+    copy.wait_for_leader().unwrap();
+    assert!(revision(&json(&copy, "get a")) > seen + 1);
+}
+
+#[test]
+fn a_copy_of_a_waiting_members_directory_gets_an_id_of_its_own() {
+    let source = cluster();
+    let mut copy = half_restored(&save(&source));
+    std::fs::copy(copy[0].data_dir.join("restore-note"), copy[2].data_dir.join("restore-note")).unwrap();
+    copy.start(&copy.all()).unwrap();
+    copy.wait_until_serving(&copy.all()).unwrap();
+    assert_ne!(copy[0].status().unwrap().directory, copy[2].status().unwrap().directory);
 }

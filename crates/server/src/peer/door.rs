@@ -5,7 +5,7 @@ use super::{Event, Links};
 use crate::tls::Credentials;
 use caulk_node::Caller;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A node founds nothing until it has listened for this long. Members call an absent one every second, and every two
 /// while their attempts go unanswered.
@@ -24,11 +24,14 @@ impl Links {
     pub(super) fn hear_claim(&self, claim: Claim) {
         let listed = &self.handshaker.roster.members;
         match claim {
-            Claim::Cluster { address, .. } if listed.iter().any(|(_, url)| *url == address) => {}
+            Claim::Cluster { address, .. } | Claim::OtherToken { address }
+                if listed.iter().any(|(_, url)| *url == address) => {}
+            // A restore is often given a new token, which says nothing of whether the old cluster has stopped.
+            Claim::OtherToken { address } => _ = self.last_call.replace(Some((address, Instant::now()))),
             Claim::Cluster { address, has_our_settings } => {
                 let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
                 self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));
-                self.last_caller.set(Some(address));
+                self.last_call.replace(Some((address, Instant::now())));
             }
             Claim::Card { address, shown, card } => {
                 let could_pose = shown.is_none_or(|shown| self.is_a_members(&shown));

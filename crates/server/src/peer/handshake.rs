@@ -64,10 +64,12 @@ pub(super) struct Caller {
     pub process: u64,
 }
 
-/// What a caller says for itself. It has a certificate for `address`, and this node's token.
+/// What a caller says for itself. It has a certificate for `address`.
 pub(super) enum Claim {
-    /// It is of a cluster.
+    /// It is of a cluster, and has this node's token.
     Cluster { address: Url, has_our_settings: bool },
+    /// It is of a cluster with another token, which has a member at this node's address.
+    OtherToken { address: Url },
     /// Its answer to being told that it is no member. In plain text it has `shown` nothing.
     Card { address: String, shown: Option<Credentials>, card: Vec<u8> },
 }
@@ -199,10 +201,13 @@ impl Handshaker {
 
     fn claim_of(&self, hello: &Hello) -> Option<Claim> {
         let address: Url = hello.address.parse().ok().filter(|url: &Url| url.to_string() == hello.address)?;
-        let names_a_cluster = hello.cluster != 0 && hello.token == xxh3_128(self.roster.token.as_bytes());
-        let is_an_address = hello.address.len() <= 255 && !hello.address.contains(char::is_control);
-        (names_a_cluster && is_an_address)
-            .then(|| Claim::Cluster { address, has_our_settings: self.check_settings(hello).is_ok() })
+        if hello.cluster == 0 || hello.address.len() > 255 || hello.address.contains(char::is_control) {
+            None
+        } else if hello.token == xxh3_128(self.roster.token.as_bytes()) {
+            Some(Claim::Cluster { address, has_our_settings: self.check_settings(hello).is_ok() })
+        } else {
+            (hello.to == self.roster.address.to_string()).then_some(Claim::OtherToken { address })
+        }
     }
 
     /// Whether the operator has said which certificates are members', or else lets anybody pose as one.

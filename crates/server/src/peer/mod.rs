@@ -33,12 +33,12 @@ use bytes::Bytes;
 use caulk_node::{Caller, Configuration, Link, Member, Outgoing, State, Status};
 use handshake::{Lane, Refusal};
 use state::Peer;
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::spawn_local;
 
 /// How long a peer's machine may leave a connection, a handshake or sent bytes unanswered.
@@ -67,7 +67,7 @@ pub(crate) struct Links {
     peers: RefCell<BTreeMap<Member, Rc<Peer>>>,
     restoring: OnceCell<Arc<Restoring>>,
     /// The last member of a cluster to call, of those that `--initial-cluster` does not list.
-    last_caller: Cell<Option<Url>>,
+    last_call: RefCell<Option<(Url, Instant)>>,
     /// The node's. It only words the refusal of a caller that is not among `peers`.
     pub configuration: RefCell<Option<Arc<Configuration>>>,
 }
@@ -88,7 +88,7 @@ impl Links {
             naps,
             peers,
             restoring: OnceCell::new(),
-            last_caller: Cell::new(None),
+            last_call: RefCell::new(None),
             configuration,
         });
         inbound::listen(&links, ports, limits);

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// After a failure of the disk or of the backup, which is slow to load.
 const FAILURE_PAUSE: Duration = Duration::from_secs(5);
 
@@ -26,23 +26,29 @@ pub(super) async fn finish(links: Rc<Links>, restoring: Arc<Restoring>) {
 }
 
 async fn attempt(links: &Links, restoring: &Arc<Restoring>) -> anyhow::Result<()> {
-    // A member that could not go through with it offers no share, so that it can simply be restored again.
     let shared = restoring.clone();
-    let backup = tokio::task::spawn_blocking(move || shared.load()).await??;
-    if restoring.offer().is_none() {
-        wait_for_silence(links, restoring).await;
-        let shared = restoring.clone();
-        tokio::task::spawn_blocking(move || shared.draw_share()).await??;
-    }
-    let (roster, own) = (&links.handshaker.roster, restoring.offer().expect("it has a share"));
-    let offer_of = async |(name, url): &(String, Url)| match *url == roster.address {
-        true => (name.clone(), Ok(Some(own.clone()))),
-        false => (name.clone(), ask(links, url).await.map_err(|error| error.to_string())),
-    };
+    let backup = tokio::task::spawn_blocking(move || shared.prepare()).await??;
+    links.handle.has_listened().await;
+    let roster = &links.handshaker.roster;
     let agreement = loop {
-        match Agreement::reach(&own, join_all(roster.members.iter().map(offer_of)).await) {
-            Ok(agreement) => break agreement,
-            Err(wait) => restoring.report(wait),
+        let ask_other = async |(name, url): &(String, Url)| match *url == roster.address {
+            true => (name.clone(), None),
+            false => (name.clone(), Some(ask(links, url).await.map_err(|error| error.to_string()))),
+        };
+        // Its own offer comes last, since the others' may be slow.
+        let offers = join_all(roster.members.iter().map(ask_other)).await.into_iter();
+        let offers = offers.map(|(name, theirs)| (name, theirs.unwrap_or_else(|| Ok(offer(links)))));
+        let own = restoring.offer(true).expect("it has a note");
+        match (Agreement::reach(&own, offers.collect()), recent_caller(links)) {
+            (Ok(agreement), _) => break agreement,
+            (Err(wait), None) => restoring.report(wait),
+            (Err(_), Some(address)) => {
+                let reason = format!(
+                    "a running cluster calls this address, from {address}. To join that one, empty this \
+                     directory. To replace it, stop all its members"
+                );
+                restoring.report(Wait { reason, ..Wait::default() });
+            }
         }
         tokio::time::sleep(RETRY_PAUSE).await;
     };
@@ -53,16 +59,13 @@ async fn attempt(links: &Links, restoring: &Arc<Restoring>) -> anyhow::Result<()
 
 /// A running cluster may have a member at this address, and others that this one has not been told of. A second
 /// cluster must not begin beside it, just as none is founded there.
-async fn wait_for_silence(links: &Links, restoring: &Restoring) {
-    links.handle.has_listened().await;
-    while let Some(address) = links.last_caller.take() {
-        let reason = format!(
-            "a running cluster calls this address, from {address}. To join that one, empty this directory. To \
-             replace it, stop all its members"
-        );
-        restoring.report(Wait { reason, ..Wait::default() });
-        tokio::time::sleep(LISTENING).await;
-    }
+fn offer(links: &Links) -> Option<Offer> {
+    let is_quiet = *links.handle.0.has_listened.borrow() && recent_caller(links).is_none();
+    links.restoring.get()?.offer(is_quiet)
+}
+
+fn recent_caller(links: &Links) -> Option<Url> {
+    links.last_call.borrow().clone().filter(|(_, at)| at.elapsed() < LISTENING).map(|(address, _)| address)
 }
 
 async fn ask(links: &Links, url: &Url) -> io::Result<Option<Offer>> {
@@ -76,6 +79,5 @@ async fn ask(links: &Links, url: &Url) -> io::Result<Option<Offer>> {
 
 /// The other end of [`ask`].
 pub(super) async fn answer(links: &Links, mut stream: Box<dyn Stream>) -> io::Result<()> {
-    let offer = links.restoring.get().and_then(|restoring| restoring.offer());
-    net::within(TIMEOUT, send(&mut stream, &offer)).await
+    net::within(TIMEOUT, send(&mut stream, &offer(links))).await
 }
