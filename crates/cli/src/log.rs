@@ -55,11 +55,11 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Reader {
-    /// The index to start at; 0 is the oldest that is retained
-    #[arg(long, value_name = "INDEX", default_value_t = 0)]
-    from: u64,
-    /// Go on after this record, and fail if the history no longer has it. An index alone may have been used again
-    #[arg(long, value_name = "RECEIPT", value_parser = parse_receipt, conflicts_with = "from")]
+    /// The index to start at; 0 is the oldest that is retained. Once a cluster has been recovered, others need --after
+    #[arg(long, value_name = "INDEX")]
+    from: Option<u64>,
+    /// Fail if the history no longer has this record. Without --from, go on after it
+    #[arg(long, value_name = "RECEIPT", value_parser = parse_receipt)]
     after: Option<pb::Receipt>,
     /// Print the records' bytes and nothing else
     #[arg(long)]
@@ -129,7 +129,7 @@ async fn check(client: &mut Client, receipt: pb::Receipt) -> Result<ExitCode> {
 
 impl Reader {
     fn next(&self) -> u64 {
-        self.after.as_ref().map_or(self.from, |after| after.index.saturating_add(1))
+        self.from.or(self.after.as_ref().map(|after| after.index.saturating_add(1))).unwrap_or(0)
     }
 
     async fn read(&mut self, client: &mut Client, mut limit: u64) -> Result<()> {
@@ -170,7 +170,7 @@ impl Reader {
                 false => writeln!(out, "{} {}", show_receipt(&record.receipt), escape(&record.data))?,
             }
         }
-        (self.from, self.after) = (page.next, page.last.clone().or(self.after.take()));
+        (self.from, self.after) = (Some(page.next), page.last.clone().or(self.after.take()));
         Ok(out.flush()?)
     }
 }

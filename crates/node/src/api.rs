@@ -214,6 +214,11 @@ pub enum Error {
         "the answer is too large to pass from the leader to this node, which cannot yet read for itself; ask another node, or ask for less"
     )]
     TooLargeToForward,
+    /// Nobody knows how many indexes a forced recovery gave up, so no index alone says which history a reader is in.
+    #[error(
+        "a forced recovery has used indexes again, so an index alone may skip records; give a receipt in `after`, or read from 0"
+    )]
+    IndexAlone,
 }
 
 /// The two phases of `caulk init`. Each goes to every member.

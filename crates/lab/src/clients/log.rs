@@ -36,12 +36,14 @@ pub async fn append(shared: Arc<Shared>) {
 }
 
 pub async fn follow(shared: Arc<Shared>) {
-    let mut from = 0;
+    let (mut from, mut after) = (0, None);
     loop {
         let node = shared.any_node();
-        match read_page(&shared, node, &shared.node(node), from).await {
+        match read_page(&shared, node, &shared.node(node), from, &mut after).await {
             Ok(page) => from = page.covers.end,
-            Err(Failure::Status { code: Code::OutOfRange, .. }) => from = 0,
+            Err(Failure::Status { code: Code::OutOfRange | Code::FailedPrecondition, .. }) => {
+                (from, after) = (0, None)
+            }
             Err(_) => {}
         }
         tokio::time::sleep(shared.rest * 5).await;
@@ -61,18 +63,27 @@ pub async fn read_back(shared: &Shared, node: usize, pool: &Pool) -> Result<()> 
         shared.complain(format!("node {node} says {verdict:?} of {newest:?}"));
         return Ok(());
     }
-    let mut from = 0;
+    let (mut from, mut after) = (0, None);
     while from <= newest.index {
-        let next = read_page(shared, node, pool, from).await?.covers.end;
+        let next = read_page(shared, node, pool, from, &mut after).await?.covers.end;
         ensure!(next > from, "its log ends at {next}, before {newest:?}");
         from = next;
     }
     Ok(())
 }
 
-async fn read_page(shared: &Shared, node: usize, pool: &Pool, from: u64) -> Result<Page, Failure> {
-    let response =
-        shared.answer(SHORT_TIMEOUT * 2, pool.call(&ReadRequest { from, after: None, limit: 0 })).await?;
+/// Moves `after` to the page's end.
+async fn read_page(
+    shared: &Shared,
+    node: usize,
+    pool: &Pool,
+    from: u64,
+    after: &mut Option<wire::Receipt>,
+) -> Result<Page, Failure> {
+    let response = shared
+        .answer(SHORT_TIMEOUT * 2, pool.call(&ReadRequest { from, after: after.clone(), limit: 0 }))
+        .await?;
+    *after = response.last.clone().or(after.take());
     let decode = |record: &wire::Record| -> Result<(Receipt, Id)> {
         Ok((receipt_of(record.receipt.as_ref())?, keys::id_of(&backwards(&record.data))?))
     };

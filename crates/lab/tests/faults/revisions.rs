@@ -126,3 +126,35 @@ fn a_backup_outlasts_those_after_a_recovery_and_its_restore_goes_on_above_them()
     ensure!(compaction_for_a_watch_from(&story, seen + 1)? > seen + 1);
     story.end()
 }
+
+#[test]
+fn a_reader_that_resumes_by_index_alone_is_refused_after_a_recovery() -> Result<()> {
+    let mut story = Story::begin_idle(5, &[])?;
+    let (all, endpoint) = (story.all(), story[0].endpoint());
+    let log = |words: &str| -> Result<String> {
+        let mut command = caulk_lab::cluster::program("caulk")?;
+        let output = command.args(["log", "--endpoints", &endpoint]).args(words.split(' ')).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?.trim().into())
+    };
+    let index = |receipt: &str| receipt.split(':').next().unwrap_or_default().parse::<u64>();
+    let kept = log("append kept")?;
+    let ruined = story.landmark(&all)?;
+    let next = index(&log("append given-up")?)? + 1;
+    story.landmark(&all)?;
+    log(&format!("read --from {next}"))?;
+    story.power_loss(&all)?;
+    story.flip(&all, &ruined)?;
+    story.start(&all)?;
+    wait_for_state(&story, &all, State::Lost)?;
+    accept_loss(&story)?;
+    story.wait_until_serving(&all)?;
+    let new = log("append new")?;
+
+    let refusal = log(&format!("read --from {next}")).err().context("it was not told")?;
+    ensure!(refusal.to_string().contains("an index alone"), "{refusal}");
+    ensure!(log("read --raw")?.ends_with("new"));
+    ensure!(log(&format!("read --raw --after {kept}"))? == "new");
+    ensure!(log(&format!("read --raw --from {} --after {new}", index(&new)?))? == "new");
+    story.end()
+}

@@ -173,7 +173,10 @@ impl Clients {
             (Error::Kv(kv::Error::LeaseNotFound), Request::Kv { command, .. }) => lease_of(command).0 != 0,
             (Error::Trimmed { .. }, Request::ReadLog { from, .. }) => *from <= self.trimmed,
             (Error::Contradicted, Request::Append { after: Some(after), .. }) => !self.is_genuine(*after),
-            (Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted, _) => false,
+            (Error::IndexAlone, Request::ReadLog { from, after: None, .. }) => {
+                from.0 > 0 && self.era_began.0 > 0
+            }
+            (Error::Kv(_) | Error::Trimmed { .. } | Error::Contradicted | Error::IndexAlone, _) => false,
             _ => true,
         };
         expect(is_possible, "that is not true")

@@ -232,6 +232,11 @@ impl Calls {
                 let (version, revision) = (cx.replica.version(), state.store.revision());
                 self.reply(number, Reply::Snapshot(Snapshot { version, revision, chunks }), cx);
             }
+            Request::ReadLog { from, after: None, .. }
+                if from > cx.replica.trim().index && state.store.era() > 0 =>
+            {
+                self.finish(number, Err(Error::IndexAlone), cx);
+            }
             Request::ReadLog { from, after, wait, .. }
                 if from > state.last_record.max(cx.replica.trim().index) =>
             {

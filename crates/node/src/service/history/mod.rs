@@ -60,7 +60,9 @@ impl History {
         if from.0 != 0 && from < oldest {
             return Ok(Err(Error::Trimmed { oldest }));
         }
-        let (mut records, mut next, mut last, mut kept) = (Vec::new(), from.max(oldest), None, 0);
+        let (mut records, mut next, mut kept) = (Vec::new(), from.max(oldest), 0);
+        // A reader from zero has moved even if no entry is retained.
+        let mut last = (next > from && self.trim.index > self.began).then_some(self.trim);
         let start = self.seek(|entry| Ok(Some(entry.id.index < from)))?;
         for entry in self.entries_after(start) {
             let Entry { id: identity, content, .. } = entry?;

@@ -25,7 +25,9 @@ pub fn status(error: Error) -> Status {
         Error::TooLargeToForward => return Status::resource_exhausted(format!("caulk: {error}")),
         // Only the log service gives these.
         Error::Trimmed { .. } => return Status::out_of_range(format!("caulk: {error}")),
-        Error::Contradicted => return Status::failed_precondition(format!("caulk: {error}")),
+        Error::Contradicted | Error::IndexAlone => {
+            return Status::failed_precondition(format!("caulk: {error}"));
+        }
     };
     etcd(code, error)
 }
