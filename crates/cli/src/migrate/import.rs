@@ -81,8 +81,9 @@ impl Import {
     /// Also returns whether etcd has had writes that the file lacks.
     async fn write(&self, mirror: &mut Mirror) -> Result<(Store, bool)> {
         let attempts = async {
+            let mut knows_renewals = false;
             loop {
-                let attempt = self.try_to_write(mirror).await;
+                let attempt = self.try_to_write(mirror, &mut knows_renewals).await;
                 if let Some(written) = copy_again_if_overtaken(mirror, attempt).await?.flatten() {
                     return anyhow::Ok(written);
                 }
@@ -92,7 +93,11 @@ impl Import {
     }
 
     /// `None` if the file must be written again.
-    async fn try_to_write(&self, mirror: &mut Mirror) -> Result<Option<(Store, bool)>> {
+    async fn try_to_write(
+        &self,
+        mirror: &mut Mirror,
+        knows_renewals: &mut bool,
+    ) -> Result<Option<(Store, bool)>> {
         let mut store = mirror.snapshot().await?;
         Users::read(mirror.source()).await?.add_to(&mut store, self.dial.user.as_ref())?;
         let (copy, file) = (store.clone(), self.file.clone());
@@ -102,9 +107,17 @@ impl Import {
         if !confirmed? {
             return Ok(None);
         }
-        // A lease that may have run out does not count: its copy, which nobody renews either, will too.
-        let is_behind = matches!(mirror.since(&store).await?, Since::Written);
-        Ok(Some((store, is_behind)))
+        match mirror.since(&store).await? {
+            Since::Written => Ok(Some((store, true))),
+            // No watch shows a renewal, so one of these may have had far longer left than is known, and been revoked.
+            Since::Ended(ended) if !ended.is_empty() && !*knows_renewals => {
+                mirror.learn_of_renewals().await?;
+                *knows_renewals = true;
+                Ok(None)
+            }
+            // A lease whose time was up does not count: its copy, which nobody renews either, will run out too.
+            Since::Ended(_) => Ok(Some((store, false))),
+        }
     }
 }
 

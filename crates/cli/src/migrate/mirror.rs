@@ -178,6 +178,11 @@ impl Mirror {
         Ok(if is_written { Since::Written } else { Since::Ended(ended) })
     }
 
+    /// Looks up how long every lease has left.
+    pub async fn learn_of_renewals(&mut self) -> Result<()> {
+        self.look_up_again(self.store.lease_ttls().map(|(lease, _)| lease).collect()).await
+    }
+
     async fn catch_up(&mut self) -> Result<()> {
         let current = self.source.revision().await?;
         self.advance_to(current).await

@@ -95,6 +95,42 @@ fn a_revision_that_etcd_uses_after_the_import_is_compacted_in_caulk() {
 }
 
 #[test]
+fn an_import_leaves_out_a_renewed_lease_that_is_revoked_while_it_writes() {
+    let source = etcd();
+    // So that to write the file leaves time to come in between.
+    for n in 0..30 {
+        succeed(&mut command(&source.endpoints(), &format!("put large-{n}")), &"v".repeat(1 << 20));
+    }
+    let on_lease = r#"{"key":"YWNjZXNz","lease":1}"#;
+    let _renewing = std::iter::repeat_with(|| {
+        post(&source[0].endpoint(), "lease/grant", r#"{"ID":1,"TTL":3}"#);
+        let renewing = Running::new(&mut command(&source.endpoints(), "lease keep-alive 1"));
+        (post(&source[0].endpoint(), "kv/put", on_lease).0 == 200).then_some(renewing)
+    })
+    .take(10)
+    .find_map(|renewing| renewing)
+    .expect("the lease never lasts");
+    let import = follow(&source);
+    // By now the lease would have run out, but for its renewals.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    let (file, part) = (source.dir().join("backup"), source.dir().join("backup.part"));
+    import.signal(Signal::USR1);
+    let began = std::time::Instant::now();
+    while !part.exists() && !file.exists() {
+        assert!(began.elapsed() < PATIENCE, "nothing is written");
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    import.signal(Signal::STOP);
+    post(&source[0].endpoint(), "lease/revoke", r#"{"ID":1}"#);
+    let is_in_time = !file.exists();
+    import.signal(Signal::CONT);
+    let [line] = import.lines();
+    let has_noticed = line.contains("30 keys and 0 leases") || line.contains("still being written to");
+    assert!(has_noticed || !is_in_time, "{line}");
+}
+
+#[test]
 fn an_import_does_not_finish_while_etcd_is_written_to() {
     let source = etcd();
     // So that to write and check the file takes far longer than a put.
