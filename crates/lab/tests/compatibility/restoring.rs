@@ -73,8 +73,10 @@ fn nothing_follows_from_the_file_and_the_flags_and_no_revision_is_used_twice() {
 
 #[test]
 fn a_bump_beyond_the_clock_is_obeyed() {
-    let copy = restored(&save(&cluster()), 1, |_| format!("--bump-revision {}", 1_i64 << 52));
-    assert!(revision(&json(&copy, "get a")) > 1 << 52);
+    let (source, bump) = (cluster(), 1_i64 << 52);
+    populate(&source);
+    let copy = restored(&save(&source), 1, |_| format!("--bump-revision {bump}"));
+    assert_eq!(revision(&json(&copy, "get a")), revision(&json(&source, "get a")) + bump + 1_000_000_000);
 }
 
 #[test]
