@@ -14,5 +14,7 @@ waited for a fellow at a new address.
 
 The three seconds pass while the backup is loaded and the share is saved. They cannot begin sooner, since nothing listens on the peer port until the member
 starts. Nor can they be left out for a file from `caulk import`: a cluster from a rehearsal, or from the same file, may be the one that calls.
+A move of 500,000 keys stopped the writers for 9.8 s (one run, at a load of 40 to 70 on 32 cores), of which 8.4 s were from the start to the first write.
+That includes the fsync window that the first write after a blackout waits out.
 
 **Test.** `no_cluster_is_restored_beside_one_that_still_calls`, and `no_cluster_is_restored_beside_one_that_returns_while_the_members_wait`.
