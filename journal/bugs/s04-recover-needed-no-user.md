@@ -9,7 +9,7 @@ ran `caulk recover --accept-loss`, and an acknowledged write was gone.
 
 **Fix.** A node that has seen authentication on marks its directory and its memo, and says so in the stamp of every message. So a wiped
 node knows before it learns its cluster's id, without which it cannot be given a history. The mark is never taken back. The check is made
-on the node's own thread, since a request can be sent before the disk is open. A node that has loaded its state refuses before it reads the request. Such a node obeys `recover` only with an administrator's
+on the node's own thread, since a request can be sent before the disk is open. A node that knows already refuses before it reads the request. Such a node obeys `recover` only with an administrator's
 certificate, or a secret that the operator has put in its `--run-dir`. A cluster that has never had authentication on needs nothing new.
 
 A node that was down when authentication was turned on, and has since heard from nobody who knows, cannot be told from one of a cluster

@@ -25,7 +25,7 @@ use std::time::Duration;
 pub(crate) const PREFIX: &str = "/admin/";
 const FOUNDING: &str = "/admin/founding";
 const RECOVER: &str = "/admin/recover";
-/// An id and a configuration. This route is open to a stranger even once authentication is on.
+/// An id and a configuration. A node that has no state takes this from a stranger, even if it is guarded.
 const MAX_FOUNDING_BYTES: usize = 64 << 10;
 /// A manifest names every chunk of a checkpoint.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
@@ -74,7 +74,7 @@ async fn route(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> 
         (&Method::POST, FOUNDING) => {
             Ok(encode(&handle.found(decode(request, MAX_FOUNDING_BYTES).await?).await))
         }
-        // A stranger is not to make the node read and decode so large a request.
+        // Nor this large one by a node that waits or is lost, and so has no state to know it from.
         (&Method::POST, RECOVER) if !is_proven && handle.is_guarded() => {
             Err((StatusCode::FORBIDDEN, RecoverError::Guarded.to_string()))
         }
