@@ -325,3 +325,15 @@ async fn a_large_message_of_a_json_stream_is_translated_on_another_thread() {
     assert!(lines.frame().await.unwrap().unwrap().into_data().unwrap().len() > 500_000);
     assert_eq!(transport::LARGEST_DECODED.get(), 0);
 }
+
+#[tokio::test]
+async fn a_json_error_does_not_quote_all_of_its_request() {
+    let long = "\u{7f}".repeat(60_000);
+    for (path, body) in [
+        ("/v3/kv/range", format!(r#"{{"serializable":"{long}"}}"#)),
+        ("/v3/watch", format!(r#"{{"create_request":{{"prev_kv":"{long}"}}}}"#)),
+    ] {
+        let (status, answer) = http(Method::POST, path, &body).await;
+        assert!(status == 400 && answer.len() < 4096, "{path}: {status}, {} bytes", answer.len());
+    }
+}

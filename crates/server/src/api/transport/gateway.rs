@@ -25,6 +25,7 @@ static HAS_LEADER: HeaderName = HeaderName::from_static("grpc-metadata-hasleader
 const PREFIXES: [&str; 2] = ["/v3/", "/v3beta/"];
 /// An unfinished object is parsed again whenever more of it arrives, so it must stay short.
 const MAX_STREAMED_OBJECT_BYTES: usize = 64 << 10;
+const MAX_ERROR_CHARACTERS: usize = 500;
 /// How many bytes of protobuf a byte that is translated counts for, in deciding what is done [`offload`].
 const JSON_COST: usize = 16;
 
@@ -43,7 +44,7 @@ where
 {
     answer(transports, request).await.unwrap_or_else(|error| {
         // etcd 3.5 gave the text as `error` too, and clients still look there.
-        let text = error.message();
+        let text = text_of(&error);
         body::json(http_status(&error), &json!({"error": text, "code": error.code() as i32, "message": text}))
     })
 }
@@ -142,7 +143,7 @@ async fn streamed(mut lines: Messages) -> Answer<Response<Body>> {
         Frame::data(line.unwrap_or_else(|error| {
             let (code, http) = (error.code() as i32, http_status(&error).as_u16());
             let error =
-                json!({"code": code, "grpc_code": code, "http_code": http, "message": error.message()});
+                json!({"code": code, "grpc_code": code, "http_code": http, "message": text_of(&error)});
             format!("{}\n", json!({"error": error})).into()
         }))
     });
@@ -194,7 +195,9 @@ async fn translate(
     [before, after]: [&'static str; 2],
 ) -> Answer<Bytes> {
     let work = move |framed: Bytes| {
-        let mut json = before.as_bytes().to_vec();
+        // Enough as a rule, so that a large one is not copied as it grows.
+        let mut json = Vec::with_capacity(4 * framed.len());
+        json.extend(before.as_bytes());
         to_json::write(&kind, &framed[PREFIX_BYTES..], &mut json)
             .map_err(|error| Status::internal(error.to_string()))?;
         json.extend(after.as_bytes());
@@ -213,7 +216,12 @@ fn check_length(buffer: &[u8], limit: usize) -> Answer<()> {
 }
 
 fn malformed(error: serde_json::Error) -> Status {
-    Status::invalid_argument(error.to_string())
+    Status::invalid_argument(format!("{:.MAX_ERROR_CHARACTERS$}", error.to_string()))
+}
+
+/// An error cannot be refused or made to wait, as an answer can. So it must not quote all of a request.
+fn text_of(error: &Status) -> String {
+    format!("{:.MAX_ERROR_CHARACTERS$}", error.message())
 }
 
 fn http_status(error: &Status) -> StatusCode {
