@@ -25,6 +25,9 @@ const LOOKS_PER_CHANGE: usize = 2;
 /// the watcher's events are counted before it begins.
 const LARGE_REVISION: usize = 64;
 
+/// What an event takes up apart from its keys and values. That is most of a small one.
+const EVENT_WEIGHT: u64 = 256;
+
 struct Budget<'a> {
     looks: usize,
     large_events: usize,
@@ -133,8 +136,9 @@ impl Watchers {
                         if watcher.gathered.0.is_empty() {
                             told.push(number);
                         }
-                        let weight =
+                        let bytes =
                             if watcher.watch.prev_kv { change.bytes() } else { change.record.bytes() };
+                        let weight = EVENT_WEIGHT + bytes;
                         self.room.take(stream, weight);
                         watcher.gathered.1 += weight;
                         let make = || change.to_event(self.compacted, changes.clone()).into();

@@ -76,7 +76,7 @@ fn prefix(keys: &Keys) -> Bytes {
     if keys.is_open_ended() {
         return Bytes::new();
     }
-    let shared = key.iter().zip(end).take_while(|(a, b)| a == b).count();
+    let shared = key.iter().zip(end).take(LONGEST_PREFIX).take_while(|(a, b)| a == b).count();
     // The keys from "ab…" up to "ac" all begin with "ab".
     let one_more = end.len() == shared + 1
         && key.get(shared).is_some_and(|&byte| end[shared].checked_sub(1) == Some(byte));

@@ -214,7 +214,7 @@ impl Watchers {
         for watcher in self.watchers.values_mut() {
             let quiet = std::mem::replace(&mut watcher.quiet, true);
             let current = watcher.state == State::Synced && watcher.watch.start <= self.revision;
-            let room = self.streams[&watcher.stream].unsent < self.window;
+            let room = !self.room.is_full(&self.streams[&watcher.stream]);
             if watcher.watch.progress_notify && quiet && current && room {
                 due.push((watcher.stream, watcher.watch.id));
             }

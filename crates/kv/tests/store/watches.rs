@@ -330,3 +330,22 @@ fn a_clients_unread_streams_share_a_limit_and_lose_nothing() {
     }
     assert!(events.len() == 2001 && events.values().all(|&count| count == 8));
 }
+
+#[test]
+fn small_events_weigh_what_they_take_up_in_memory() {
+    const WINDOW: u64 = 64 << 10;
+    let (mut cluster, mut watchers) = (Cluster::new(), Watchers::new(WINDOW));
+    watchers.advance(&cluster.follower, &cluster.recent);
+    watchers.handle_request(0, WatchRequest::Create(Watch { keys: keys("a", ""), ..Watch::default() }));
+    let mut unread = 0;
+    for _ in 0..2000 {
+        cluster.op(put("a", "")).unwrap();
+        watchers.advance(&cluster.follower, &cluster.recent);
+        while let Some(delivery) = watchers.poll() {
+            if let WatchNews::Events { events, .. } = delivery.response.news {
+                unread += events.iter().map(|event| size_of_val(&**event) as u64).sum::<u64>();
+            }
+        }
+    }
+    assert!((WINDOW / 2..WINDOW).contains(&unread), "{unread} bytes of events");
+}
