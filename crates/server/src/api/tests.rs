@@ -337,3 +337,41 @@ async fn a_json_error_does_not_quote_all_of_its_request() {
         assert!(status == 400 && answer.len() < 4096, "{path}: {status}, {} bytes", answer.len());
     }
 }
+
+#[tokio::test]
+async fn a_page_counts_with_its_values_and_one_that_finds_no_room_is_read_again_later() {
+    use caulk_node::kv::{KeyValue, Outcome, Response, Revision};
+    let service = port(Settings::default());
+    let (handle, account) = (&service.0.backend.handle, &service.0.backend.account);
+    handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+    let answer_reads = async || {
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+        let mut inputs = Vec::new();
+        handle.0.inbox.collect(&mut inputs);
+        for input in inputs {
+            let Input::Request(.., reply_to, _) = input else { continue };
+            let kvs = vec![KeyValue { value: vec![0; 1 << 20].into(), ..Default::default() }];
+            let response =
+                Response { revision: Revision(2), outcome: Outcome::Range { kvs, more: false, count: 1 } };
+            reply_to.send(Ok(caulk_node::Reply::Kv(response))).unwrap();
+        }
+    };
+    let _nearly_all = account.charge(Resource::AnswerBytes, (128 << 20) - 1000);
+    let mut streams = Vec::new();
+    for _ in 0..2 {
+        let mut stream = service.call(grpc("KV/RangeStream", framed(()))).await.into_body();
+        for _ in 0..100 {
+            assert!(futures_util::FutureExt::now_or_never(stream.frame()).is_none());
+            tokio::task::yield_now().await;
+        }
+        streams.push(stream);
+    }
+    answer_reads().await;
+    answer_reads().await;
+    assert!(!account.has_room(Resource::AnswerBytes, 0), "the first page waits for its stream");
+    for stream in &mut streams {
+        assert!(tokio::join!(stream.frame(), answer_reads()).0.unwrap().unwrap().is_data());
+    }
+}

@@ -44,18 +44,25 @@ impl Backend {
             Room::Each(timeout) => (timeout, false),
             Room::Urgent(timeout) => (timeout, true),
         };
-        let answer = self.ask_apart(request, timeout, is_urgent);
-        answer.await.unwrap_or(Err(Error::TimedOut)).map(|(reply, _)| reply)
+        loop {
+            let answer = self.ask_apart(request.clone(), timeout, is_urgent);
+            if let Some((reply, _)) = answer.await.unwrap_or(Err(Error::TimedOut))? {
+                return Ok(reply);
+            }
+            // One record may wake thousands of tails at once. Those that find no room read it again after the others.
+            let room = self.account.wait_for_room(Resource::AnswerBytes);
+            tokio::time::timeout(timeout, room).await.map_err(|_| Error::Overloaded)?;
+        }
     }
 
     /// In a task of its own. The room is then held exactly as long as the node has the request, even if the caller is
-    /// dropped, or is a stream that nobody reads.
+    /// dropped, or is a stream that nobody reads. Yields `None` for a page that the source has no room for.
     fn ask_apart(
         &self,
         request: Request,
         timeout: Duration,
         is_urgent: bool,
-    ) -> oneshot::Receiver<Result<(Reply, Claim), Error>> {
+    ) -> oneshot::Receiver<Result<Option<(Reply, Claim)>, Error>> {
         let (handle, account, credential) =
             (self.handle.clone(), self.account.clone(), self.caller.credential.clone());
         let (mut caller, answer) = oneshot::channel();
@@ -76,21 +83,23 @@ impl Backend {
                 () = caller.closed() => abandoned(asked).await,
             };
             // A stream may not come for its answer for as long as its earlier ones are unread.
-            drop(caller.send(result.and_then(|reply| {
-                let claim =
-                    account.claim(Resource::AnswerBytes, page_bytes(&reply)).ok_or(Error::Overloaded)?;
-                Ok((reply, claim))
+            drop(caller.send(result.map(|reply| {
+                let bytes = page_bytes(&reply);
+                let fits = bytes == 0 || account.has_room(Resource::AnswerBytes, 0);
+                fits.then(|| (reply, account.charge(Resource::AnswerBytes, bytes)))
             })));
         });
         answer
     }
 }
 
-/// Zero for all but the answers to reads, so no other is ever refused. Keys and values are shared with the store.
+/// Zero for all but the answers to reads, so no other is ever made twice. Values count too, for old ones are not in the store.
 fn page_bytes(reply: &Reply) -> usize {
     match reply {
         Reply::Records { records, .. } => records.iter().map(|(_, data)| ITEM_BYTES + data.len()).sum(),
-        Reply::Kv(Response { outcome: Outcome::Range { kvs, .. }, .. }) => ITEM_BYTES * kvs.len(),
+        Reply::Kv(Response { outcome: Outcome::Range { kvs, .. }, .. }) => {
+            kvs.iter().map(|kv| ITEM_BYTES + kv.key.len() + kv.value.len()).sum()
+        }
         _ => 0,
     }
 }
