@@ -13,7 +13,14 @@ took themselves for members of an idle cluster. So did a node that was cut off.
 times in a request timeout. If for a whole timeout it has neither applied an entry nor had an answer that its state has reached,
 it ends them as unavailable. A member that knows itself removed ends them at once, and refuses serializable reads.
 
-**Cost.** An idle node with watches costs its leader about one confirmation a second. Watches and waiting Lock calls now end in
-any outage that outlasts the request timeout, also those that do not require a leader. etcd's Go client resumes a watch by itself.
+At first a removed member ended them with "no leader", after which etcd's Go client gives a watch up for good: 5 of 15 `etcdctl watch` exited,
+though they knew the other members. Only a stream that requires a leader now gets that error, and all 15 go on.
 
-**Test.** The three scripts in `crates/sim/scripts/watches`, and `a_removed_member_refuses_serializable_reads` in `api/tests.rs`.
+**Cost.** An idle node with watches costs its leader about one confirmation a second. Watches and waiting Lock calls now end in
+any outage of over 13 s, also those that do not require a leader. A failover of three nodes, or a rack's outage, ends none. After an outage of 30 s:
+
+- `etcdctl lock` had resumed its watch, and got the lock. With `--user` it exited with "no leader", since it signs in again for each new stream.
+- aetcd raised `ConnectionFailedError`. Its caller must watch again from the last revision that it saw.
+- etcd3gw's iterator neither ended nor yielded again: that library does not pass on an error of the stream.
+
+**Test.** The scripts in `crates/sim/scripts/watches`, and the two tests of a removed member in `api/tests.rs`.

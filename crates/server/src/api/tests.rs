@@ -375,3 +375,23 @@ async fn a_page_counts_with_its_values_and_one_that_finds_no_room_is_read_again_
         assert!(tokio::join!(stream.frame(), answer_reads()).0.unwrap().unwrap().is_data());
     }
 }
+
+/// The watch of a token is checked with a read first, which a removed member refuses.
+#[tokio::test]
+async fn a_removed_member_ends_watches_with_an_error_after_which_etcds_client_resumes_them() {
+    let resumable = (Code::Unavailable, "etcdserver: request timed out".to_owned());
+    let (service, mut inputs) = (port(Settings::default()), Vec::new());
+    let handle = &service.0.backend.handle;
+    handle.publish_status(caulk_node::Status { removed: true, ..Default::default() });
+    let request_union = Some(pb::watch_request::RequestUnion::CreateRequest(Default::default()));
+    let mut watch = grpc("Watch/Watch", framed(pb::WatchRequest { request_union }));
+    let node = async {
+        handle.0.inbox.arrival().await;
+        handle.0.inbox.collect(&mut inputs);
+        let Input::WatchOpened(_, watcher) = &inputs[0] else { panic!("a stream is opened first") };
+        watcher.send((Err(caulk_node::Error::NoLeader), 0)).unwrap();
+    };
+    assert_eq!(tokio::join!(refusal(&service, watch.clone()), node).0, resumable);
+    watch.headers_mut().insert("token", "t".parse().unwrap());
+    assert_eq!(refusal(&service, watch).await, resumable);
+}

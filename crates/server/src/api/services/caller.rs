@@ -107,7 +107,7 @@ impl Backend {
             let command = Command::AuthQuery(AuthQuery::RequireRead(watch.keys.clone()));
             match self.ask(Request::Kv { command, serializable: true }).await {
                 Ok(_) | Err(Error::Kv(kv::Error::Auth(_))) => {}
-                Err(error) => return Err(errors::status(error)),
+                Err(error) => return Err(errors::ending_a_watch(error)),
             }
         }
         Ok(Some((WatchRequest::Create(Watch { credential, client: self.account.number, ..watch }), claim)))

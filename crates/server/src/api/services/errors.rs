@@ -68,6 +68,12 @@ pub fn after_a_write(failure: Status) -> Status {
     if denies_effect { status(Error::TimedOut) } else { failure }
 }
 
+/// etcd's Go client resumes a watch after "request timed out", but gives up all those of its stream for good after "no leader"
+/// or "too many requests". The first is only for a stream that has asked to require a leader.
+pub fn ending_a_watch(error: Error) -> Status {
+    status(if matches!(error, Error::NoLeader | Error::Overloaded) { Error::TimedOut } else { error })
+}
+
 fn kv_code(error: kv::Error) -> Code {
     use kv::Error::*;
     match error {

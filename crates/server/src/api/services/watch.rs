@@ -166,7 +166,7 @@ impl Session {
 /// A stream ends only with an error, so that its client resumes on another node.
 pub(super) async fn receive(receiver: &mut WatchReceiver) -> Answer<kv::WatchResponse> {
     match receiver.recv().await {
-        Some(news) => news.map_err(errors::status),
+        Some(news) => news.map_err(errors::ending_a_watch),
         None => Err(errors::etcd(Code::Unavailable, "server stopped")),
     }
 }
