@@ -10,24 +10,29 @@ use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
 use crate::proto::mvccpb::{self, event::EventType};
 use crate::{WatchReceiver, WatchSender};
+use bytes::{Buf, BufMut};
 use caulk_node::kv::{self, Keys, Revision, WatchId, WatchNews, WatchRequest};
 use futures_util::stream::{self, BoxStream, Stream, StreamExt};
-use prost::Message;
+use prost::encoding::{self, DecodeContext, WireType};
+use prost::{DecodeError, Message};
 use std::collections::{HashMap, VecDeque};
+use std::mem::take;
 use std::sync::Arc;
 use tonic::Code;
 
 /// No more requests are read while this many creates wait for their answers.
 const MAX_CREATING: usize = 1024;
-/// A message with more events than this is converted on another thread, since the node shares this one.
+/// A message with more events than this is measured on another thread, since the node shares this one.
 const MAX_INLINE_EVENTS: usize = 16_384;
+/// The number of `WatchResponse.events`.
+const EVENTS_FIELD: u32 = 11;
 /// The id in a response that is about no watch in particular.
 const NO_WATCH: WatchId = WatchId(-1);
 
 pub fn watch(
     backend: Arc<Backend>,
     requests: BoxStream<'static, Answer<pb::WatchRequest>>,
-) -> impl Stream<Item = Answer<pb::WatchResponse>> {
+) -> impl Stream<Item = Answer<Response>> {
     let (sender, receiver) = backend.handle.watch();
     let session = Session {
         backend,
@@ -54,8 +59,8 @@ struct Session {
     watches: HashMap<WatchId, Admitted>,
     /// Of the last response.
     revision: Revision,
-    /// What is left of one response.
-    fragments: VecDeque<pb::WatchResponse>,
+    /// What is left of one response. Most are in one piece.
+    fragments: VecDeque<Response>,
 }
 
 struct Admitted {
@@ -64,7 +69,7 @@ struct Admitted {
 }
 
 impl Session {
-    async fn next(&mut self) -> Answer<pb::WatchResponse> {
+    async fn next(&mut self) -> Answer<Response> {
         loop {
             // Thousands of requests may be at hand, and other clients share this thread.
             tokio::task::coop::consume_budget().await;
@@ -73,19 +78,14 @@ impl Session {
             }
             if let Some(None) = self.creating.front() {
                 let news = WatchNews::Refused { reason: "etcdserver: too many requests" };
-                return Ok(self.convert(kv::WatchResponse { revision: self.revision, news }).await);
+                self.convert(kv::WatchResponse { revision: self.revision, news }).await;
+                continue;
             }
             tokio::select! {
                 Some(request) = self.requests.next(), if self.creating.len() < MAX_CREATING => {
                     self.forward(request?).await?;
                 }
-                news = receive(&mut self.receiver) => {
-                    let response = self.convert(news?).await;
-                    if !self.watches.get(&WatchId(response.watch_id)).is_some_and(|watch| watch.wants_fragments) {
-                        return Ok(response);
-                    }
-                    self.fragments = fragment(response, self.backend.max_message_bytes);
-                }
+                news = receive(&mut self.receiver) => self.convert(news?).await,
             }
         }
     }
@@ -107,10 +107,8 @@ impl Session {
         Ok(())
     }
 
-    async fn convert(
-        &mut self,
-        kv::WatchResponse { revision, news }: kv::WatchResponse,
-    ) -> pb::WatchResponse {
+    /// Into `fragments`, which must be empty.
+    async fn convert(&mut self, kv::WatchResponse { revision, news }: kv::WatchResponse) {
         self.revision = revision;
         let mut response = pb::WatchResponse { header: self.backend.header(revision), ..Default::default() };
         let watch = match news {
@@ -137,13 +135,17 @@ impl Session {
                 watch.unwrap_or(NO_WATCH)
             }
             WatchNews::Events { watch, prev_kv, events } => {
+                let wants_fragments = self.watches.get(&watch).is_some_and(|watch| watch.wants_fragments);
+                let limit = if wants_fragments { self.backend.max_message_bytes } else { usize::MAX };
                 let is_short = events.len() <= MAX_INLINE_EVENTS;
-                let convert = move || events.iter().map(|each| event(each, prev_kv)).collect();
-                response.events = match is_short {
-                    true => convert(),
-                    false => tokio::task::spawn_blocking(convert).await.expect("a panic ends the process"),
+                let split = move || {
+                    fragment(pb::WatchResponse { watch_id: watch.0, ..response }, events, prev_kv, limit)
                 };
-                watch
+                self.fragments = match is_short {
+                    true => split(),
+                    false => tokio::task::spawn_blocking(split).await.expect("a panic ends the process"),
+                };
+                return;
             }
             WatchNews::Progress(watch) => watch.unwrap_or(NO_WATCH),
             WatchNews::Canceled(watch) => {
@@ -159,7 +161,8 @@ impl Session {
         if response.canceled && !response.created {
             self.watches.remove(&watch);
         }
-        pb::WatchResponse { watch_id: watch.0, ..response }
+        let head = pb::WatchResponse { watch_id: watch.0, ..response };
+        self.fragments.push_back(Response { head, ..Response::default() });
     }
 }
 
@@ -193,25 +196,65 @@ fn event(event: &kv::Event, prev_kv: bool) -> mvccpb::Event {
     }
 }
 
-/// Each piece is within `limit`, or has a single event. All but the last are marked as fragments.
-fn fragment(mut response: pb::WatchResponse, limit: usize) -> VecDeque<pb::WatchResponse> {
-    /// An event's tag and length, and the flag that marks a fragment.
-    const OVERHEAD: usize = 8;
-    let events = std::mem::take(&mut response.events);
-    let room = limit.saturating_sub(response.encoded_len());
-    let mut pieces = VecDeque::new();
-    let mut used = 0;
-    for event in events {
-        let bytes = event.encoded_len() + OVERHEAD;
-        if used > 0 && used + bytes > room {
-            let events = std::mem::take(&mut response.events);
-            pieces.push_back(pb::WatchResponse { events, fragment: true, ..response.clone() });
-            used = 0;
+/// A `WatchResponse` whose events stay as the node made them until it is encoded. There may be a million, which all their
+/// watchers share, and each would take 200 bytes more in etcd's types.
+#[derive(Default)]
+pub struct Response {
+    /// All but the events.
+    head: pb::WatchResponse,
+    events: Vec<Arc<kv::Event>>,
+    prev_kv: bool,
+    /// What `events` come to, once encoded.
+    event_bytes: usize,
+}
+
+impl Message for Response {
+    fn encode_raw(&self, out: &mut impl BufMut) {
+        self.head.encode_raw(out);
+        for each in &self.events {
+            encoding::message::encode(EVENTS_FIELD, &event(each, self.prev_kv), out);
         }
-        used += bytes;
-        response.events.push(event);
     }
-    pieces.push_back(response);
+
+    fn encoded_len(&self) -> usize {
+        self.head.encoded_len() + self.event_bytes
+    }
+
+    fn merge_field(
+        &mut self,
+        tag: u32,
+        kind: WireType,
+        from: &mut impl Buf,
+        context: DecodeContext,
+    ) -> Result<(), DecodeError> {
+        self.head.merge_field(tag, kind, from, context)
+    }
+
+    fn clear(&mut self) {
+        *self = Response::default();
+    }
+}
+
+/// Each piece is within `limit`, or has a single event. All but the last are marked as fragments.
+fn fragment(
+    head: pb::WatchResponse,
+    events: Vec<Arc<kv::Event>>,
+    prev_kv: bool,
+    limit: usize,
+) -> VecDeque<Response> {
+    let marked = pb::WatchResponse { fragment: true, ..head.clone() };
+    let room = limit.saturating_sub(marked.encoded_len());
+    let (mut pieces, mut last) = (VecDeque::new(), Response { head, prev_kv, ..Response::default() });
+    for each in events {
+        let bytes = encoding::message::encoded_len(EVENTS_FIELD, &event(&each, prev_kv));
+        if last.event_bytes > 0 && last.event_bytes + bytes > room {
+            let (events, event_bytes) = (take(&mut last.events), take(&mut last.event_bytes));
+            pieces.push_back(Response { head: marked.clone(), events, prev_kv, event_bytes });
+        }
+        last.event_bytes += bytes;
+        last.events.push(each);
+    }
+    pieces.push_back(last);
     pieces
 }
 
@@ -222,13 +265,23 @@ mod tests {
     #[test]
     fn fragments_keep_every_event_in_order_and_only_the_last_is_unmarked() {
         let sized = |bytes| {
-            let kv = Some(mvccpb::KeyValue { value: vec![0; bytes].into(), ..Default::default() });
-            mvccpb::Event { kv, ..Default::default() }
+            let kv = kv::KeyValue { value: vec![0; bytes].into(), ..Default::default() };
+            Arc::new(kv::Event { deleted: false, kv, previous: None })
         };
-        let events = [400, 401, 402, 5000, 1, 2].map(sized).to_vec();
-        let pieces = fragment(pb::WatchResponse { events: events.clone(), ..Default::default() }, 1000);
+        let events = [400, 401, 402, 5000, 1, 2].map(sized);
+        let pieces = fragment(pb::WatchResponse::default(), events.to_vec(), false, 1000);
+        assert!(
+            events.iter().all(|event| Arc::strong_count(event) == 2),
+            "they are shared until they are encoded"
+        );
+        let pieces = Vec::from_iter(pieces.iter().map(|piece| {
+            let encoded = piece.encode_to_vec();
+            assert_eq!(encoded.len(), piece.encoded_len());
+            pb::WatchResponse::decode(&encoded[..]).unwrap()
+        }));
         let shapes: Vec<_> = pieces.iter().map(|piece| (piece.events.len(), piece.fragment)).collect();
         assert_eq!(shapes, [(2, true), (1, true), (1, true), (2, false)]);
-        assert_eq!(pieces.into_iter().flat_map(|piece| piece.events).collect::<Vec<_>>(), events);
+        let expected = events.map(|each| event(&each, false));
+        assert_eq!(pieces.into_iter().flat_map(|piece| piece.events).collect::<Vec<_>>(), expected);
     }
 }
