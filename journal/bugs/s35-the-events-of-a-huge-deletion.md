@@ -2,8 +2,8 @@
 
 **Status: open.**
 
-**How it shows.** A client watches a prefix, and two million keys under it are deleted by one request. The node grows by more than the 512 MB
-that the threat model allows, until the watcher has been sent them.
+**How it shows.** A client watches a prefix, and two million keys under it are deleted by one request. The node grows by some 700 MB, where
+the threat model allows 512, until the watcher has been sent them.
 
 **Cause.** A watcher is given a whole revision at once, and the pool of events lets any source begin one. An event takes some 250 bytes
 however short its key, besides the deletion's own record of it and the encoded message. Sources that read the same deletion from

@@ -15,7 +15,7 @@ since this call wrote it. A retry writes a waiting key again, and so takes it ov
 nothing over.
 
 **Cost.** A retry that finds its key waiting makes one more read and one more write. A call that is given up just as it reaches
-the front keeps the lock until Unlock or the end of its lease, as before. Of two calls that wait at once with one lease, giving up
+the front keeps the lock until Unlock or the end of its lease, as before. While writes are slow, the clean-up may get in before the retry, which then joins at the back. Of two calls that wait at once with one lease, giving up
 the later still fails the earlier, as in etcd.
 
 **Test.** `api/queue_tests.rs` in `caulk-server` tries 256 orders of two nodes' requests, for both services, with reads that fail
