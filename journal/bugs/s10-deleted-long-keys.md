@@ -10,6 +10,10 @@ member had grown by 800 MB.
 **Fix.** After a removal, each separator on its path is renewed if its key is gone. So a separator is always a key that exists,
 except for the first of each level.
 
-**Cost.** One more comparison on each level for a deletion. A live key that is a separator is still held twice, and counted once.
+Such a key is still held twice. The quota counted an eighth of each key for that, which is the average, but a client can make the
+long keys the separators. So all of a key beyond 256 bytes now counts twice.
 
-**Test.** `a_key_that_was_removed_is_not_kept_as_a_separator` in `tree.rs`.
+**Cost.** One more comparison on each level for a deletion. Keys of many kilobytes fill the quota nearly twice as fast.
+
+**Test.** `a_key_that_was_removed_is_not_kept_as_a_separator` in `tree.rs`, and `a_long_key_counts_twice_against_the_quota` in
+`tests/store/limits.rs`.

@@ -60,6 +60,7 @@ const COUNTS_BYTES: usize = 2 * size_of::<usize>();
 const LEAST_SAVING: usize = 128;
 /// A slot in a leaf that is half full, twice: a leader has a second store, which shares only the records.
 const TREE_BYTES_PER_KEY: usize = 96;
+const LONG_KEY_BYTES: usize = 256;
 
 /// What the allocator gives for `bytes`: it has four sizes of block in each doubling.
 fn block_for(bytes: usize) -> usize {
@@ -161,7 +162,9 @@ impl Record {
         let in_tree = TREE_BYTES_PER_KEY + self.key().len() / 8;
         let is_leased = self.header().lease.0 != 0;
         let in_lease = if is_leased { block_for(COUNTS_BYTES + self.key().len()) + in_tree } else { 0 };
-        (own + in_tree + in_lease) as u64
+        // A client can make the long keys those that are copied, so what makes them long counts in full.
+        let if_chosen = self.key().len().saturating_sub(LONG_KEY_BYTES) * 7 / 8;
+        (own + in_tree + in_lease + if_chosen) as u64
     }
 
     /// The record as clients see it. This shares its memory.

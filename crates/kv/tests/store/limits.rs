@@ -163,3 +163,12 @@ fn a_transaction_may_read_many_keys_at_one_old_revision_but_not_many_revisions()
     };
     assert_eq!([read(|_| 41), read(|at| at + 2)], [None, Some(Error::TooManyRevisions)]);
 }
+
+/// The tree has a second copy of the first key of each leaf, and a client can make those the long ones.
+#[test]
+fn a_long_key_counts_twice_against_the_quota() {
+    let mut store = Store::default();
+    let command = Command::Op(put(&"k".repeat(1 << 20), ""));
+    assert_eq!(refusal(&mut store, command, Meter::new(Cost::WRITE_LIMIT)), None);
+    assert!(store.memory_bytes() >= 2 << 20, "{}", store.memory_bytes());
+}
