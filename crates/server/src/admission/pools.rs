@@ -43,6 +43,8 @@ pub(crate) enum Resource {
     LargeAnswerBytes,
     /// Of streams' messages that have not been read.
     StreamedBytes,
+    /// Backups that are being sent. Each keeps alive whatever has been overwritten since it began.
+    Backups,
     /// TLS handshakes that have begun and not ended. Each may buffer a message of 64 KiB.
     Handshakes,
     /// Passwords that wait to be hashed or verified.
@@ -64,6 +66,7 @@ impl Resource {
             Resource::AnswerBytes => 256 << 20,
             Resource::LargeAnswerBytes => 384 << 20,
             Resource::StreamedBytes => 128 << 20,
+            Resource::Backups => 4,
             Resource::Handshakes => 2048,
             Resource::Passwords | Resource::UncheckedTokens => 2048,
             Resource::Tokens => 131_072,
@@ -77,9 +80,10 @@ impl Resource {
                 OverloadCause::Requests
             }
             Resource::Passwords | Resource::Tokens | Resource::UncheckedTokens => OverloadCause::Requests,
-            Resource::AnswerBytes | Resource::LargeAnswerBytes | Resource::StreamedBytes => {
-                OverloadCause::UnreadAnswers
-            }
+            Resource::AnswerBytes
+            | Resource::LargeAnswerBytes
+            | Resource::StreamedBytes
+            | Resource::Backups => OverloadCause::UnreadAnswers,
         }
     }
 }

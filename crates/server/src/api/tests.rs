@@ -395,3 +395,29 @@ async fn a_removed_member_ends_watches_with_an_error_after_which_etcds_client_re
     watch.headers_mut().insert("token", "t".parse().unwrap());
     assert_eq!(refusal(&service, watch).await, resumable);
 }
+
+#[tokio::test]
+async fn a_source_may_leave_only_two_backups_unread() {
+    let service = port(Settings::default());
+    let handle = &service.0.backend.handle;
+    handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+    let begin = async || {
+        let mut stream = service.call(grpc("Maintenance/Snapshot", framed(()))).await.into_body();
+        let node = async {
+            let mut inputs = Vec::new();
+            while inputs.is_empty() {
+                tokio::task::yield_now().await;
+                handle.0.inbox.collect(&mut inputs);
+            }
+            let Some(Input::Request(.., reply_to, _)) = inputs.pop() else { panic!("it asks the node") };
+            let (version, revision) = Default::default();
+            let snapshot = caulk_node::Snapshot { version, revision, chunks: Box::new(std::iter::empty()) };
+            reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
+        };
+        tokio::join!(stream.frame(), node).0.unwrap().unwrap().is_data().then_some(stream)
+    };
+    let (first, second) = (begin().await, begin().await);
+    assert!(first.is_some() && second.is_some() && begin().await.is_none());
+    drop(first);
+    assert!(begin().await.is_some());
+}
