@@ -8,7 +8,8 @@ use std::fs::File;
 fn etcdctl(node: &Node, line: &str) -> Result<(bool, String)> {
     let tools = std::env::var("CAULK_TEST_PYTHON").context("run this through `cargo xtask test`")?;
     let mut etcdctl = std::process::Command::new(format!("{tools}/etcdctl"));
-    etcdctl.args(["--endpoints", &node.endpoint()]).args(line.split(' '));
+    // As the runbook says: while writes are slow, a change of members takes longer than etcdctl's own 5 s.
+    etcdctl.args(["--command-timeout=20s", "--endpoints", &node.endpoint()]).args(line.split(' '));
     outcome(etcdctl)
 }
 
