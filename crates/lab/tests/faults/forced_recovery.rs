@@ -8,7 +8,7 @@ use caulk_lab::cluster::{BACKGROUND, PROMISED_RECOVERY, caulk, poll};
 use caulk_lab::disk::Faults;
 use caulk_lab::disk::damage::{Files, Harm, Spot};
 use caulk_lab::grpc::{Failure, Pool, WatchStream};
-use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State, Status};
+use caulk_node::{Plan, RecoverError, RecoverReply, RecoverStep, State};
 use caulk_server::proto::etcdserverpb::{PutRequest, RangeRequest, RangeResponse, WatchCreateRequest};
 use std::time::{Duration, Instant};
 use tonic::Code;
@@ -323,10 +323,11 @@ fn no_log_is_given_up_unasked_for_a_checkpoint_that_the_others_cannot_store() ->
     story.flip(&all, &ruined)?;
     story.start(&full)?;
     wait_for_state(&story, &all, State::Lost)?;
-    let has_found = |status: &Status| !status.damage.is_empty();
-    story.wait_for(&all, "the damage", EVENTUALLY, has_found)?;
-    let (_, printed) = recover(&story, &["--without-memory"])?;
-    ensure!(printed.contains("Clients may have been told") && !printed.contains("Unreadable"), "{printed}");
+    // The disks alone must not suffice. A lost node does not always list its damage, so the plan is asked.
+    let gives_up = |(_, printed): &(bool, String)| printed.contains("Clients may have been told");
+    let plan = || recover(&story, &["--without-memory"]).ok().filter(gives_up);
+    let (_, printed) = poll(EVENTUALLY, plan).context("the disks alone have every write")?;
+    ensure!(!printed.contains("Unreadable"), "{printed}");
 
     full.iter().try_for_each(|&node| story[node].steer(Faults { capacity: Some(0), ..lying_disk() }))?;
     // A slow run may stop sooner, for another reason.
