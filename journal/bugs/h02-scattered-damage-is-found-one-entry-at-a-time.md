@@ -11,7 +11,7 @@ scrubber would have found them all, but it leaves the disk to the loading for tw
 **Fix.** Once any damage has been found, the scrubber no longer waits for the loading. And when a reader meets a damaged entry, the log
 that follows is examined with it, 1 MiB at a time, for as long as that finds more.
 
-**Cost.** The node's thread reads 1 to 8 MiB for each such find. Each hole is still fetched and written by itself, with a round trip and three
-syncs, so the time to repair grows with their number. The case above took 11 s on a busy machine.
+**Cost.** The node's thread reads 1 to 8 MiB for each such find. Each hole was still fetched and written by itself, which [H31](h31-a-tail-torn-in-many-places.md) ended.
+Before that, the case above took 11 s on a busy machine.
 
 **Test.** Script `regressions/scattered_damage_is_found_together`.

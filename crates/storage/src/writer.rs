@@ -18,7 +18,7 @@ use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
 use crate::spare::{STEP_BYTES, Spare};
 use bytes::Bytes;
 use caulk_consensus::{Offset, Rng};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,6 +29,8 @@ pub const REPAIR_JOURNAL: &str = "repair-journal";
 const MAX_OPEN_FILES: usize = 32;
 /// How often a block that is about to be rewritten is read before it counts as unreadable.
 const READ_ATTEMPTS: usize = 3;
+/// How many separate spans may share one use of the repair journal, which holds two blocks for each.
+const MAX_PENDING: usize = 32;
 
 /// What a write is of.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,20 @@ enum Content {
     /// Fill, padding, or entries that another file has too. None is worth failing for, so a shared block that cannot be read is skipped, and left to
     /// the scrubber.
     Blank,
+}
+
+/// The whole blocks that a write covers, as they are to be.
+struct Image {
+    start: Offset,
+    bytes: Bytes,
+    /// Where those begin that also hold other bytes than the write's.
+    shared: Vec<Offset>,
+}
+
+impl Image {
+    fn block(&self, at: Offset, length: u64) -> Bytes {
+        self.bytes.slice((at - self.start) as usize..(at - self.start + length) as usize)
+    }
 }
 
 /// Only the node's own thread has one.
@@ -52,8 +68,8 @@ pub struct Writer {
     /// Otherwise, if the node lost power again before it had fetched those entries, the gap would look like entries
     /// that it had acknowledged and lost.
     pub unacknowledged_from: Offset,
-    /// Adjoining puts, gathered so that they become one write. Their lengths add up to that of the span.
-    pending: (Range<Offset>, Vec<Bytes>),
+    /// Puts in ascending order, gathered so that those which adjoin become one write, and all share the journal's syncs.
+    pending: Vec<(Range<Offset>, Vec<Bytes>)>,
     /// The open files, at most `MAX_OPEN_FILES`: each one's segment's start, and whether it awaits a sync. A file is
     /// never closed while it does.
     open: Vec<(Offset, Box<dyn File>, bool)>,
@@ -103,12 +119,16 @@ impl Writer {
             self.make_room(end)?;
             self.end = end;
         }
-        if self.pending.0.end != start {
-            self.flush()?;
-            self.pending.0.start = start;
+        if let Some((span, parts)) = self.pending.last_mut().filter(|(span, _)| span.end == start) {
+            span.end = end;
+            parts.push(bytes);
+            return Ok(());
         }
-        self.pending.0.end = end;
-        self.pending.1.push(bytes);
+        if self.pending.len() == MAX_PENDING || self.pending.last().is_some_and(|(span, _)| span.end > start)
+        {
+            self.flush()?;
+        }
+        self.pending.push((start..end, vec![bytes]));
         Ok(())
     }
 
@@ -422,23 +442,37 @@ impl Writer {
     }
 
     fn flush(&mut self) -> Result<(), Failure> {
-        let (span, parts) = std::mem::take(&mut self.pending);
-        assert_eq!(parts.iter().map(|part| part.len() as u64).sum::<u64>(), span.end - span.start);
-        match &parts[..] {
-            _ if span.is_empty() => Ok(()),
-            [only] => self.write(span.start, only, Content::Entries),
-            _ => self.write(span.start, &parts.concat(), Content::Entries),
+        let mut images = Vec::new();
+        for (span, parts) in
+            std::mem::take(&mut self.pending).into_iter().filter(|(span, _)| !span.is_empty())
+        {
+            let bytes = if let [only] = &parts[..] { only.clone() } else { parts.concat().into() };
+            assert_eq!(bytes.len() as u64, span.end - span.start);
+            images.extend(self.image(span.start, bytes, Content::Entries, images.last())?);
         }
+        self.write_images(&images)
     }
 
-    /// Writes any span. If it shares a block with other bytes, that block goes through the repair journal.
+    /// Writes any span.
     fn write(&mut self, start: Offset, bytes: &[u8], content: Content) -> Result<(), Failure> {
+        assert!(self.pending.is_empty(), "an earlier put would overtake this write");
+        let image = self.image(start, Bytes::copy_from_slice(bytes), content, None)?;
+        self.write_images(image.as_slice())
+    }
+
+    /// What to write for `bytes`, if anything. `previous` is yet to be written, and may end in the block where this begins.
+    fn image(
+        &mut self,
+        start: Offset,
+        bytes: Bytes,
+        content: Content,
+        previous: Option<&Image>,
+    ) -> Result<Option<Image>, Failure> {
         let (block, end) = (self.segments.block_bytes(), start + bytes.len() as u64);
-        assert!(self.pending.0.is_empty(), "an earlier put would overtake this write");
         self.found_written_to(end);
         let mut shared: Vec<Offset> = [start, end].into_iter().filter(|edge| edge % block != 0).collect();
         if shared.is_empty() {
-            return self.write_blocks(start, bytes);
+            return Ok(Some(Image { start, bytes, shared }));
         }
         shared.iter_mut().for_each(|edge| *edge -= *edge % block);
         shared.dedup();
@@ -448,12 +482,15 @@ impl Writer {
             |offset: Offset, length: u64| (offset - first) as usize..(offset - first + length) as usize;
         let mut image = vec![0; (end.next_multiple_of(block) - first) as usize];
         for &at in &shared {
-            if self.read_to_rewrite(at, &mut image[place(at, block)])? {
+            if let Some(previous) = previous.filter(|previous| previous.shared.contains(&at)) {
+                image[place(at, block)].copy_from_slice(&previous.block(at, block));
+                continue;
+            } else if self.read_to_rewrite(at, &mut image[place(at, block)])? {
                 continue;
             } else if content == Content::Blank {
-                return match bytes.get((at + block - start) as usize..) {
-                    None | Some([]) => Ok(()),
-                    Some(rest) => self.write(at + block, rest, content),
+                return match (at + block - start) as usize {
+                    skipped if skipped >= bytes.len() => Ok(None),
+                    skipped => self.image(at + block, bytes.slice(skipped..), content, previous),
                 };
             }
             return Err(Failure::Write(io::Error::other("a block that is to be rewritten cannot be read")));
@@ -464,14 +501,24 @@ impl Writer {
         if is_recycled && !last.is_empty() && Cursor::new(&self.segments).is_blank(last.clone()) {
             self.segments.cluster.fill(end, &mut image[place(end, last.end - end)]);
         }
-        image[place(start, end - start)].copy_from_slice(bytes);
+        image[place(start, end - start)].copy_from_slice(&bytes);
+        Ok(Some(Image { start: first, bytes: image.into(), shared }))
+    }
 
-        let blocks: Vec<_> =
-            shared.iter().map(|&at| (at, Bytes::copy_from_slice(&image[place(at, block)]))).collect();
+    /// Any block that is shared with other bytes goes through the repair journal.
+    fn write_images(&mut self, images: &[Image]) -> Result<(), Failure> {
+        let block = self.segments.block_bytes();
+        let shared =
+            images.iter().flat_map(|image| image.shared.iter().map(|&at| (at, image.block(at, block))));
+        // Of two images of one block, the later includes the earlier.
+        let blocks = Vec::from_iter(BTreeMap::from_iter(shared));
+        if blocks.is_empty() {
+            return images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes));
+        }
         let journal = self.segments.disk.create(REPAIR_JOURNAL)?;
         journal.write(0, &envelope::seal(Purpose::RepairJournal(self.segments.cluster), &blocks, block))?;
         sync_file(&*journal)?;
-        self.write_blocks(first, &image)?;
+        images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes))?;
         self.clear_journal(&*journal)
     }
 

@@ -4,7 +4,7 @@
 //! that refuses, or does not reply, is not asked for the same thing again for a while.
 
 use crate::fetch_window::FetchWindow;
-use crate::{FetchRequest, MAX_VOTERS, Member, Members, PerMember, Time};
+use crate::{EntryRange, FetchRequest, MAX_VOTERS, Member, Members, PerMember, Time};
 use std::time::Duration;
 
 /// Enough to pass over a long stretch that one peer lacks and another has.
@@ -19,6 +19,7 @@ pub struct Fetcher {
     patience: Duration,
     window: FetchWindow,
     is_hurried: bool,
+    may_span_gaps: bool,
 }
 
 #[derive(Debug, Default)]
@@ -40,7 +41,8 @@ struct Request {
 
 impl Fetcher {
     pub fn new(patience: Duration) -> Fetcher {
-        Fetcher { sources: PerMember::default(), patience, window: FetchWindow::default(), is_hurried: false }
+        let (sources, window) = Default::default();
+        Fetcher { sources, patience, window, is_hurried: false, may_span_gaps: true }
     }
 
     /// How many I/O units to ask for at once.
@@ -68,6 +70,20 @@ impl Fetcher {
 
     pub fn is_hurried(&self) -> bool {
         self.is_hurried
+    }
+
+    /// Whether one request may cover several holes, and the entries between them.
+    pub fn may_span_gaps(&self) -> bool {
+        self.may_span_gaps
+    }
+
+    /// A peer replies with the first stretch that it holds of a request. If that lies between two holes, asking again
+    /// would bring the same. So from then on, each hole is asked for by itself.
+    pub fn on_needless_reply(&mut self, peer: Member, reply: &EntryRange) {
+        if matches!(self.was_sent(peer), Some(FetchRequest::Entries { span, .. }) if span.start < reply.after.end)
+        {
+            self.may_span_gaps = false;
+        }
     }
 
     pub fn is_busy(&self, peer: Member) -> bool {

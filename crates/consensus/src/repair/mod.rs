@@ -7,6 +7,8 @@ mod checkpoints;
 mod fetcher;
 mod holes;
 mod plan;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use plan::lacking_bytes;
 
@@ -179,6 +181,9 @@ impl Repair {
                 self.fetcher.refused(from, cx.now)
             }
             FetchResponse::Entries(batch) => {
+                if cx.log.holes_in(&batch.range).is_empty() {
+                    self.fetcher.on_needless_reply(from, &batch.range);
+                }
                 self.fill_holes(&batch, cx);
                 if was_asked {
                     self.on_progress(from, cx);

@@ -11,6 +11,8 @@ use crate::message::Pin;
 use crate::{ChunkSet, Config, EntryId, EntryRange, FetchRequest, Log, Stage};
 use std::ops::Range;
 
+/// Fetching this much that is not needed takes less time than another round trip and three more syncs.
+const MAX_GAP_BYTES: u64 = 32 << 10;
 /// How many requests of each kind are considered at a time.
 const LOOKAHEAD: usize = 16;
 // Otherwise a peer's first refusal is forgotten before its last, and the requests after those are never made.
@@ -31,7 +33,13 @@ impl Repair {
         let (below_trim, owed): (Vec<EntryRange>, Vec<EntryRange>) =
             holes.iter().partition(|hole| hole.last.end <= log.trim().end);
         for holes in [below_trim, owed] {
-            requests.extend(entry_requests(&holes, units * config.io_unit_bytes, units > 1));
+            let max_gap =
+                if self.fetcher.may_span_gaps() { config.io_unit_bytes.min(MAX_GAP_BYTES) } else { 0 };
+            requests.extend(entry_requests(
+                &holes,
+                units * config.io_unit_bytes,
+                (units > 1).then_some(max_gap),
+            ));
         }
         // A pin keeps a checkpoint for as long as it is wanted, but only so much of the log that leads on from it.
         if self.fetcher.is_hurried() {
@@ -121,9 +129,9 @@ fn chunk_requests(at: EntryId, lacking: &ChunkSet, size: u64) -> Vec<FetchReques
     parts.map(|part| FetchRequest::Chunks { at, chunks: part.start as u32..part.end as u32 }).collect()
 }
 
-/// The first requests for `holes`. With `across_leaders`, adjoining holes share one, under the first one's leader id,
-/// because a log of many short terms would otherwise take a round trip for each.
-fn entry_requests(holes: &[EntryRange], size: u64, across_leaders: bool) -> Vec<FetchRequest> {
+/// The first requests for `holes`. Those within `max_gap` of each other share one, under the first one's leader id,
+/// because a log of many short terms, or one that is torn in many places, would otherwise take a round trip for each.
+fn entry_requests(holes: &[EntryRange], size: u64, max_gap: Option<u64>) -> Vec<FetchRequest> {
     let mut requests = Vec::new();
     for (leader_id, span) in
         holes.iter().flat_map(|hole| split(hole.span(), size).map(|span| (hole.leader_id(), span)))
@@ -131,7 +139,8 @@ fn entry_requests(holes: &[EntryRange], size: u64, across_leaders: bool) -> Vec<
         let is_full = requests.len() == LOOKAHEAD;
         match requests.last_mut() {
             Some(FetchRequest::Entries { span: last, .. })
-                if across_leaders && last.end == span.start && span.start % size != 0 =>
+                if max_gap.is_some_and(|gap| (last.end..=last.end + gap).contains(&span.start))
+                    && last.start / size == span.start / size =>
             {
                 last.end = span.end
             }

@@ -20,7 +20,7 @@ use crate::{
 use std::time::Duration;
 
 /// The settings of n1.
-fn config() -> Config {
+pub fn config() -> Config {
     Config {
         own: node(1),
         me: n(1),
@@ -38,7 +38,7 @@ fn config() -> Config {
     }
 }
 
-fn n(number: usize) -> Member {
+pub fn n(number: usize) -> Member {
     node(number).member()
 }
 
@@ -68,23 +68,23 @@ fn logged(index: u64, configuration: Configuration) -> LoggedConfiguration {
     LoggedConfiguration { at: e(index), configuration: configuration.into() }
 }
 
-fn founded(size: usize) -> Configurations {
+pub fn founded(size: usize) -> Configurations {
     Configurations::starting_with(logged(0, founders(size)))
 }
 
 /// An entry of the one history that most stories need: a single leader, in term 1.
-fn e(index: u64) -> EntryId {
+pub fn e(index: u64) -> EntryId {
     let leader_id = LeaderId { term: Term(index.min(1) as u32), nonce: 0 };
     EntryId { leader_id, index: Index(index), end: index * 100, ..EntryId::GENESIS }
 }
 
 /// That history, up to an entry.
-fn chain(last: u64) -> Chain {
+pub fn chain(last: u64) -> Chain {
     Chain::piece_together(e(0), EntryRange::between(e(0), e(last)))
 }
 
 /// Some of that history's entries.
-fn holdings(indexes: &[u64]) -> Holdings {
+pub fn holdings(indexes: &[u64]) -> Holdings {
     let mut holdings = Holdings::default();
     indexes.iter().for_each(|&index| holdings.insert(EntryRange { after: e(index - 1), last: e(index) }));
     holdings

@@ -1,0 +1,26 @@
+//! What a damaged node asks its peers for. It is n1.
+
+use super::Repair;
+use crate::context::Context;
+use crate::tests::{chain, config, e, founded, holdings, n};
+use crate::{Batch, EntryRange, FetchRequest, FetchResponse, HardState, Log, Members, Rng, Time};
+
+/// Entries 2 and 4 are holes. The peer has the same ones, so it replies with entry 3, and would for ever.
+#[test]
+fn a_reply_from_between_two_holes_is_not_asked_for_again() {
+    let held = holdings(&[1, 3, 5]);
+    let log = Log::new(chain(5), held, Default::default(), e(0), e(0), Vec::new(), founded(3));
+    let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
+    cx.review_members();
+    let mut repair = Repair::new(&cx.config, cx.now, Vec::new());
+    repair.on_target(Members::default(), cx.now);
+    let request = |span| FetchRequest::Entries { leader_id: e(1).leader_id, span };
+    assert_eq!(repair.requests(&cx), [request(100..400)]);
+
+    repair.fetcher.reserve(n(2), request(100..400));
+    repair.fetcher.send(n(2), cx.now);
+    let range = EntryRange { after: e(2), last: e(3) };
+    let batch = Batch { range, bytes: vec![0; 100].into(), configurations: Vec::new() };
+    repair.on_fetched(n(2), FetchResponse::Entries(batch), &mut cx);
+    assert_eq!(repair.requests(&cx), [request(100..200), request(300..400)]);
+}
