@@ -273,6 +273,10 @@ fn describe(plan: &Plan) -> String {
         let text = "Whoever of them returns sets those aside, and follows the rest.";
         say("Maybe lost", format!("Later writes that only {} may hold. {text}", list(&recovery.absent)));
     }
+    if !recovery.absent_learners.is_empty() {
+        let (who, text) = (list(&recovery.absent_learners), "Start each learner, and give its endpoint too.");
+        say("Maybe lost", format!("Later writes that only {who} may hold. {text}"));
+    }
     if plan.may_turn_authentication_off() {
         let text = "Authentication has been on, and may be off afterwards. Anybody could then read and write every key.";
         say("Maybe open", text.into());

@@ -37,6 +37,8 @@ pub struct RecoveryPlan {
     pub open_ended: Vec<String>,
     /// The voters that did not answer, by name. Whatever only they hold is given up.
     pub absent: Vec<String>,
+    /// The learners whose directories did not answer. One may have the last copy of a commit, which is given up too.
+    pub absent_learners: Vec<String>,
     /// The voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
     /// The nodes that answered, and are no voters. If the voters alone would keep less, these become learners.
@@ -138,6 +140,7 @@ pub fn plan_recovery(
             .collect(),
         must_age: call.absent.len() + call.moved.len() > 0 && may_forget_fence,
         absent: call.absent,
+        absent_learners: call.absent_learners,
         moved: call.moved,
         strangers: call.strangers,
         answered: call.answered,

@@ -13,6 +13,8 @@ pub struct RollCall {
     pub configuration: Configuration,
     /// Voters that did not answer. Whatever only they hold is given up.
     pub absent: Vec<String>,
+    /// Learners that have started, and did not answer. The same goes for them.
+    pub absent_learners: Vec<String>,
     /// Voters that answered from another address or another directory than the one on record.
     pub moved: Vec<String>,
     /// Those of them that are on another directory, which knows nothing of what the one on record acknowledged.
@@ -100,6 +102,10 @@ pub fn call_roll(
             voters.push(node_of(info).map_or(info.clone(), |own| own.clone().into()));
         }
     }
+    let learners = known.members().iter().filter(|info| known.learners().contains(info.member()));
+    let is_heard = |info: &MemberInfo| nodes().any(|own| Some(own.directory) == info.directory);
+    let unheard = learners.filter(|info| info.directory.is_some() && !is_heard(info));
+    call.absent_learners = unheard.map(|info| info.name.clone()).collect();
     let is_voter =
         |own: &&Introduction| voters.iter().any(|info| info.address == own.address && info.name == own.name);
     call.strangers = nodes().filter(|own| !is_voter(own)).map(|own| own.name.clone()).collect();

@@ -63,8 +63,14 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
     let unsearched = among_voters(&|answer| answer.searched_to <= best.end().end);
     // R11: a lone voter's disk may be an image from before the others joined. Only its flags would show that.
     let listed = config.seeds.iter().map(|address| Member::at(address)).filter(|_| voters.len() == 1);
-    let unheard: Members =
-        listed.filter(|&member| known.contains(member) && answers[member].is_none()).collect();
+    // A learner has its own, bounded wait, unless it has started and this node would have let it become a voter.
+    let is_mere_learner = |member: Member| {
+        let info = configuration.and_then(|configuration| configuration.get(member));
+        info.is_some_and(|info| info.directory.is_none() || !config.allows_lone_voter_changes)
+    };
+    let unheard: Members = listed
+        .filter(|&member| known.contains(member) && answers[member].is_none() && !is_mere_learner(member))
+        .collect();
     let outcome = match configuration {
         Some(configuration) => {
             check_directories(configuration, &best, answers).and_then(|()| match vouched {

@@ -10,7 +10,7 @@ use std::rc::Rc;
 impl Oracle {
     /// For the first forced recovery, while the disks still hold the old history.
     pub fn judge_plan(&mut self, Plan { recovery, .. }: &Plan) -> Check {
-        let absent = NodeSet::named(&recovery.absent);
+        let absent = NodeSet::named(&[&recovery.absent[..], &recovery.absent_learners].concat());
         let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
         let fork = self.ledger.fork(kept)?;
         let present = self.setup.everyone().except(absent);
