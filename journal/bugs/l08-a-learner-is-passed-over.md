@@ -15,4 +15,5 @@ conflicts with a commit that it knows of.
 **Cost.** After a blackout, a dead learner holds up the cluster for 10 s. A rack's outage with witnesses does not wait.
 
 **Test.** Scripts `members/a_slow_learner_is_waited_for`, `a_dead_learner_holds_up_a_blackout_for_ten_seconds` and
-`strict_recovery_waits_for_a_learner_without_end`. Planted bug `learners-are-passed-over`.
+`strict_recovery_waits_for_a_learner_without_end`. The unit test `a_lesson_that_has_replaced_a_known_commit_halts_the_learner`. Planted bugs
+`learners-are-passed-over` and `a-learner-hides-a-fork`.

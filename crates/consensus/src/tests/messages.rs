@@ -5,8 +5,8 @@ use super::{chain, e, founded, founders, logged, n, node};
 use crate::answer::Answer;
 use crate::message::{Append, AppendPayload, Body, History, Learn, Note, Pin, Reply, Request, VoteRequest};
 use crate::{
-    Batch, Condition, Configurations, Consensus, DirectoryId, EntryId, EntryRange, FetchRequest,
-    FetchResponse, LeaderId, Message, Term, Time,
+    Batch, Chain, Condition, Configurations, Consensus, DirectoryId, EntryId, EntryRange, FetchRequest,
+    FetchResponse, LeaderId, LossCause, Message, Term, Time,
 };
 
 /// Hands n1 a message from `peer`, syncs its disk, and returns all that it then says to that peer.
@@ -39,6 +39,24 @@ fn a_lesson_that_is_behind_a_known_commit_halts_nobody() {
         let aged = Some(History { chain: chain(taught), trim: e(0), configurations: founded(5) });
         ask(&mut n1, Time::ZERO, Request::Learn(Box::new(Learn { leader_id: e(1).leader_id, aged })));
         assert_eq!((n1.condition(), n1.log().end()), (Condition::Learning, e(end)));
+    }
+}
+
+/// It knows that entry 3 is committed. A lone voter has forgotten all but entry 1, and has used that term again. Until the
+/// new history is the higher, the learner is not asked to cut anything, so it must look for the fork itself.
+#[test]
+fn a_lesson_that_has_replaced_a_known_commit_halts_the_learner() {
+    for taught in 2..=4 {
+        let mut found = disk();
+        found.metadata.iter_mut().for_each(|metadata| metadata.commit = e(3));
+        let mut n1 = boot(found, None);
+        let leader_id = LeaderId { term: Term(1), nonce: 1 };
+        let branch = EntryRange { after: e(1), last: EntryId { leader_id, ..e(taught) } };
+        let chain = Chain::piece_together(e(0), [EntryRange { after: e(0), last: e(1) }, branch]);
+        let aged = Some(History { chain, trim: e(0), configurations: founded(5) });
+        ask(&mut n1, Time::ZERO, Request::Learn(Box::new(Learn { leader_id, aged })));
+        let is_halted = matches!(n1.condition(), Condition::Lost(loss) if loss.cause == LossCause::Diverged);
+        assert_eq!((is_halted, n1.log().end()), (true, e(3)), "taught up to entry {taught}");
     }
 }
 
