@@ -341,6 +341,7 @@ impl Replica {
                     unreachable!("it was open a moment ago")
                 };
                 self.known_bound = open.known_bound();
+                self.passed_on = self.passed_on.max(open.consensus.log().commit().term_index());
                 self.close(open.storage, failure);
                 None
             }
