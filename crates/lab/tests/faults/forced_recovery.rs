@@ -331,11 +331,12 @@ fn no_log_is_given_up_unasked_for_a_checkpoint_that_the_others_cannot_store() ->
 
     full.iter().try_for_each(|&node| story[node].steer(Faults { capacity: Some(0), ..lying_disk() }))?;
     // A slow run may stop sooner, for another reason.
-    let is_decided =
-        |(succeeded, printed): &(bool, String)| *succeeded || printed.contains("--accept-few-copies");
+    let is_decided = |(succeeded, printed): &(bool, String)| {
+        *succeeded || printed.contains("--accept-few-copies") || printed.contains("know what to keep")
+    };
     let run = || recover(&story, &["--accept-loss", "--timeout=3s"]).ok().filter(is_decided);
     let (succeeded, printed) = poll(EVENTUALLY, run).context("it never got as far as the copying")?;
-    ensure!(!succeeded, "{printed}");
+    ensure!(!succeeded && printed.contains("--accept-few-copies"), "{printed}");
 
     full.iter().try_for_each(|&node| story[node].steer(lying_disk()))?;
     accept_loss(&story)?;
