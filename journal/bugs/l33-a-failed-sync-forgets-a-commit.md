@@ -1,19 +1,16 @@
-# L33: a failed sync makes a machine forget a commit
+# L33: a failed sync made a machine forget a commit
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** As in [L10](l10-a-running-machine-knew-of-the-write.md), three of a write's quorum drop it, and the fourth loses its disk but keeps its power. This time
-a sync fails on that disk first. The cluster goes on without the write, and nothing reports it.
+**How it showed.** As in [L10](l10-a-running-machine-knew-of-the-write.md), three of a write's quorum dropped it, and the fourth lost its disk but kept its power. This time
+a sync failed on that disk first. The cluster went on without the write, and nothing reported it.
 
-**Cause.** A failed sync takes the log's end out of the memo. And a process remembered only the commits that came with forwarded answers.
+**Cause.** A failed sync takes the log's end out of the memo. A process remembered only the commits that came with forwarded answers, and those
+went into the memo only once a disk was open again.
 
-**What is fixed.** A process now keeps its own commit when its disk fails. Script `memos/a_leader_remembers_its_commit_when_its_disk_dies`
-shows that, with planted bug `a-failed-disk-takes-the-commit`.
+**Fix.** A process keeps its own commit when its disk fails. While no disk is open, it writes the highest commit that it knows straight into the memo.
 
-**What is left.** What a process knows goes into the memo only once a disk is open again. So it is forgotten if the process is
-restarted before that. The same holds for a commit that it forwarded.
+**Cost.** A node whose disk has failed rewrites its memo for each batch of answers that it passes on.
 
-**Lead.** Let `StoredMemo::revoke` keep the commit as `remembered`. That has not been tried.
-
-**Test,** expected to fail:
-[`l33_a_failed_sync_and_a_restart_forget_a_commit`](../../crates/sim/open-bugs/l33_a_failed_sync_and_a_restart_forget_a_commit).
+**Test.** Scripts `memos/a_leader_remembers_its_commit_when_its_disk_dies`, with planted bug `a-failed-disk-takes-the-commit`, and
+`memos/a_commit_outlives_a_failed_sync_and_a_restart`.

@@ -8,7 +8,7 @@
 use crate::envelope::{self, Purpose};
 use crate::metadata::{Copy, Owner};
 use crate::{ClusterId, Memory, Origin};
-use caulk_consensus::{AckBound, DirectoryId, FoundMemo, MemoFile, Version, Versions};
+use caulk_consensus::{AckBound, DirectoryId, FoundMemo, MemoFile, TermIndex, Version, Versions};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -64,6 +64,23 @@ impl StoredMemo {
     pub fn guard(memory: &mut dyn Memory, node: &Owner, supported: Versions) -> io::Result<()> {
         let stored = StoredMemo::load(memory, node, supported);
         stored.map_or(Ok(()), |memo| StoredMemo { is_guarded: true, ..memo }.store(memory))
+    }
+
+    /// Raises `remembered` in the memo that is stored, if that is of `cluster`, and changes nothing else.
+    pub fn remember(
+        memory: &mut dyn Memory,
+        node: &Owner,
+        supported: Versions,
+        cluster: u64,
+        commit: TermIndex,
+    ) -> io::Result<()> {
+        match StoredMemo::load(memory, node, supported) {
+            Some(mut memo) if memo.cluster.public() == cluster && memo.kept.remembered < commit => {
+                memo.kept.remembered = commit;
+                memo.store(memory)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The most that the node may have acknowledged, whether it was proven or not.

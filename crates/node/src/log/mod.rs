@@ -229,8 +229,13 @@ impl Replica {
                 });
             }
             Packet::ForwardBatch { era, commit, forwarded } if is_ours && era == self.era().leader_id => {
+                let is_news = commit > self.passed_on;
                 self.passed_on = self.passed_on.max(commit);
-                self.consensus_mut().into_iter().for_each(|consensus| consensus.remember(commit));
+                match self.consensus_mut() {
+                    Some(consensus) => consensus.remember(commit),
+                    None if is_news => self.leave_commit_in_memo(),
+                    None => {}
+                }
                 return Some(forwarded);
             }
             _ => {}
@@ -343,9 +348,17 @@ impl Replica {
                 self.known_bound = open.known_bound();
                 self.passed_on = self.passed_on.max(open.consensus.log().commit().term_index());
                 self.close(open.storage, failure);
+                self.leave_commit_in_memo();
                 None
             }
         }
+    }
+
+    /// R6: with no disk open nothing else writes the memo, and the process may be restarted before one is.
+    fn leave_commit_in_memo(&mut self) {
+        let Context { config, machine, cluster: Some(cluster), .. } = &mut self.context else { return };
+        // A memo that cannot be written is no worse than none.
+        _ = Storage::remember_commit(&mut *machine.memory, &config.storage(), *cluster, self.passed_on);
     }
 
     fn close(&mut self, storage: Storage, mut failure: Failure) {

@@ -17,8 +17,8 @@ use crate::spare::Spare;
 use crate::writer::Writer;
 use crate::{ClusterId, Draft, HEADER_BYTES, Memory, Owner, Reader, version};
 use caulk_consensus::{
-    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, Version,
-    Versions, Write,
+    AckBound, Configuration, DirectoryId, EntryId, EntryRange, Holdings, Index, LeaderId, Offset, TermIndex,
+    Version, Versions, Write,
 };
 use std::ops::Range;
 use std::sync::Arc;
@@ -346,6 +346,16 @@ impl Storage {
     /// Makes every entry that has been written durable.
     pub fn sync(&mut self) -> Result<(), Failure> {
         self.log.sync()
+    }
+
+    /// With no disk open, leaves it in the memo that `commit` is committed in the cluster of this public id.
+    pub fn remember_commit(
+        memory: &mut dyn Memory,
+        settings: &Settings,
+        cluster: u64,
+        commit: TermIndex,
+    ) -> std::io::Result<()> {
+        StoredMemo::remember(memory, &settings.owner, settings.versions, cluster, commit)
     }
 
     /// Ends the use of a disk that has failed, and gives the failure back.
