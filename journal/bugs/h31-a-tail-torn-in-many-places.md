@@ -16,5 +16,6 @@ three syncs. A peer that has the same holes may reply with nothing but what lies
 **Cost.** Such a node fetches up to 32 KiB that it does not need for each hole. The repair journal grows from 2 blocks to at most 64.
 
 **Test.** Script `regressions/a_tail_with_many_holes_is_repaired_at_once`, and `a_reply_from_between_two_holes_is_not_asked_for_again` in `consensus`.
+In `storage`, `tests/many_holes.rs` cuts the power after every call to the disk that such repairs make.
 With real processes, `cargo xtask audit last-sectors-torn`, which depends on timing, so CI does not run it. Writes resumed after 13 s
 in one run, on a machine that was as busy.

@@ -28,6 +28,14 @@ pub struct State {
     pub free_bytes: Option<u64>,
     pub open_files: usize,
     pub most_open_files: usize,
+    /// If set, it records what is done to each file.
+    pub calls: Option<Vec<(String, Call)>>,
+}
+
+pub enum Call {
+    Write(u64, Vec<u8>),
+    SetLen(u64),
+    Sync,
 }
 
 impl TestDisk {
@@ -97,6 +105,14 @@ struct TestFile {
     name: String,
 }
 
+impl TestFile {
+    fn record(&self, call: impl FnOnce() -> Call) {
+        if let Some(calls) = &mut self.disk.state().calls {
+            calls.push((self.name.clone(), call()));
+        }
+    }
+}
+
 impl Drop for TestFile {
     fn drop(&mut self) {
         self.disk.state().open_files -= 1;
@@ -119,6 +135,7 @@ impl File for TestFile {
 
     fn write(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         assert!(offset.is_multiple_of(BLOCK) && (blocks.len() as u64).is_multiple_of(BLOCK));
+        self.record(|| Call::Write(offset, blocks.into()));
         let mut state = self.disk.state();
         let torn = state.tears_after == Some(0);
         state.tears_after = state.tears_after.and_then(|writes| writes.checked_sub(1));
@@ -134,11 +151,13 @@ impl File for TestFile {
     }
 
     fn set_len(&self, bytes: u64) -> io::Result<()> {
+        self.record(|| Call::SetLen(bytes));
         self.disk.change(&self.name, |file| file.resize(bytes as usize, 0));
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.record(|| Call::Sync);
         self.disk.state().synced.insert(self.name.clone());
         if self.disk.state().syncs_fail { Err(io::Error::other("not synced")) } else { Ok(()) }
     }

@@ -6,6 +6,7 @@ mod directory;
 mod disk;
 mod flips;
 mod identify;
+mod many_holes;
 mod members;
 mod recycling;
 mod repair;

@@ -35,7 +35,7 @@ impl<D> Node<D> {
 
 impl Node {
     /// A log that ends where a recycled segment begins. That held batches of `earlier` payloads before.
-    fn recycling(earlier: &[usize]) -> Node {
+    pub(super) fn recycling(earlier: &[usize]) -> Node {
         let mut node = Node::new();
         node.grow_to(2 * SEGMENT, earlier);
         node.trim_all();
