@@ -1,6 +1,6 @@
 # H15: permits cause needless waits and reports
 
-**Status: open.**
+**Status: open.** The third story is fixed.
 
 **How it shows.** There are three stories. The permit of an earlier trio is never dropped, so a power cut makes the cluster wait
 for that trio. Disks forget that their permits were dropped, with the same result. And a rack reports a loss that its own aged
@@ -8,12 +8,17 @@ logs disprove.
 
 **Cause.** Only a commit on four drops a permit, and a node with a permit is taken to have acknowledged anything.
 
-**Lead.** If a trio commits only what has aged, a member whose log is whole holds all that the trio committed. That may cure all
-three, but mind its forgotten terms, and check it in the model. A fix for the third story alone, in `by_everyone` in
-`survey.rs`, was tried, and made its test pass. No trial was tested further, or kept.
+**Fix of the third story.** It also struck real processes, in 11 of 460 rounds of `caulk-lab chaos` in which three ran alone and then forgot. Three
+commit only what has aged, which none of them can drop. So if two witnesses lack an entry, one node's word that it finished writing it no longer
+makes a loss by itself. Two nodes' word still does. The rule rests on that argument and on the simulator, and is not in the model.
+Script `racks/a_rack_that_ran_alone_disproves_a_loss` shows it.
+
+**Its cost.** If three ran alone, two of them are put back to old images (K5), and the third's copy is ruined, that loss is no longer reported.
+
+**Lead for the others.** A member of a trio whose log is whole holds all that the trio committed. That may cure both, but mind its
+forgotten terms, and check it in the model. It has not been tried.
 
 **Tests,** expected to fail:
 
 - [`h15_a_forgotten_drop_of_permits_stops_the_cluster`](../../crates/sim/open-bugs/h15_a_forgotten_drop_of_permits_stops_the_cluster)
-- [`h15_a_labelled_rack_reports_a_loss_that_cannot_be`](../../crates/sim/open-bugs/h15_a_labelled_rack_reports_a_loss_that_cannot_be)
 - [`h15_an_earlier_trios_permit_is_never_dropped`](../../crates/sim/open-bugs/h15_an_earlier_trios_permit_is_never_dropped)

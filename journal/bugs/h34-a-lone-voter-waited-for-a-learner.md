@@ -11,6 +11,7 @@ is an image from before the others joined. That took in its own learners.
 **Fix.** Those get the ten seconds of [L8](l08-a-learner-is-passed-over.md). With `--allow-lone-voter-changes`, one that has started may have
 become a voter since, so it is still waited for, and `caulk recover` is the way out.
 
-**Cost.** An image from between adding a learner and its first start is not caught while that member is out of reach. That is part of K5.
+**Cost.** An image from between adding a learner and its first start is not caught while that member is out of reach. Nor is a later
+one, once the flag has been taken away. Those are part of K5.
 
 **Test.** Script `members/a_lone_voter_does_not_wait_for_ever_for_a_learner`, and the fixed seeds.

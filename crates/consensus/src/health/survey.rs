@@ -15,7 +15,7 @@
 use crate::answer::{Answer, lacking_everywhere};
 use crate::{
     AckBound, Chain, Checkpoint, Config, Configuration, Configurations, EntryId, Grounds, Index, Loss,
-    LossCause, Member, Members, PerMember, Step, TermIndex,
+    LossCause, Member, Members, Outage, PerMember, Step, TermIndex,
 };
 
 /// The answers of one round, the asker's own among them.
@@ -76,7 +76,7 @@ pub fn decide(config: &Config, known: Members, answers: &Answers) -> Verdict {
             check_directories(configuration, &best, answers).and_then(|()| match vouched {
                 Some(_) => Ok(None),
                 None if later.is_some() => Err(loss_after(&best, answers, LossCause::MayBeAcked(voters))),
-                None => by_everyone(configuration, trim, &best, answers).map(Some),
+                None => by_everyone(config, configuration, trim, &best, answers).map(Some),
             })
         }
         None => Err(loss_after(&best, answers, LossCause::MayBeAcked(voters))),
@@ -153,6 +153,7 @@ fn check_directories(configuration: &Configuration, best: &Chain, answers: &Answ
 
 /// Rows 4 and 5.
 fn by_everyone(
+    config: &Config,
     configuration: &Configuration,
     trim: EntryId,
     best: &Chain,
@@ -160,8 +161,11 @@ fn by_everyone(
 ) -> Result<Chain, Loss> {
     let end = best.end();
     // An entry that a node finished writing may have been dropped without a trace by the rest of its quorum.
-    let written = written_beyond(best, answers).union(who(answers, |it| it.remembered > end.term_index()));
-    if !written.is_empty() {
+    let told = who(answers, |it| it.commit.term_index().max(it.remembered) > end.term_index());
+    let written = written_beyond(best, answers).union(told);
+    // One node's word yields to a denial of what had to age. If two say so, the third disk may be an image.
+    let yields = told.is_empty() && written.len() == 1 && had_to_age(config, configuration, end, answers);
+    if !written.is_empty() && !yields {
         return Err(loss_after(best, answers, LossCause::Written(written)));
     }
     // Another directory knows nothing of what the named one acknowledged.
@@ -187,6 +191,20 @@ fn by_everyone(
     }
     let loss = Loss { first: Index(1), last: Some(trim.index), certain: true, cause: LossCause::Checkpoints };
     from_a_base(trim, best, answers).ok_or(loss)
+}
+
+/// R13: whether so many witnesses lack what lies beyond `end` that it can have been committed only once it had aged on its whole
+/// quorum. None of those could then have dropped it, so whoever denies it is right.
+fn had_to_age(config: &Config, configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
+    let named = on_named_directories(configuration, answers);
+    let lacking = who(answers, |it| it.serving.is_some() && it.acked_at_most <= AckBound::of(end));
+    let others = configuration.voters().except(lacking.filter(|member| named.contains(member)));
+    let is_of_five = configuration
+        .voter_sets()
+        .iter()
+        .all(|&voters| voters == configuration.voters() && voters.len() == 5);
+    let ages = config.survives != Outage::Rack && !config.fsync_window.is_zero() && !config.strict_recovery;
+    ages && is_of_five && others.len() < 4
 }
 
 /// The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it. Returns `best`,

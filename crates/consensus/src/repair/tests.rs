@@ -9,7 +9,8 @@ use crate::{Batch, EntryRange, FetchRequest, FetchResponse, HardState, Log, Memb
 #[test]
 fn a_reply_from_between_two_holes_is_not_asked_for_again() {
     let held = holdings(&[1, 3, 5]);
-    let log = Log::new(chain(5), held, Default::default(), e(0), e(0), Vec::new(), founded(3));
+    let mut log = Log::new(chain(5), held, Default::default(), e(0), e(0), Vec::new(), founded(3));
+    log.adopt(chain(5), e(0), &founded(3));
     let mut cx = Context::new(config(), Time::ZERO, Rng::new(0), HardState::default(), log);
     cx.review_members();
     let mut repair = Repair::new(&cx.config, cx.now, Vec::new());

@@ -310,7 +310,14 @@ fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_wa
     let finished = || Answer { written_at_least: e(3).term_index(), ..corrupt_after(2) };
     let with_last = |last| verdict([bound(whole(2)), serving(2), serving(2), bound(whole(2)), last]);
     assert_eq!(with_last(finished()), by_witnesses(2, &[2, 3]));
-    assert!(matches!(with_last(bound(finished())), Verdict::Lost(_)));
+    // The three may have run alone. But then they committed only what had aged, and two of them deny it.
+    assert_eq!(with_last(bound(finished())), by_everyone(chain(2)));
+
+    let is_lost = |answers| matches!(verdict(answers), Verdict::Lost(_));
+    let (denies, wrote) = (|| bound(whole(2)), || bound(finished()));
+    assert!(is_lost([denies(), serving(2), whole(2), denies(), wrote()]), "four may have had it");
+    assert!(is_lost([denies(), serving(2), serving(2), wrote(), wrote()]), "two say so");
+    assert!(is_lost([denies(), serving(2), serving(2), denies(), Answer { commit: e(3), ..wrote() }]));
 }
 
 #[test]
