@@ -10,10 +10,11 @@ use std::rc::Rc;
 impl Oracle {
     /// For the first forced recovery, while the disks still hold the old history.
     pub fn judge_plan(&mut self, Plan { recovery, .. }: &Plan) -> Check {
-        let absent = NodeSet::named(&[&recovery.absent[..], &recovery.absent_learners].concat());
+        let (absent, learners) =
+            (NodeSet::named(&recovery.absent), NodeSet::named(&recovery.absent_learners));
         let (kept, top) = (recovery.forced_recovery.chain.end(), self.ledger.top());
         let fork = self.ledger.fork(kept)?;
-        let present = self.setup.everyone().except(absent);
+        let present = self.setup.everyone().except(absent).except(learners);
         let synced = present.iter().filter_map(|member| raw_disk::synced_to(self.host(member)));
         let newest_synced =
             synced.max_by_key(EntryId::term_index).filter(|&synced_to| self.ledger.is_committed(synced_to));
@@ -27,13 +28,16 @@ impl Oracle {
             self.tally.add("forced recoveries that kept every commit", 1);
             return Ok(());
         }
-        let warned = recovery.discarded_to.is_some() || !recovery.open_ended.is_empty() || !absent.is_empty();
+        let warned = recovery.discarded_to.is_some()
+            || !recovery.open_ended.is_empty()
+            || !absent.is_empty()
+            || !learners.is_empty();
         require!(warned || self.excusable.is_some(), "recover gives up {first_lost:?} and does not say so");
         if self.excusable.is_some_and(|(from, _)| from <= first_lost) {
             return Ok(());
         }
         let owed = self.ledger.committed_after(self.highest_trim_heard);
-        let gap = owed.iter().find(|entry| self.copies(entry).is_empty());
+        let gap = owed.iter().find(|entry| self.copies(entry).except(learners).is_empty());
         let reachable = gap.map_or(top, |entry| entry.parent);
         require!(
             first_lost > reachable.index || !absent.is_empty() || !self.can_rebuild(present),
