@@ -14,7 +14,7 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// W: how far back a disk may silently forget. What has been on a disk for this long is *aged*.
     pub fsync_window: Duration,
-    /// Decides which commits wait until they have aged (R13). Nothing else depends on it.
+    /// Decides which commits wait until they have aged (R13), and so what a survey may conclude from that.
     pub survives: Outage,
     /// No node's records rule out a quorum (R5), so a recovery needs a majority of witnesses or everyone.
     pub strict_recovery: bool,

@@ -163,8 +163,7 @@ fn by_everyone(
     // An entry that a node finished writing may have been dropped without a trace by the rest of its quorum.
     let told = who(answers, |it| it.commit.term_index().max(it.remembered) > end.term_index());
     let written = written_beyond(best, answers).union(told);
-    // One node's word yields to a denial of what had to age. If two say so, the third disk may be an image.
-    let yields = told.is_empty() && written.len() == 1 && had_to_age(config, configuration, end, answers);
+    let yields = told.is_empty() && is_disproved(config, configuration, end, answers);
     if !written.is_empty() && !yields {
         return Err(loss_after(best, answers, LossCause::Written(written)));
     }
@@ -193,18 +192,19 @@ fn by_everyone(
     from_a_base(trim, best, answers).ok_or(loss)
 }
 
-/// R13: whether so many witnesses lack what lies beyond `end` that it can have been committed only once it had aged on its whole
-/// quorum. None of those could then have dropped it, so whoever denies it is right.
-fn had_to_age(config: &Config, configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
-    let named = on_named_directories(configuration, answers);
-    let lacking = who(answers, |it| it.serving.is_some() && it.acked_at_most <= AckBound::of(end));
-    let others = configuration.voters().except(lacking.filter(|member| named.contains(member)));
-    let is_of_five = configuration
-        .voter_sets()
-        .iter()
-        .all(|&voters| voters == configuration.voters() && voters.len() == 5);
+/// R13: whether all of five voters but one deny what lies beyond `end`, and two of them are witnesses. The other three can have
+/// committed it only once it had aged, so none of them could have dropped it. One denial would do, but that disk may be an image.
+fn is_disproved(config: &Config, configuration: &Configuration, end: EntryId, answers: &Answers) -> bool {
+    let (voters, named) = (configuration.voters(), on_named_directories(configuration, answers));
+    let denies =
+        |it: &Answer| it.acked_at_most <= AckBound::of(end) && it.written_at_least <= end.term_index();
+    let among_voters =
+        |members: Members| members.filter(|it| voters.contains(it) && named.contains(it)).len();
+    let is_of_five = voters.len() == 5 && configuration.voter_sets().iter().all(|&set| set == voters);
     let ages = config.survives != Outage::Rack && !config.fsync_window.is_zero() && !config.strict_recovery;
-    ages && is_of_five && others.len() < 4
+    ages && is_of_five
+        && among_voters(who(answers, denies)) >= 4
+        && among_voters(who(answers, |it| denies(it) && it.serving.is_some())) >= 2
 }
 
 /// The trimmed entries count too. A checkpoint stands for them, or an older one and the log after it. Returns `best`,

@@ -317,6 +317,10 @@ fn an_entry_that_was_written_and_is_gone_is_no_loss_if_witnesses_show_that_it_wa
     let (denies, wrote) = (|| bound(whole(2)), || bound(finished()));
     assert!(is_lost([denies(), serving(2), whole(2), denies(), wrote()]), "four may have had it");
     assert!(is_lost([denies(), serving(2), serving(2), wrote(), wrote()]), "two say so");
+    assert!(
+        is_lost([denies(), serving(2), serving(2), bound(wiped()), wrote()]),
+        "only one of the three denies"
+    );
     assert!(is_lost([denies(), serving(2), serving(2), denies(), Answer { commit: e(3), ..wrote() }]));
 }
 

@@ -22,7 +22,7 @@ impl Trial<'_> {
     /// The loss must not be called certain, and must lie beyond the log of every node that was not harmed.
     /// Those are a majority, so no entry there was acknowledged.
     pub fn excuse(&mut self, loss: &Loss) -> Result<(), Failure> {
-        if self.round.excused.contains(&loss.first) {
+        if self.round.excused.contains(&loss.first) || self.is_known_false_loss(loss) {
             return Ok(());
         }
         let harmed = Vec::from_iter(self.round.harmed.iter().copied());
@@ -39,6 +39,18 @@ impl Trial<'_> {
         Ok(())
     }
 
+    /// What is left of H15: three that went on alone all forget an entry that had not aged, some keep a record of it, and
+    /// too few can deny it. The report is counted. `caulk recover` must then keep every acknowledged write.
+    pub fn is_known_false_loss(&self, loss: &Loss) -> bool {
+        let unharmed = self.cluster.all_but(&Vec::from_iter(self.round.harmed.iter().copied()));
+        let lacks_it = |&node: &usize| self.cluster[node].status().is_ok_and(|at| at.last_index < loss.first);
+        self.round.lone_trio_forgot
+            && self.round.harmed.len() == 3
+            && !loss.certain
+            && loss.reason.contains("finished writing further")
+            && unharmed.iter().all(lacks_it)
+    }
+
     /// Puts the excuse to the test: without the harmed disks the cluster must go on, and in the end every
     /// acknowledged write must be read back.
     pub fn wipe_the_harmed(&mut self) -> anyhow::Result<()> {
@@ -53,13 +65,17 @@ impl Trial<'_> {
         if !self.wiped_one_of_two_voters() || self.reported_loss().is_none_or(|loss| loss.certain) {
             return Err(refusal);
         }
+        self.force_recovery()
+    }
+
+    pub fn force_recovery(&mut self) -> anyhow::Result<Duration> {
         self.round.was_recovered = true;
         self.tally("forced recovery");
         self.announce("caulk recover --accept-loss");
         let endpoints = self.cluster.endpoints().join(",");
         let recover = ["recover", "--accept-loss", "--endpoints", &endpoints];
         let mut output = caulk(recover)?;
-        // The voter that is left has every commit, so the highest branch is the true one. That is printed first.
+        // Somebody here has every commit, so the highest branch is the true one. That is printed first.
         let printed = String::from_utf8_lossy(&output.stdout).into_owned();
         if let Some(branch) =
             printed.lines().find_map(|line| line.strip_prefix("Branch")?.split_whitespace().next())

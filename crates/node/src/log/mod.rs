@@ -347,8 +347,8 @@ impl Replica {
                 };
                 self.known_bound = open.known_bound();
                 self.passed_on = self.passed_on.max(open.consensus.log().commit().term_index());
-                self.close(open.storage, failure);
                 self.leave_commit_in_memo();
+                self.close(open.storage, failure);
                 None
             }
         }
