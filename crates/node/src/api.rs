@@ -253,8 +253,8 @@ pub enum FoundingError {
     /// The member at this address, which is not in `--initial-cluster`, has called it in the name of a cluster.
     #[error(
         "a cluster already has a member at this node's address: {0} has called it. To rejoin that cluster, give this \
-         node its present --initial-cluster. To found another, stop that one and restart this node, or use another \
-         --initial-cluster-token"
+         node its present --initial-cluster and token. To found another, first remove this address from that one, or \
+         stop all its members, and then restart this node"
     )]
     Called(String),
 }

@@ -9,9 +9,12 @@ use std::path::Path;
 use std::process::Command;
 
 fn without_initial_cluster(node: &Node) -> Command {
-    let usual = node.command().unwrap();
+    without("--initial-cluster", node.command().unwrap())
+}
+
+fn without(flag: &str, usual: Command) -> Command {
     let mut words: Vec<_> = usual.get_args().collect();
-    let at = words.iter().position(|&word| word == "--initial-cluster").unwrap();
+    let at = words.iter().position(|&word| word == flag).unwrap();
     words.drain(at..at + 2);
     let mut command = Command::new(usual.get_program());
     command.args(words);
@@ -127,6 +130,20 @@ fn no_cluster_is_restored_beside_one_that_still_calls() {
         old.crash(&old.all_but(&[0]));
         assert!(finds_a_leader(&old[0]), "it does not go on once the old cluster has stopped");
     }
+}
+
+/// A name in place of a number, say. The old cluster's calls arrive all the same.
+#[test]
+fn no_cluster_is_restored_beside_one_that_calls_it_by_another_address() {
+    let mut old = cluster();
+    let file = save(&old);
+    old[0].power_loss().unwrap();
+    old[0].wipe().unwrap();
+    let flags = "--initial-cluster-token=new --initial-advertise-peer-urls=http://localhost:1";
+    succeed(&mut restore(&file, &old[0].data_dir, "--initial-cluster-token=new"), "");
+    let mut command = without("--initial-advertise-peer-urls", without_initial_cluster(&old[0]));
+    let _alone = Running::new(command.args(flags.split_whitespace()));
+    assert!(!settled(&old[0], "a running cluster calls").takes_writes);
 }
 
 /// The member that comes last is at an address that the old cluster does not call.

@@ -283,6 +283,23 @@ fn a_certificate_alone_does_not_draw_a_blank_node_into_a_cluster() -> Result<()>
     Ok(())
 }
 
+/// Its cluster has another authority than the blank node, to which it is a stranger.
+#[test]
+fn a_caller_without_a_peers_certificate_keeps_nobody_from_being_founded() -> Result<()> {
+    let mut secured = Secured::start_all("")?;
+    succeeds(&format!("init {}", secured.client("root")?))?;
+    drop(secured.running.remove(0));
+    secured.cluster.power_loss(&[0])?;
+    secured.cluster[0].wipe()?;
+    secured.cluster[0].peers.retain(|name, _| name == "n1");
+    // The callers still accept its certificate, and so get as far as to show their own.
+    let (pair, other) = (secured.member(0, &secured.authority)?, Authority::new()?);
+    let _old = std::mem::replace(&mut secured.authority, other);
+    secured.start(0, Some(pair), "--init-if-blank")?;
+    wait_for_words(&secured.cluster[0].log, "to the peer port: invalid peer certificate")?;
+    wait_for_words(&secured.cluster[0].log, "founded an empty cluster").map(drop)
+}
+
 #[test]
 fn a_blank_node_joins_callers_whose_names_it_was_told_to_allow() -> Result<()> {
     let secured = a_blank_node_is_called_by_a_cluster("--peer-cert-allowed-cn=n2,n3")?;

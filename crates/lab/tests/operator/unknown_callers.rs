@@ -1,6 +1,6 @@
 //! A node that is called by members that it has forgotten, or has never heard of.
 
-use crate::{fails, post, wait_for_words};
+use crate::{fails, post, succeeds, wait_for_words};
 use anyhow::{Context, Result, ensure};
 use caulk_lab::cluster::{Cluster, Node, Options, PROMISED_RECOVERY, poll};
 
@@ -42,6 +42,29 @@ fn init_is_refused_by_a_node_that_a_cluster_has_called() -> Result<()> {
     wait_for_words(&cluster[0].log, "start n1 with the --initial-cluster")?;
     cluster.crash(&[1, 2]);
     fails(&format!("init --endpoints {}", cluster[0].endpoint()), "a cluster already has a member").map(drop)
+}
+
+#[test]
+fn another_token_founds_nothing_until_the_old_cluster_has_removed_the_address() -> Result<()> {
+    let mut cluster = with_a_wiped_founder(&["--initial-cluster-token=new", "--init-if-blank"])?;
+    let init = format!("init --endpoints {}", cluster[0].endpoint());
+    wait_for_words(&cluster[0].log, "--init-if-blank founds nothing")?;
+    fails(&init, "first remove this address")?;
+
+    let listed: serde_json::Value =
+        serde_json::from_str(&eventually(&cluster[1], "/v3/cluster/member/list", "{}")?)?;
+    let members = listed["members"].as_array().context("no members")?;
+    let id = &members.iter().find(|member| member["name"] == "n1").context("no n1")?["ID"];
+    eventually(&cluster[1], "/v3/cluster/member/remove", &format!(r#"{{"ID":{id}}}"#))?;
+    cluster[0].args.pop();
+    // The others go on calling for a moment.
+    let restart_and_init = || {
+        cluster.crash(&[0]);
+        cluster.start(&[0]).and_then(|()| succeeds(&init)).ok()
+    };
+    poll(PROMISED_RECOVERY, restart_and_init).context("the address cannot be used again")?;
+    ensure!(!has_the_key(&cluster[0])? && has_the_key(&cluster[1])?);
+    Ok(())
 }
 
 fn add_voter(cluster: &mut Cluster, through: usize) -> Result<usize> {

@@ -80,7 +80,7 @@ impl Replica {
                         status.detail = format!("no data, but {address} takes it for a member of a cluster");
                         let advice = format!(
                             "If {address} is of {0}'s cluster, start {0} with the --initial-cluster that \
-                             `etcdctl member list` shows there.",
+                             `etcdctl member list` shows there, and the same token.",
                             config.name
                         );
                         status.misplaced = Some(advice).filter(|_| !is_credible);

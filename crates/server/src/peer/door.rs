@@ -24,10 +24,8 @@ impl Links {
     pub(super) fn hear_claim(&self, claim: Claim) {
         let listed = &self.handshaker.roster.members;
         match claim {
-            Claim::Cluster { address, .. } | Claim::OtherToken { address }
-                if listed.iter().any(|(_, url)| *url == address) => {}
-            // A restore is often given a new token, which says nothing of whether the old cluster has stopped.
-            Claim::OtherToken { address } => _ = self.last_call.replace(Some((address, Instant::now()))),
+            // A founding or a restore asks each of these itself, and so finds out if an old member is still there.
+            Claim::Cluster { address, .. } if listed.iter().any(|(_, url)| *url == address) => {}
             Claim::Cluster { address, has_our_settings } => {
                 let is_credible = has_our_settings && self.handshaker.trusts_its_callers();
                 self.events.post(Event::Caller(Caller { address: address.to_string(), is_credible }));

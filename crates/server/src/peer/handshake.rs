@@ -66,10 +66,8 @@ pub(super) struct Caller {
 
 /// What a caller says for itself. It has a certificate for `address`.
 pub(super) enum Claim {
-    /// It is of a cluster, and has this node's token.
+    /// It is of a cluster, and that has a member where this node listens.
     Cluster { address: Url, has_our_settings: bool },
-    /// It is of a cluster with another token, which has a member at this node's address.
-    OtherToken { address: Url },
     /// Its answer to being told that it is no member. In plain text it has `shown` nothing.
     Card { address: String, shown: Option<Credentials>, card: Vec<u8> },
 }
@@ -199,15 +197,12 @@ impl Handshaker {
         }
     }
 
+    /// Neither the token nor the address that it wants need be this node's: new flags do not stop an old cluster.
     fn claim_of(&self, hello: &Hello) -> Option<Claim> {
         let address: Url = hello.address.parse().ok().filter(|url: &Url| url.to_string() == hello.address)?;
-        if hello.cluster == 0 || hello.address.len() > 255 || hello.address.contains(char::is_control) {
-            None
-        } else if hello.token == xxh3_128(self.roster.token.as_bytes()) {
-            Some(Claim::Cluster { address, has_our_settings: self.check_settings(hello).is_ok() })
-        } else {
-            (hello.to == self.roster.address.to_string()).then_some(Claim::OtherToken { address })
-        }
+        let is_printable = hello.address.len() <= 255 && !hello.address.contains(char::is_control);
+        (hello.cluster != 0 && is_printable)
+            .then(|| Claim::Cluster { address, has_our_settings: self.check_settings(hello).is_ok() })
     }
 
     /// Whether the operator has said which certificates are members', or else lets anybody pose as one.
