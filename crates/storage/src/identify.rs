@@ -101,7 +101,10 @@ pub fn directory(files: &[(String, u64)], cluster: ClusterId, copies: &mut Vec<C
         |copy: &Copy, id| copy.copied && !named.is_empty() && !named.contains(&id) && is_alone(id);
     copies.retain(|copy| copy.stored.directory.is_none_or(|id| !is_misplaced(copy, id)));
     let claimed = heaviest(copies.iter().filter_map(|copy| Some((copy.stored.directory?, !copy.copied))));
-    let claimed = claimed.map(|(id, _)| id);
+    // Those in place differ only if the first save under a new id was cut short. What is left of the old one may then no
+    // longer show that it is a copy.
+    let in_place = copies.iter().filter(|copy| !copy.copied).max_by_key(|copy| copy.stored.sequence);
+    let claimed = in_place.and_then(|copy| copy.stored.directory).or(claimed.map(|(id, _)| id));
     copies.retain(|copy| copy.stored.directory.is_none() || copy.stored.directory == claimed);
     let agreed = named.first().copied().filter(|&id| named.len() == 1 && id != NO_DIRECTORY);
     if copies.is_empty() { agreed } else { claimed }
@@ -109,8 +112,10 @@ pub fn directory(files: &[(String, u64)], cluster: ClusterId, copies: &mut Vec<C
 
 /// R12: whether the files are a copy of the directory that they name. It may be an old one, and would deny what its
 /// original has promised since. So it must not have the same id.
+///
+/// One file is enough. A tool that spares what has not changed leaves the resting copy of the metadata in place.
 pub fn is_copy(copies: &[Copy]) -> bool {
-    !copies.is_empty() && copies.iter().all(|copy| copy.copied)
+    copies.iter().any(|copy| copy.copied)
 }
 
 /// The copies of the metadata that are `node`'s in `cluster`. The rest count as damaged, unless they show that the

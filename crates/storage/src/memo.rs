@@ -6,6 +6,7 @@
 //! the metadata.
 
 use crate::envelope::{self, Purpose};
+use crate::identify::NO_DIRECTORY;
 use crate::metadata::{Copy, Owner};
 use crate::{ClusterId, Memory, Origin};
 use caulk_consensus::{AckBound, DirectoryId, FoundMemo, MemoFile, TermIndex, Version, Versions};
@@ -66,21 +67,33 @@ impl StoredMemo {
         stored.map_or(Ok(()), |memo| StoredMemo { is_guarded: true, ..memo }.store(memory))
     }
 
-    /// Raises `remembered` in the memo that is stored, if that is of `cluster`, and changes nothing else.
+    /// Raises `remembered` in the memo that is stored, and changes nothing else. If there is none of `cluster`, this makes
+    /// one that vouches for no directory.
     pub fn remember(
         memory: &mut dyn Memory,
         node: &Owner,
         supported: Versions,
-        cluster: u64,
+        (cluster, version): (ClusterId, Version),
         commit: TermIndex,
     ) -> io::Result<()> {
-        match StoredMemo::load(memory, node, supported) {
-            Some(mut memo) if memo.cluster.public() == cluster && memo.kept.remembered < commit => {
-                memo.kept.remembered = commit;
-                memo.store(memory)
-            }
-            _ => Ok(()),
+        let stored = StoredMemo::load(memory, node, supported).filter(|memo| memo.cluster == cluster);
+        let mut memo = stored.unwrap_or_else(|| StoredMemo {
+            version,
+            cluster,
+            owner: node.clone(),
+            directory: NO_DIRECTORY,
+            run_id: 0,
+            previous_run_id: None,
+            written: Default::default(),
+            kept: MemoFile::default(),
+            revoked: true,
+            is_guarded: false,
+        });
+        if memo.kept.remembered >= commit {
+            return Ok(());
         }
+        memo.kept.remembered = commit;
+        memo.store(memory)
     }
 
     /// The most that the node may have acknowledged, whether it was proven or not.

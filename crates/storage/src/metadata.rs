@@ -160,7 +160,9 @@ impl Writer {
             // memo vouch for this disk.
             stored.machine = IN_TRANSIT;
         } else {
-            for copy in found.iter().filter(|copy| copy.is_sound()) {
+            for copy in
+                found.iter().filter(|copy| copy.is_sound() && copy.stored.directory == stored.directory)
+            {
                 copies[copy.number] = Some(Summary::of(&copy.stored, copy.length));
             }
         }
@@ -171,10 +173,11 @@ impl Writer {
         self.version
     }
 
-    /// Writes the same metadata again, in envelopes of this version.
+    /// Writes the same metadata again, in an envelope of this version. The resting copies follow in their turn: consensus
+    /// does not know of this save, and may be about to refresh the one that it would leave alone.
     pub fn raise_version(&mut self, disk: &dyn Disk, version: Version) -> Result<(), Failure> {
         self.version = version;
-        if self.has_saved { self.save(disk, self.stored.metadata.clone()) } else { Ok(()) }
+        if self.has_saved { self.save_lazily(disk, self.stored.metadata.clone(), false) } else { Ok(()) }
     }
 
     /// Writes every copy but the one that rests. The damaged and the oldest go first, so that the newest intact copy

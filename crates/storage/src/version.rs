@@ -1,7 +1,7 @@
 //! Which version a directory is at, so that a program which cannot read it leaves it alone (R15).
 //!
 //! A node repairs whatever it cannot read. So before any byte of a later version is written, the directory says so, in
-//! two ways that fail apart: in the name of an empty file, and in the envelope of each copy of the metadata. Either is
+//! two ways that fail apart: in the name of an empty file, and in the envelope of the metadata. Either is
 //! enough to make an older program refuse.
 
 use crate::envelope::{self, Purpose};

@@ -16,6 +16,7 @@ mod guard;
 mod interface;
 mod open;
 mod overheard;
+mod passed_on;
 mod recover;
 mod report;
 mod restore;
@@ -76,6 +77,8 @@ pub struct Replica {
     /// Since when every opening of the disk has met [`Failure::Unreadable`]. It is kept until the log is whole, or each
     /// second look would wait afresh.
     unreadable_since: Option<Time>,
+    /// It was a second look that met it. A quick start may not read those blocks, and its success would end the wait.
+    owes_second_look: bool,
     /// The highest commit that this process may have told a client of, whatever state its disk was in (R6).
     passed_on: TermIndex,
     overheard: Option<Overheard>,
@@ -96,6 +99,8 @@ struct Context {
     loaded: bool,
     /// The public id of the cluster that the disk was last seen to be of, unless it is blank.
     cluster: Option<u64>,
+    /// Its full id, which is never sent in a stamp.
+    full_id: Option<ClusterId>,
     /// The highest version that this node knows that cluster to be at. An open disk is at it too.
     version: Version,
     /// What this node knows of authentication. An open disk says the same.
@@ -164,6 +169,7 @@ impl Replica {
         let (output, counters, loaded, term, era, commit) = Default::default();
         let context = Context {
             cluster: None,
+            full_id: None,
             guard: Guard::Never,
             version: config.versions.oldest,
             config,
@@ -190,6 +196,7 @@ impl Replica {
             known_bound: None,
             displaced: None,
             unreadable_since: None,
+            owes_second_look: false,
             passed_on: TermIndex::default(),
             overheard: None,
             heard_at: PerMember::default(),
@@ -229,13 +236,7 @@ impl Replica {
                 });
             }
             Packet::ForwardBatch { era, commit, forwarded } if is_ours && era == self.era().leader_id => {
-                let is_news = commit > self.passed_on;
-                self.passed_on = self.passed_on.max(commit);
-                match self.consensus_mut() {
-                    Some(consensus) => consensus.remember(commit),
-                    None if is_news => self.leave_commit_in_memo(),
-                    None => {}
-                }
+                self.pass_on(commit);
                 return Some(forwarded);
             }
             _ => {}
@@ -354,13 +355,6 @@ impl Replica {
         }
     }
 
-    /// R6: with no disk open nothing else writes the memo, and the process may be restarted before one is.
-    fn leave_commit_in_memo(&mut self) {
-        let Context { config, machine, cluster: Some(cluster), .. } = &mut self.context else { return };
-        // A memo that cannot be written is no worse than none.
-        _ = Storage::remember_commit(&mut *machine.memory, &config.storage(), *cluster, self.passed_on);
-    }
-
     fn close(&mut self, storage: Storage, mut failure: Failure) {
         if failure.is_displacement() {
             self.displaced = Some(storage);
@@ -376,7 +370,7 @@ impl Replica {
         {
             return self.close(storage, failure);
         }
-        _ = self.open_disk(Occasion::Start);
+        _ = self.open_disk(if self.owes_second_look { Occasion::SecondLook(None) } else { Occasion::Start });
     }
 
     fn fail(&mut self, failure: &dyn std::error::Error) {
@@ -414,6 +408,8 @@ impl Replica {
         if self.unreadable_since.is_some_and(|since| now - since >= TRY_UNREADABLE_FOR) {
             opened = open(storage::Settings { gives_up_unreadable: true, ..settings });
         }
+        self.owes_second_look =
+            is_unreadable && opened.is_err() && matches!(occasion, Occasion::SecondLook(_));
         match opened {
             Ok(Some(mut boot)) => {
                 if let Occasion::Founding(cluster, configuration) = occasion
@@ -441,17 +437,18 @@ impl Replica {
             }
             Ok(None) => {
                 self.life = Life::Blank(Blank::default());
-                (self.context.cluster, self.context.version) = (None, self.context.config.versions.oldest);
+                self.context.set_cluster(None);
+                self.context.version = self.context.config.versions.oldest;
             }
             Err(error) => {
                 if let storage::OpenError::Refused(Refusal::Packed) = error {
                     // This is the usual way for a restored member to begin, and so is not logged as a failure.
                     self.life = Life::Failed { error: error.to_string(), retry_at: self.now() };
                 }
-                let Context { config, machine, cluster, .. } = &mut self.context;
+                let Context { config, machine, cluster, .. } = &self.context;
                 if cluster.is_none() && matches!(error, storage::OpenError::Disk(_)) {
-                    *cluster =
-                        Storage::cluster_of(&*machine.disk, &config.storage().owner).map(ClusterId::public);
+                    let found = Storage::cluster_of(&*machine.disk, &config.storage().owner);
+                    self.context.set_cluster(found);
                 }
                 self.fail(&error);
                 return Err(error);
@@ -464,6 +461,10 @@ impl Replica {
 impl Context {
     fn now(&self) -> Time {
         self.machine.clock.now()
+    }
+
+    fn set_cluster(&mut self, cluster: Option<ClusterId>) {
+        (self.cluster, self.full_id) = (cluster.map(ClusterId::public), cluster);
     }
 
     fn send(&mut self, to: Member, packet: Packet) {

@@ -21,7 +21,8 @@ impl Replica {
     pub(super) fn follow_disk(&mut self, storage: &Storage) {
         let (cluster, context) = (storage.cluster().public(), &mut self.context);
         let heard = if context.cluster == Some(cluster) { context.version } else { Version::FIRST };
-        (context.cluster, context.version) = (Some(cluster), storage.version().max(heard));
+        context.set_cluster(Some(storage.cluster()));
+        context.version = storage.version().max(heard);
     }
 
     /// Returns whether the message that has this stamp may be read.

@@ -140,18 +140,26 @@ pub fn wipe(medium: &dyn Medium) -> io::Result<()> {
 
 /// A copy of a data directory, held in memory.
 #[derive(Clone)]
-pub struct Backup(Vec<(String, Vec<u8>)>);
+pub struct Backup {
+    files: Vec<(String, Vec<u8>)>,
+    /// As `rsync` would, `put_back` leaves a file in place if it has not changed.
+    pub spares_unchanged: bool,
+}
 
 impl Backup {
     /// One of a running node is no snapshot: each file is from its own moment.
     pub fn take(disk: &dyn Disk) -> io::Result<Backup> {
-        Ok(Backup(contents(disk, Files::Any)?.collect()))
+        Ok(Backup { files: contents(disk, Files::Any)?.collect(), spares_unchanged: false })
     }
 
     /// As `cp` would, into an emptied directory: the files are new ones.
     pub fn put_back(&self, medium: &dyn Medium) -> io::Result<()> {
-        wipe(medium)?;
-        self.0.iter().try_for_each(|(name, bytes)| medium.create(name)?.write(0, bytes))
+        let is_spared = |file: &(String, Vec<u8>)| self.spares_unchanged && self.files.contains(file);
+        let (spared, replaced): (Vec<_>, Vec<_>) = contents(medium, Files::Any)?.partition(is_spared);
+        replaced.iter().try_for_each(|(name, _)| medium.remove(name))?;
+        medium.settle()?;
+        let mut lacking = self.files.iter().filter(|file| !spared.contains(file));
+        lacking.try_for_each(|(name, bytes)| medium.create(name)?.write(0, bytes))
     }
 }
 

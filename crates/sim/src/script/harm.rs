@@ -64,7 +64,13 @@ impl Story {
             }
             "power-loss" => world.kill(member, Kill::PowerLoss { forget, remains: Remains::Nothing })?,
             "tear" => self.tear(member, args)?,
-            "back-up" => world.back_up(member),
+            "back-up" => {
+                world.back_up(member);
+                world[member]
+                    .backup
+                    .iter_mut()
+                    .for_each(|backup| backup.spares_unchanged = args.has("rsync"));
+            }
             "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),

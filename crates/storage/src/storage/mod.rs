@@ -348,11 +348,17 @@ impl Storage {
         self.log.sync()
     }
 
-    /// With no disk open, leaves it in the memo that `commit` is committed in the cluster of this public id.
+    /// Leaves it in the memo that `commit` is committed, until consensus next writes that.
+    pub fn add_commit_to_memo(&mut self, commit: TermIndex, memory: &mut dyn Memory) -> Result<(), Failure> {
+        self.memo_file.kept.remembered = self.memo_file.kept.remembered.max(commit);
+        Ok(self.memo_file.store(memory)?)
+    }
+
+    /// The same with no disk open, for a cluster that is at this version.
     pub fn remember_commit(
         memory: &mut dyn Memory,
         settings: &Settings,
-        cluster: u64,
+        cluster: (ClusterId, Version),
         commit: TermIndex,
     ) -> std::io::Result<()> {
         StoredMemo::remember(memory, &settings.owner, settings.versions, cluster, commit)

@@ -1,10 +1,13 @@
 //! Another member's directory is left alone. Damage that resembles it is repaired.
 
-use super::{Node, open, owner, settings};
+use super::disk::TestMemory;
+use super::{FALLBACK, Node, open, owner, settings};
 use crate::metadata::{self, COPIES};
-use crate::{Boot, Directory, OpenError, Refusal, Settings};
+use crate::{Boot, Directory, Fallback, OpenError, Refusal, Settings, Storage};
+use caulk_consensus::{DirectoryId, Write};
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 use tempfile::TempDir;
 
 /// A real directory, since only real files can be told from copies of themselves.
@@ -78,4 +81,25 @@ fn another_members_directory_is_refused_even_if_it_is_damaged() {
             assert_eq!(home.refusal_for("n1").may_be_damage(), copies == COPIES - 1);
         }
     }
+}
+
+#[test]
+fn one_file_that_is_a_copy_costs_the_id_even_if_the_first_save_is_cut_short() {
+    let (home, fresh) = (Home::of("n1"), DirectoryId(0xf4e5));
+    let start = |id| {
+        let settings = Settings { segment_bytes: 1 << 14, io_unit_bytes: 1 << 12, ..settings() };
+        let (disk, fallback) =
+            (Directory::open(home.0.path()).unwrap(), Fallback { directory: Some(id), ..FALLBACK });
+        Storage::open(Arc::new(disk), &mut TestMemory::default(), settings, 1, fallback).unwrap().unwrap()
+    };
+    let spare = home.0.path().join("spare");
+    fs::copy(home.metadata(0), &spare).and_then(|_| fs::rename(&spare, home.metadata(0))).unwrap();
+    let before = Vec::from_iter((0..COPIES).map(|copy| fs::read(home.metadata(copy)).unwrap()));
+    let Boot { mut storage, found, .. } = start(fresh);
+    storage.write(Write::Save(Box::new(found.metadata.unwrap())), &mut TestMemory::default()).unwrap();
+    drop(storage);
+    assert!((0..COPIES).all(|copy| fs::read(home.metadata(copy)).unwrap() != before[copy]), "none rests");
+
+    (1..COPIES).for_each(|copy| fs::write(home.metadata(copy), &before[copy]).unwrap());
+    assert_eq!(start(DirectoryId(7)).storage.directory(), fresh);
 }

@@ -6,7 +6,7 @@ use crate::envelope::{self, Purpose};
 use crate::metadata::{self, COPIES};
 use crate::writer::REPAIR_JOURNAL;
 use crate::{Disk, Settings, checkpoint, inspect};
-use caulk_consensus::{Version, Versions};
+use caulk_consensus::{Version, Versions, Write};
 use std::sync::Arc;
 
 const NEXT: Version = Version(2);
@@ -68,4 +68,15 @@ fn an_intact_file_of_a_later_version_is_refused_and_a_damaged_version_is_repaire
         disk.change(&name, |file| file[offset] ^= 1);
         reopen(&disk);
     }
+}
+
+/// A disk that drops syncs can tear all that was written in its last W.
+#[test]
+fn a_new_version_and_the_next_refresh_leave_a_copy_of_the_metadata_alone() {
+    let disk = Node::new().disk;
+    let mut node = Node::found(disk.clone(), open(disk, supporting(Version::FIRST, NEXT)).unwrap().storage);
+    node.disk.state().synced.clear();
+    node.storage.raise_version(NEXT).unwrap();
+    node.write(Write::SaveOneCopy { metadata: Box::new(node.metadata.clone()), refresh: true }).unwrap();
+    assert!((0..COPIES).any(|copy| !node.disk.state().synced.contains(&metadata::name(copy))));
 }
