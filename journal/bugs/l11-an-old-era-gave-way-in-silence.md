@@ -9,9 +9,8 @@ two heard of the new era they set those aside, and the cluster went on with no r
 then, and not what they commit afterwards.
 
 **Fix.** A node that has a leader when it hears of a newer era, and a commit that the era lacks, halts and reports two histories. It enters only a
-later era, which a person must make. If the old side has no leader at that moment, nothing shows that its commits came after the forced recovery,
-and they are set aside as before ([L31](l31-an-old-era-without-a-leader-gives-way.md)). That is why replaced machines must stay off.
+later era, which a person must make. [L31](l31-an-old-era-without-a-leader-gives-way.md) is the case in which the old side has no leader at that moment.
 
 **Cost.** A new reason for a halt, in the metadata and between peers.
 
-**Test.** Script `forced_recovery/an_old_era_that_is_in_use_halts`. Planted bug `old-era-gives-way-in-silence`.
+**Test.** Scripts `forced_recovery/an_old_era_that_is_in_use_halts` and `an_old_era_that_is_in_use_halts_whatever_its_clocks_say`. Planted bug `old-era-gives-way-in-silence`.

@@ -23,6 +23,15 @@ pub struct HardState {
     pub halted: Option<Halt>,
     /// The last `caulk recover` that it knows of (R10).
     pub forced_recovery: Option<ForcedRecovery>,
+    /// When it last saw a majority at work, in an election or a commit, in microseconds since 1970 (R10).
+    pub in_use_at: u64,
+}
+
+impl HardState {
+    /// The time is no promise, and changes with every commit.
+    pub fn promises_the_same(&self, other: &HardState) -> bool {
+        HardState { in_use_at: other.in_use_at, ..self.clone() } == *other
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,10 +50,12 @@ pub enum Halt {
     Diverged(Index),
     /// `caulk recover` has begun (R10).
     Fenced,
-    /// This history was still in use when it heard of a forced recovery, so nobody has accepted the loss of its commits.
+    /// This history was still in use after a forced recovery, so nobody has accepted the loss of its entries.
     Overtaken {
-        /// The newest of them.
-        commit: Index,
+        /// The newest of them that is known to be committed, or else the newest.
+        entry: Index,
+        /// Which of the two that is.
+        is_committed: bool,
         /// The era that this node does not enter. It enters a later one.
         era: LeaderId,
     },
@@ -54,8 +65,11 @@ impl Halt {
     /// How it is reported.
     pub fn loss(self) -> Loss {
         match self {
-            Halt::Diverged(first) | Halt::Overtaken { commit: first, .. } => {
+            Halt::Diverged(first) => {
                 Loss { first, last: Some(first), certain: true, cause: LossCause::Diverged }
+            }
+            Halt::Overtaken { entry, is_committed, .. } => {
+                Loss { certain: is_committed, ..Halt::Diverged(entry).loss() }
             }
             Halt::Fenced => Loss { first: Index(0), last: None, certain: false, cause: LossCause::Fenced },
         }
@@ -73,6 +87,8 @@ pub(crate) struct HardStateWriter {
     halted: Option<Halt>,
     /// Its era only rises.
     forced_recovery: Option<ForcedRecovery>,
+    /// It calls for no save of its own. A vote is saved at once, and a commit soon.
+    in_use_at: u64,
     /// When no power loss can take this node back to an earlier epoch. It is `None` until the term has been synced.
     epoch_aged_at: Option<Time>,
     /// Something has changed since the last save was queued.
@@ -81,7 +97,7 @@ pub(crate) struct HardStateWriter {
 
 impl HardStateWriter {
     pub fn new(saved: HardState) -> HardStateWriter {
-        let HardState { term, vote, records, halted, forced_recovery } = saved;
+        let HardState { term, vote, records, halted, forced_recovery, in_use_at } = saved;
         let records = RecordKeeper::new(records);
         HardStateWriter {
             term,
@@ -89,6 +105,7 @@ impl HardStateWriter {
             records,
             halted,
             forced_recovery,
+            in_use_at,
             epoch_aged_at: None,
             is_unsaved: false,
         }
@@ -101,6 +118,7 @@ impl HardStateWriter {
             records: self.records.to_saved(),
             halted: self.halted,
             forced_recovery: self.forced_recovery.clone(),
+            in_use_at: self.in_use_at,
         }
     }
 
@@ -151,6 +169,14 @@ impl HardStateWriter {
     /// Whether `entry` is in this history, and not in one that a forced recovery gave up.
     pub fn admits(&self, entry: EntryId) -> bool {
         self.forced_recovery.as_ref().is_none_or(|forced| forced.admits(entry))
+    }
+
+    pub fn in_use_at(&self) -> u64 {
+        self.in_use_at
+    }
+
+    pub fn set_in_use_at(&mut self, time: u64) {
+        self.in_use_at = time;
     }
 
     /// Does nothing unless `term` is higher.

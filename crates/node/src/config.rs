@@ -175,10 +175,12 @@ pub enum VerifyOnStart {
     Full,
 }
 
-/// A monotonic clock. The node reads it itself because time passes while it waits for the disk.
+/// The machine's clock. The node reads it itself because time passes while it waits for the disk.
 pub trait Clock: Send + Sync {
-    /// The time since some moment in the past.
+    /// The time since some moment in the past. It never goes back.
     fn now(&self) -> Time;
+    /// In microseconds since 1970. It may be wrong, and may jump.
+    fn wall_clock(&self) -> u64;
 }
 
 /// All that a node can observe, apart from what it is handed.

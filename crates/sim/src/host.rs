@@ -7,6 +7,7 @@
 use super::dice::Dice;
 use super::setup::{BLOCK_BYTES, Setup};
 use crate::disk::{Call, Change, Fate, FaultInjector, Faults, FaultyDisk, Medium, MemoryDisk, Record, Rng};
+use caulk_consensus::PLAUSIBLE_CLOCK;
 use caulk_node::{Clock, Machine};
 use caulk_storage::{Disk, File, Memory};
 use std::io;
@@ -26,6 +27,8 @@ pub struct HostState {
     rate: u32,
     /// The clock starts anew at each boot.
     booted: Duration,
+    /// How far its wall clock is behind the world's.
+    pub clock_behind: Duration,
     pub faults: Faults,
     pub sync_time: Duration,
     /// Blocks, as inode and offset, that cannot be read until they are written.
@@ -94,6 +97,7 @@ impl Host {
             reads_no_block: false,
             unlinked: Vec::new(),
             bad_file: None,
+            clock_behind: Duration::ZERO,
             stuck_file: None,
             flaky_block: None,
             flaky_files: Vec::new(),
@@ -310,6 +314,11 @@ impl Clock for Host {
     fn now(&self) -> Duration {
         let state = self.state();
         state.ticks() - state.booted
+    }
+
+    fn wall_clock(&self) -> u64 {
+        let state = self.state();
+        PLAUSIBLE_CLOCK.start + state.time.as_micros() as u64 - state.clock_behind.as_micros() as u64
     }
 }
 

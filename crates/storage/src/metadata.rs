@@ -201,7 +201,7 @@ impl Writer {
     /// For a change that no promise rests on, such as a newer `synced_to`: writes one copy. With `refresh`, the copy
     /// that has rested longest is brought up to date too.
     pub fn save_lazily(&mut self, disk: &dyn Disk, metadata: Metadata, refresh: bool) -> Result<(), Failure> {
-        if metadata.hard_state != self.stored.metadata.hard_state {
+        if !metadata.hard_state.promises_the_same(&self.stored.metadata.hard_state) {
             return self.save(disk, metadata);
         }
         self.set(metadata);

@@ -63,6 +63,14 @@ impl Context {
         }
     }
 
+    /// As `learn_commit`, for a leader or on the word of one. What other peers tell of may be old.
+    pub fn advance_commit(&mut self, commit: EntryId) {
+        if self.log.learn_commit(commit) {
+            self.schedule.save_soon(self.now);
+            self.note_in_use();
+        }
+    }
+
     pub fn learn_trim(&mut self, trim: EntryId) {
         if self.log.learn_trim(trim) {
             self.schedule.save_soon(self.now);

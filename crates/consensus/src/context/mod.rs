@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The time of the input that is being handled.
     pub now: Time,
+    /// What the wall clock read when `now` was zero, in microseconds since 1970. It may wrap.
+    pub wall_clock_offset: u64,
     pub rng: Rng,
     pub hard: HardStateWriter,
     pub log: Log,
@@ -64,6 +66,7 @@ impl Context {
         Context {
             config,
             now,
+            wall_clock_offset: 0,
             rng,
             hard,
             log,
@@ -88,6 +91,17 @@ impl Context {
 
     pub fn is_halted(&self) -> bool {
         self.hard.halted().is_some()
+    }
+
+    /// A real vote follows a pre-vote that has carried, so it shows a majority at work.
+    pub fn vote_for(&mut self, candidate: Member) {
+        self.hard.vote_for(candidate);
+        self.note_in_use();
+    }
+
+    /// R10: a majority are carrying this history on, as of now.
+    fn note_in_use(&mut self) {
+        self.hard.set_in_use_at(self.wall_clock_offset.wrapping_add(self.now.as_micros() as u64));
     }
 
     /// How long a peer may be silent or behind before it is given up: the election timeout, or longer if this node has

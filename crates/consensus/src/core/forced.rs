@@ -139,8 +139,8 @@ impl Consensus {
         if self.report(None).forced_recovery_in_use().is_some_and(|own| forced.outranks_later(own)) {
             self.halt(Halt::Diverged(commit.index));
         // Nor of what a majority have gone on to commit, with machines that the forced recovery took for gone.
-        } else if self.leader().is_some() && !forced.admits(commit) {
-            let halt = Halt::Overtaken { commit: commit.index, era: forced.era };
+        } else if let Some(entry) = self.written_since(forced) {
+            let halt = Halt::Overtaken { entry: entry.index, is_committed: entry == commit, era: forced.era };
             // Before they hear that they have no leader.
             self.cx.note_to_all(Note::Halt(halt));
             self.halt(halt);
@@ -149,6 +149,16 @@ impl Consensus {
         }
         // The next one must outrank both.
         self.raise_term(term);
+    }
+
+    /// An entry that `forced` leaves out, if a majority have carried this history on since that was decided. Those who were
+    /// merely absent have no leader, and have seen no election or commit since. A commit may not have been saved as one, so
+    /// any entry counts.
+    fn written_since(&self, forced: &ForcedRecovery) -> Option<EntryId> {
+        let log = &self.cx.log;
+        let is_in_use = self.leader().is_some() || self.cx.hard.in_use_at() > forced.era.nonce;
+        let newest = log.intact().map(|range| range.last).chain([log.end()]).max_by_key(|it| it.term_index());
+        [log.commit()].into_iter().chain(newest).find(|&entry| is_in_use && !forced.admits(entry))
     }
 
     /// Gives up what `forced` leaves out. A node that has run, fenced, since before that was decided has promised nothing

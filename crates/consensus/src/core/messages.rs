@@ -182,7 +182,7 @@ impl Consensus {
         match note {
             // In a lower term than the sender's, this node could still be led by one who lacks the entry.
             Note::Commit(commit) if term <= self.cx.term() && self.is_acknowledging() => {
-                self.cx.learn_commit(commit)
+                self.cx.advance_commit(commit)
             }
             Note::Resigned if term >= self.cx.term() => self.follower.on_peer_gone(from, &self.cx),
             Note::Serving => {

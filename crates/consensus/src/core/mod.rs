@@ -121,6 +121,11 @@ impl Consensus {
         self.cx.fitness = Fitness { loaded, has_room, serving: false };
     }
 
+    /// What the wall clock reads `now`, in microseconds since 1970. Only R10 uses it, and only as a reason to halt.
+    pub fn set_wall_clock(&mut self, now: Time, wall_clock: u64) {
+        self.cx.wall_clock_offset = wall_clock.wrapping_sub(now.as_micros() as u64);
+    }
+
     fn advance_retention(&mut self) {
         if !self.cx.schedule.take_due(self.cx.now) {
             return;

@@ -192,7 +192,7 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
         _ => append.after,
     };
     assert!(cx.log.chain().contains(upto), "a node acknowledges only what is in its chain");
-    cx.learn_commit(if append.commit.end < upto.end { append.commit } else { upto });
+    cx.advance_commit(if append.commit.end < upto.end { append.commit } else { upto });
     cx.learn_trim(append.trim);
     cx.review_permits(append.attendance.trio, append.wide);
     Ok(Some(Reply::Ack(Box::new(Ack {

@@ -113,7 +113,7 @@ impl Role {
     pub fn begin_election(&mut self, trio: Option<Members>, follower: &mut Follower, cx: &mut Context) {
         let Some(term) = cx.term().0.checked_add(1).map(Term) else { return };
         cx.hard.raise_term(term);
-        cx.hard.vote_for(cx.config.me);
+        cx.vote_for(cx.config.me);
         cx.out.tell(Event::Campaigns(term));
         self.campaign(Ballot::Vote, trio, cx.now, follower, cx);
     }
@@ -149,7 +149,7 @@ impl Role {
         match cx.hard.vote() {
             Vote::Free => {
                 assert!(!matches!(self, Role::Leader(_)), "a leader has voted for itself");
-                cx.hard.vote_for(from);
+                cx.vote_for(from);
                 cx.out.tell(Event::Voted { term, candidate: from });
                 if follower.leader().is_none() {
                     self.step_down("it voted", follower, cx);

@@ -85,7 +85,7 @@ pub struct RecoverReply {
     /// Its `--initial-cluster`, for when no configuration is left.
     seeds: Vec<(String, String)>,
     /// The member's wall clock, in microseconds since 1970.
-    clock: Option<u64>,
+    clock: u64,
     /// The answer to [`RecoverStep::Preview`] or [`RecoverStep::Keys`].
     pub preview: Option<Preview>,
     copies: Copies,
@@ -96,13 +96,6 @@ pub struct RecoverReply {
     awaited: Members,
     /// `None` from a blank node.
     report: Option<(ClusterId, MemberReport)>,
-}
-
-impl RecoverReply {
-    /// Adds the member's wall clock. A node has none of its own, so its driver does this.
-    pub fn at_time(self, clock: u64) -> RecoverReply {
-        RecoverReply { clock: Some(clock), ..self }
-    }
 }
 
 /// What would become of a member if it were left alone.
@@ -211,7 +204,7 @@ impl Plan {
     /// The time gives the new revision, and puts two recoveries that know nothing of each other in order. It is
     /// the median of the caller's clock and the members', so that one wrong clock does no harm.
     pub fn new(replies: &[RecoverReply], clock: u64) -> Result<Plan, RecoverError> {
-        let mut clocks: Vec<u64> = replies.iter().filter_map(|reply| reply.clock).chain([clock]).collect();
+        let mut clocks: Vec<u64> = replies.iter().map(|reply| reply.clock).chain([clock]).collect();
         clocks.sort_unstable();
         let reports = replies.iter().filter_map(|reply| Some(&reply.report.as_ref()?.1));
         let era = consensus::next_era(reports, clocks[clocks.len() / 2]);
@@ -492,7 +485,7 @@ impl Replica {
             own: self.introduction(),
             version: self.version(),
             seeds: self.context.config.initial_cluster.clone(),
-            clock: None,
+            clock: self.context.machine.clock.wall_clock(),
             preview,
             copies: Copies {
                 held: self.consensus().map_or(Vec::new(), |it| it.log().checkpoints().to_vec()),

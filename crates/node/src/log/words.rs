@@ -141,6 +141,12 @@ pub fn report_loss(roster: &Roster, loss: &consensus::Loss) -> Loss {
                 roster.list(who)
             ),
         ),
+        LossCause::Diverged if !loss.certain => (
+            status::LossCause::TwoHistories,
+            format!(
+                "two histories: entry {first} may have been committed, yet a node was told to cut it; both are kept"
+            ),
+        ),
         LossCause::Diverged => (
             status::LossCause::TwoHistories,
             format!(

@@ -80,7 +80,7 @@ async fn route(handle: &Handle, request: Request<Incoming>, is_proven: bool) -> 
         }
         (&Method::POST, RECOVER) => {
             let reply = handle.recover(decode(request, MAX_REQUEST_BYTES).await?, is_proven).await;
-            Ok(encode(&reply.map(|reply| reply.at_time(recover::wall_clock()))))
+            Ok(encode(&reply))
         }
         _ => Err((StatusCode::NOT_FOUND, "no such route".into())),
     }

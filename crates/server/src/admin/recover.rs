@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use hyper::Method;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 /// For a member to say what it holds. One that is slower counts as absent.
 const ANSWER_TIME: Duration = Duration::from_secs(5);
@@ -104,7 +104,7 @@ impl Inquiry {
         if let ([], [first, ..]) = (&replies[..], &silences[..]) {
             bail!("no member answers: {first:#}");
         }
-        let plan = Plan::new(&replies, wall_clock())?;
+        let plan = Plan::new(&replies, crate::host::wall_clock())?;
         Unsupported::check("the cluster", plan.version(), Versions::SUPPORTED)?;
         Ok(Inquiry { dialer, present, silences, plan })
     }
@@ -211,11 +211,6 @@ async fn has_quorum(dialer: &Dialer, endpoints: &[Url]) -> bool {
         }
     }
     false
-}
-
-/// In microseconds since 1970.
-pub(super) fn wall_clock() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 async fn take_step(

@@ -17,4 +17,4 @@ pub(crate) use jobs::Jobs;
 pub(crate) use metered::MeteredDisk;
 pub(crate) use nap::{NapLength, Naps};
 pub(crate) use run_dir::RunDir;
-pub(crate) use time::{Monotonic, Timer};
+pub(crate) use time::{Monotonic, Timer, wall_clock};

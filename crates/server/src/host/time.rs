@@ -1,10 +1,10 @@
-//! The machine's monotonic clock, and a timer on it.
+//! The machine's clocks, and a timer on the monotonic one.
 
 use caulk_node::{Clock, Time};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::net::unix::pipe::Receiver;
 
 /// Reads the same in every process of the machine.
@@ -14,6 +14,15 @@ impl Clock for Monotonic {
     fn now(&self) -> Time {
         time::clock_gettime(time::ClockId::Monotonic).try_into().expect("the clock starts at zero")
     }
+
+    fn wall_clock(&self) -> u64 {
+        wall_clock()
+    }
+}
+
+/// In microseconds since 1970.
+pub(crate) fn wall_clock() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 /// A timer of the kernel's. Tokio's own rounds up to whole milliseconds, which is a whole batch interval.

@@ -73,6 +73,9 @@ impl Story {
             }
             "new-address" => world[member].address.push('0'),
             "move-disk" => world.move_disk(member),
+            "clock-behind" => {
+                world[member].host.state().clock_behind = args.time("by")?.ok_or("by how much?")?
+            }
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
             "slow-disk" => {
                 let latency = args.time("by")?.ok_or("by how much?")?;

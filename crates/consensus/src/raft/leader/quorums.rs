@@ -120,7 +120,7 @@ impl Leader {
         if commit != cx.log.commit() {
             self.announce_at = cx.now + cx.config.commit_delay;
         }
-        cx.learn_commit(commit);
+        cx.advance_commit(commit);
         cx.review_permits(self.attendance.trio, wide);
     }
 

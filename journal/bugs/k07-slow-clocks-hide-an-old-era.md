@@ -1,0 +1,15 @@
+# K7: slow clocks hide that an old era went on
+
+**Status: open.**
+
+**How it shows.** Machines that `caulk recover` took for gone run again, out of reach of the others, and commit writes. They lose their leader, and
+then hear of the new era. If their clocks said that those writes came before the `recover`, they set them aside, and nothing reports it.
+
+**Cause.** Only the clocks put the two in order ([L31](l31-an-old-era-without-a-leader-gives-way.md)).
+
+**Why no fix can exist.** No message passed between the two sides, so the disks are the same as if the writes had been made before the `recover`, whose
+operator accepted their loss. To halt then too would stop every replaced or absent member that returns with more than was kept. Promises 1 and 5
+collide, after a person has declared those machines gone.
+
+**Test,** expected to fail:
+[`k07_slow_clocks_hide_that_an_old_era_went_on`](../../crates/sim/open-bugs/k07_slow_clocks_hide_that_an_old_era_went_on).
