@@ -35,7 +35,7 @@ pub async fn put_steadily(shared: Arc<Shared>, node: usize) {
     }
 }
 
-pub async fn use_registers(shared: Arc<Shared>) {
+pub async fn use_registers(shared: Arc<Shared>, patience: Duration) {
     let mut last_seen = [0; REGISTERS as usize];
     loop {
         let register = fastrand::u8(..REGISTERS);
@@ -46,7 +46,7 @@ pub async fn use_registers(shared: Arc<Shared>) {
             4..6 => Request::Write { register, guard: None, delete: fastrand::u8(..4) == 0 },
             _ => Request::Write { register, guard: Some(*modified), delete: fastrand::u8(..8) == 0 },
         };
-        if let Ok((_, answer)) = call(&shared, shared.any_node(), request, SHORT_TIMEOUT).await {
+        if let Ok((_, answer)) = call(&shared, shared.any_node(), request, patience).await {
             *modified =
                 if answer.wrote { answer.revision } else { answer.seen.map_or(0, |cell| cell.modified) };
         }

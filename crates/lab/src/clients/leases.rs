@@ -21,24 +21,26 @@ const LOCK: &str = "leased/lock/";
 
 struct Lease<'a> {
     shared: &'a Shared,
+    /// How long its holder waits for each answer.
+    patience: Duration,
     id: i64,
     /// A grant or renewal counts from when it was sent, which is the earliest that it can have been taken.
     promised_until: Duration,
 }
 
-pub async fn hold_leases(shared: Arc<Shared>) {
+pub async fn hold_leases(shared: Arc<Shared>, patience: Duration) {
     loop {
-        let _ = hold_lease(&shared).await;
+        let _ = hold_lease(&shared, patience).await;
         sleep(POLL_INTERVAL).await;
     }
 }
 
 /// Renews a lease for a while, revokes or abandons it, and looks at its key until that is gone.
-async fn hold_lease(shared: &Shared) -> Result<()> {
-    let mut lease = Lease::grant(shared).await?;
+async fn hold_lease(shared: &Shared, patience: Duration) -> Result<()> {
+    let mut lease = Lease::grant(shared, patience).await?;
     let key = Bytes::from(format!("{LEASED}{:x}", lease.id));
     let put = PutRequest { key: key.clone(), lease: lease.id, ..Default::default() };
-    shared.call_any(put).await?;
+    shared.call_any_within(patience, put).await?;
     let (last_renewal, revoke) = (fastrand::u32(..40), fastrand::bool());
     let mut revoked = false;
     for look in 0.. {
@@ -47,7 +49,7 @@ async fn hold_lease(shared: &Shared) -> Result<()> {
         } else if look > last_renewal && revoke && !revoked {
             revoked = lease.revoke().await.is_ok();
         }
-        match shared.call_any(keys::get(key.clone())).await {
+        match shared.call_any_within(patience, keys::get(key.clone())).await {
             Ok(found) if found.kvs.is_empty() => break,
             Ok(_) if revoked => shared.complain(format!("the key of revoked lease {:x} is there", lease.id)),
             _ => {}
@@ -61,9 +63,9 @@ async fn hold_lease(shared: &Shared) -> Result<()> {
     Ok(())
 }
 
-pub async fn hold_locks(shared: Arc<Shared>) {
+pub async fn hold_locks(shared: Arc<Shared>, patience: Duration) {
     loop {
-        if let Ok(mut lease) = Lease::grant(&shared).await {
+        if let Ok(mut lease) = Lease::grant(&shared, patience).await {
             let _ = hold_lock(&lease).await;
             let _ = lease.revoke().await;
         }
@@ -73,26 +75,27 @@ pub async fn hold_locks(shared: Arc<Shared>) {
 
 /// Whoever is given the lock must have the oldest of its keys, unless its own lease has run out.
 async fn hold_lock(lease: &Lease<'_>) -> Result<()> {
-    let shared = lease.shared;
+    let Lease { shared, patience, .. } = *lease;
     let request = LockRequest { name: LOCK.trim_end_matches('/').into(), lease: lease.id };
-    let key = shared.call_any(request).await?.key;
-    let queue = shared.call_any(keys::get_all(LOCK)).await?;
+    let key = shared.call_any_within(patience, request).await?.key;
+    let queue = shared.call_any_within(patience, keys::get_all(LOCK)).await?;
     if !queue.kvs.iter().any(|pair| pair.key == key) {
         lease.has_ended();
     } else if queue.kvs.iter().min_by_key(|pair| pair.create_revision).is_some_and(|first| first.key != key) {
         shared.complain(format!("the lock was given to {key:?} ahead of its turn: {:?}", queue.kvs));
     }
     sleep(POLL_INTERVAL).await;
-    shared.call_any(UnlockRequest { key }).await?;
+    shared.call_any_within(patience, UnlockRequest { key }).await?;
     Ok(())
 }
 
 impl Lease<'_> {
-    async fn grant(shared: &Shared) -> Result<Lease<'_>> {
+    async fn grant(shared: &Shared, patience: Duration) -> Result<Lease<'_>> {
         let (sent, request) = (shared.now(), LeaseGrantRequest { ttl: TTL_SECONDS, id: 0 });
-        let granted = shared.call_any(request).await?;
+        let granted = shared.call_any_within(patience, request).await?;
         Ok(Lease {
             shared,
+            patience,
             id: granted.id,
             promised_until: sent + Duration::from_secs(granted.ttl.try_into()?),
         })
@@ -101,7 +104,8 @@ impl Lease<'_> {
     /// Says whether the lease lives.
     async fn renew(&mut self) -> Result<bool> {
         let sent = self.shared.now();
-        let ttl = self.shared.call_any(LeaseKeepAliveRequest { id: self.id }).await?.ttl;
+        let ttl =
+            self.shared.call_any_within(self.patience, LeaseKeepAliveRequest { id: self.id }).await?.ttl;
         if ttl > 0 {
             self.promised_until = self.promised_until.max(sent + Duration::from_secs(ttl.try_into()?));
         } else {
@@ -112,7 +116,7 @@ impl Lease<'_> {
 
     async fn revoke(&mut self) -> Result<()> {
         self.promised_until = Duration::ZERO;
-        self.shared.call_any(LeaseRevokeRequest { id: self.id }).await?;
+        self.shared.call_any_within(self.patience, LeaseRevokeRequest { id: self.id }).await?;
         Ok(())
     }
 

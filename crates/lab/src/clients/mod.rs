@@ -90,14 +90,20 @@ impl Clients {
         let shared = || self.shared.clone();
         for node in 0..self.shared.nodes.lock().len() {
             self.writers.spawn(kv::put_steadily(shared(), node));
-            self.writers.spawn(kv::use_registers(shared()));
+            self.writers.spawn(kv::use_registers(shared(), SHORT_TIMEOUT));
         }
         self.writers.spawn(kv::read_the_past(shared(), self.compacts));
         self.writers.spawn(log::append(shared()));
         self.writers.spawn(log::follow(shared()));
         for _ in 0..2 {
-            self.writers.spawn(leases::hold_leases(shared()));
-            self.writers.spawn(leases::hold_locks(shared()));
+            self.writers.spawn(leases::hold_leases(shared(), SHORT_TIMEOUT));
+            self.writers.spawn(leases::hold_locks(shared(), SHORT_TIMEOUT));
+        }
+        // While commits must age, the hasty ones give up on every write, and would leave no answer to check.
+        for _ in 0..2 {
+            self.writers.spawn(kv::use_registers(shared(), CALL_TIMEOUT));
+            self.writers.spawn(leases::hold_leases(shared(), CALL_TIMEOUT));
+            self.writers.spawn(leases::hold_locks(shared(), CALL_TIMEOUT));
         }
         self.watchers.spawn(watches::follow(shared()));
         self.watchers.spawn(watches::replay(shared()));
@@ -211,7 +217,15 @@ impl Shared {
 
     /// Calls any node, and gives up on it soon.
     async fn call_any<R: GrpcRequest>(&self, request: R) -> Result<R::Response, Failure> {
-        self.answer(SHORT_TIMEOUT, self.node(self.any_node()).call(&request)).await
+        self.call_any_within(SHORT_TIMEOUT, request).await
+    }
+
+    async fn call_any_within<R: GrpcRequest>(
+        &self,
+        patience: Duration,
+        request: R,
+    ) -> Result<R::Response, Failure> {
+        self.answer(patience, self.node(self.any_node()).call(&request)).await
     }
 
     async fn rest(&self) {
