@@ -1,19 +1,26 @@
-# H4: a member that was away fills its disk, and then the others'
+# H4: a member that was away filled its disk, and then the others'
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A member whose disk has room for one log, and not for two, is away until the log is trimmed past it. It never
-serves again. And a member that has no room asks for the log again and again, until its peers' disks are full too and writes
-stop.
+**How it showed.** A member whose disk had room for one log, and not for two, was away until the log was trimmed past it. It never
+served again. And a member that had no room asked for the log again and again, until its peers' disks were full too and writes
+stopped.
 
-**Cause.** It keeps its obsolete log until a new checkpoint has aged, and fetches the new log meanwhile. Each request renews its
-pins, which lapse only if the log grows.
+**Cause.** It kept its obsolete log until a new checkpoint had aged, and fetched the new log meanwhile. Each request renewed its
+pins, which lapsed only after `--pin-bytes`, whatever room there was.
 
-**What was tried.** In `retention.rs`, have `do_chores` delete what lies below the chain's start, and `advance_retention` ignore
-pins when there is no room. The first relaxes rule R9, and so needs a review. A trial of that made the reproduction pass. It was
-not tested further, or kept.
+**Fix.** Both are in [R9](../../docs/internals/protocol-history.md#r9-trimming-and-pins), with the argument.
 
-**Tests,** expected to fail:
+- A node that is short of room deletes the log before its chain's start without waiting for a checkpoint of its own. That alone was
+  not enough. The deletion waits for the resting copy of the metadata, which takes W. A quick fetch filled the disk first, the failed
+  write closed it, and each opening began the wait again. So fetches now wait for that deletion, if they might not fit.
+- A pin keeps no more log than the disk has free.
 
-- [`h04_a_member_that_was_away_fills_its_own_disk.py`](../../bug-tests/open/h04_a_member_that_was_away_fills_its_own_disk.py)
-- [`h04_one_full_member_fills_the_disks_of_the_others.py`](../../bug-tests/open/h04_one_full_member_fills_the_disks_of_the_others.py)
+[The runbook](../../docs/operating/runbook.md#disk-space) states the space within which a member is repaired.
+
+**Cost.** On a tight disk a repair begins about 3 s later. A member on a tight disk no longer keeps trimmed entries that would help
+if every newer checkpoint were lost. Where peers are short of room, a slow member begins again sooner.
+
+**Tests.** Scripts [`a_disk_with_room_for_one_log`](../../crates/sim/scripts/catching_up/a_disk_with_room_for_one_log) and
+[`a_full_member_fills_no_other_disk`](../../crates/sim/scripts/catching_up/a_full_member_fills_no_other_disk), and on real processes
+[`h04_one_full_member_fills_the_disks_of_the_others.py`](../../bug-tests/fixed/h04_one_full_member_fills_the_disks_of_the_others.py).

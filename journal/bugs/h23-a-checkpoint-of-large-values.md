@@ -1,14 +1,15 @@
-# H23: a checkpoint of very large values is never fetched
+# H23: a checkpoint of very large values was never fetched
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** With `--max-request-bytes 64MiB`, a cluster holds 18 values of 38 MiB. A wiped member asks for the checkpoint
+**How it showed.** With `--max-request-bytes 64MiB`, a cluster held 17 values of 42 MiB. A new member asked for the checkpoint
 for ever.
 
-**Cause.** A fetch asks for 16 chunks or more, whatever their size. The answer is one message, and longer than a link accepts.
+**Cause.** A fetch asks for 16 chunks or more, whatever their size. The answer was one message, and longer than a link accepts.
 
-**What was tried.** Bound the answer's bytes, in `read_response` in `tasks.rs`. A trial of that made the reproduction pass. It
-was not tested further, or kept.
+**Fix.** An answer takes no further chunk once it has 16 I/O units (`read_response`, in `tasks.rs`). The member asks again for the rest.
 
-**Test,** expected to fail:
-[`h23_a_checkpoint_of_large_values_is_never_fetched.py`](../../bug-tests/open/h23_a_checkpoint_of_large_values_is_never_fetched.py).
+**Cost.** None with usual values, of which a fetch asks for two units at most.
+
+**Test.** [`a_checkpoint_of_large_values`](../../crates/sim/scripts/catching_up/a_checkpoint_of_large_values), a scale model. The
+program that first showed it on real processes passed too, and is deleted: it took a minute and 3 GB.

@@ -11,6 +11,8 @@ use crate::{EntryId, Stage, Write};
 pub struct Retention {
     /// The log up to here has been handed over for deletion. It is at or before the trim point.
     deleted: EntryId,
+    /// How much of the disk is free, if it can tell.
+    pub free_bytes: Option<u64>,
 }
 
 impl Retention {
@@ -18,7 +20,7 @@ impl Retention {
     pub fn do_chores(&mut self, pins: &[Pin], evidence: Option<Evidence>, cx: &mut Context) {
         age_checkpoints(cx);
         let aged = cx.log.aged_checkpoint();
-        if cx.log.is_anchored() && !cx.is_halted() && aged != EntryId::GENESIS {
+        if cx.log.is_anchored() && !cx.is_halted() {
             let is_log_pinned = self.delete_log(aged, pins, cx);
             let is_checkpoint_pinned = delete_checkpoints(aged, pins, evidence, cx);
             if is_log_pinned || is_checkpoint_pinned {
@@ -30,11 +32,20 @@ impl Retention {
         }
     }
 
-    /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether a pin keeps some of that.
+    /// Deletes below both the trim point and this node's own `aged` checkpoint. Returns whether some of that is kept.
     fn delete_log(&mut self, aged: EntryId, pins: &[Pin], cx: &mut Context) -> bool {
         let (chain, trim) = (cx.log.chain(), cx.log.trim());
         let free = if aged.end < trim.end { aged } else { trim };
-        let is_within_bounds = |entry: EntryId| entry.end.saturating_add(cx.config.pin_bytes) >= free.end;
+        // What a jump has left before the chain's start is of use only if all the newer checkpoints are lost. So it waits
+        // for this node's own, unless the disk may have no room for the new log beside it.
+        let has_room = self.free_bytes.is_some_and(|bytes| bytes / 2 > chain.end().end - chain.start().end);
+        if free.end < chain.start().end && has_room {
+            return true;
+        }
+        let free = if free.end < chain.start().end { chain.start() } else { free };
+        // A peer may never finish, so its pin gets no more of the disk than is left for this node's own needs.
+        let most = cx.config.pin_bytes.min(self.free_bytes.unwrap_or(u64::MAX));
+        let is_within_bounds = |entry: EntryId| entry.end.saturating_add(most) >= free.end;
         let pinned = pins
             .iter()
             .map(|pin| pin.log_after)

@@ -257,6 +257,10 @@ fn overlaps((file, block): (u64, u64), inode: u64, span: Range<u64>) -> bool {
 }
 
 impl FaultInjector for Host {
+    fn capacity(&self) -> Option<u64> {
+        self.state().faults.capacity
+    }
+
     fn fate(&self, call: Call) -> Fate {
         let mut state = self.state();
         let was_alive = !state.blown;

@@ -13,7 +13,7 @@ use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
 use crate::scan::file_length;
 use crate::{ClusterId, Disk, Origin};
-use caulk_consensus::{DirectoryId, Metadata, Offset, Records, Version};
+use caulk_consensus::{AckBound, DirectoryId, Metadata, Offset, Records, Version};
 use serde::{Deserialize, Serialize};
 use std::io;
 
@@ -142,8 +142,19 @@ struct Summary {
 impl Summary {
     fn of(stored: &MetadataFile, length: u64) -> Summary {
         let MetadataFile { sequence, metadata, .. } = stored;
-        let (records, log_start) = (metadata.hard_state.records.clone(), metadata.synced_to.start().end);
-        Summary { sequence: *sequence, records, log_start, length }
+        // A boot reads on from `synced_to` to learn where the log ended, unless the node is open-ended anyway. A learner
+        // always is, and its `synced_to` never moves.
+        let log_start = if metadata.acked_at_most == Some(AckBound::OPEN_ENDED) {
+            metadata
+                .holdings
+                .ranges()
+                .iter()
+                .map(|range| range.after.end)
+                .fold(metadata.trim.end, Offset::min)
+        } else {
+            metadata.synced_to.start().end
+        };
+        Summary { sequence: *sequence, records: metadata.hard_state.records.clone(), log_start, length }
     }
 
     fn may_stand_for(&self, metadata: &Metadata) -> bool {
@@ -216,6 +227,11 @@ impl Writer {
     /// No copy names any entry before this offset, so the log before it can be deleted whichever copy survives.
     pub fn log_start(&self) -> Offset {
         self.copies.iter().flatten().map(|copy| copy.log_start).min().unwrap_or(0)
+    }
+
+    /// What `log_start` will be once every copy is up to date.
+    pub fn next_log_start(&self) -> Offset {
+        Summary::of(&self.stored, 0).log_start
     }
 
     /// Whether the newest configuration that was saved has only one voter.

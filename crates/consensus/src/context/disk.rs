@@ -43,10 +43,24 @@ impl Context {
         theirs: &Configurations,
         evidence: Option<Evidence>,
     ) {
+        if chain.start().end > self.log.end().end {
+            // The old log may have to make room before the first fetch is answered (R9).
+            self.schedule.look_at(self.now);
+        }
         let claimed = self.log.adopt(chain, trim, theirs);
         self.ageing.reset();
         self.save_now(evidence);
         self.out.write(Write::Claim(claimed));
+    }
+
+    /// For a learner, whose `chain` only goes on from its own. No promise rests on that, so the save can wait. Saving every
+    /// copy for each lesson would never let the resting one be refreshed, and so no log would be deleted.
+    pub fn extend(&mut self, chain: Chain, trim: EntryId, theirs: &Configurations) {
+        assert!(self.log.is_anchored() && chain.contains(self.log.end()));
+        let claimed = self.log.adopt(chain, trim, theirs);
+        self.schedule.save_soon(self.now);
+        self.out.write(Write::Claim(claimed));
+        self.cut(|_| false);
     }
 
     /// Ends the disk's log where the chain does, or after the unchained entries to `spare`. The rest is set aside.

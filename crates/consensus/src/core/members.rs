@@ -169,6 +169,9 @@ impl Consensus {
         if own > Some(end.term_index()) || own == Some(end.term_index()) && log.is_anchored() {
             return;
         }
+        let goes_on = log.is_anchored()
+            && chain.contains(log.end())
+            && self.evidence().bound_to_save == AckBound::OPEN_ENDED;
         self.resign("it is no longer a voter");
         if self.is_proven() || self.recovery.as_ref().is_none_or(Recovery::has_target) {
             self.recovery = Some(Recovery::begin(&mut self.cx));
@@ -176,9 +179,12 @@ impl Consensus {
         }
         self.health.doubt(self.evidence().with_bound(AckBound::OPEN_ENDED));
         self.raise_term_quietly(end.leader_id.term);
-        if self.adopt(chain, trim, &configurations) {
-            self.cx.learn_commit(end);
-            self.repair.restart(self.cx.now);
+        if goes_on {
+            self.cx.extend(chain, trim, &configurations);
+        } else if !self.adopt(chain, trim, &configurations) {
+            return;
         }
+        self.cx.learn_commit(end);
+        self.repair.restart(self.cx.now);
     }
 }

@@ -126,6 +126,11 @@ impl Consensus {
         self.cx.wall_clock_offset = wall_clock.wrapping_sub(now.as_micros() as u64);
     }
 
+    /// How much of the disk is free, if it can tell. Pins keep no more log than that (R9).
+    pub fn set_free_bytes(&mut self, bytes: Option<u64>) {
+        self.retention.free_bytes = bytes;
+    }
+
     fn advance_retention(&mut self) {
         if !self.cx.schedule.take_due(self.cx.now) {
             return;

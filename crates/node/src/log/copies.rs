@@ -3,6 +3,7 @@
 //! Otherwise one disk would have the only copy of the whole store, until the others had fetched it. A halted member fetches
 //! nothing, so the chunks go by way of the command.
 
+use super::work::first_few;
 use super::{Context, Open};
 use bytes::Bytes;
 use caulk_consensus::{Chain, Checkpoint, ChunkSet, EntryId, Manifest, Stage};
@@ -102,15 +103,9 @@ pub fn next_copy(members: &[&Copies], kept: &Chain, needed: usize) -> Option<(Co
 impl Open {
     /// `None` if it cannot read the first.
     pub(super) fn read_chunks(&self, context: &Context, at: EntryId, first: u32) -> Option<ChunkRun> {
-        let (mut bytes, mut size) = (Vec::new(), 0);
         let end = if first == 0 { 1 } else { u32::MAX };
-        for chunk in self.storage.checkpoints().read(at, first..end).map_while(Result::ok) {
-            size += chunk.len() as u64;
-            bytes.push(chunk);
-            if size >= UNITS_PER_STEP * context.config.io_unit_bytes {
-                break;
-            }
-        }
+        let chunks = self.storage.checkpoints().read(at, first..end).map_while(Result::ok);
+        let bytes = first_few(chunks, UNITS_PER_STEP * context.config.io_unit_bytes);
         (!bytes.is_empty()).then_some(ChunkRun { at, first, bytes })
     }
 

@@ -139,6 +139,10 @@ struct Open {
     room_bytes: Arc<AtomicU64>,
     /// When the last such job began.
     prepared_at: Option<Time>,
+    /// When to look again at how much of the disk is free.
+    measure_at: Time,
+    /// Fetches that wait for room, at most one for each peer.
+    held_tasks: Vec<consensus::Task>,
     /// How much of the log has been fetched since it was last whole.
     repaired_bytes: u64,
     checkpointer: Checkpointer,

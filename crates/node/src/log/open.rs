@@ -32,6 +32,8 @@ impl Open {
             room: Room::Enough,
             room_bytes: Arc::default(),
             prepared_at: None,
+            measure_at: now,
+            held_tasks: Vec::new(),
             repaired_bytes: 0,
             checkpointer: Checkpointer::default(),
             scrubber: Scrubber::new(now, context.config.scrub_interval, boot.checked_from),
@@ -83,6 +85,7 @@ impl Open {
     pub(super) fn step(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.consensus.set_fitness(context.loaded, self.room.is_left());
         self.consensus.set_wall_clock(context.now(), context.machine.clock.wall_clock());
+        self.measure_disk(context);
         self.consensus.advance(context.now());
         if let Some(configuration) = self.consensus.wanted_entry()
             && let Some(leader_id) = self.consensus.may_propose()

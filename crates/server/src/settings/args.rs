@@ -122,7 +122,7 @@ pub struct StorageArgs {
     /// The size of each file of the log
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "16MiB")]
     pub segment_bytes: u64,
-    /// How much more log may be kept for a member that is catching up
+    /// How much more log may be kept for a member that is catching up, if the disk has room
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "1GiB")]
     pub pin_bytes: u64,
     /// The unit in which the log is fetched and scrubbed

@@ -72,6 +72,10 @@ pub trait FaultInjector: Send + Sync {
     fn fate(&self, call: Call) -> Fate;
     /// The clock by which the fsync window is measured.
     fn now(&self) -> Duration;
+    /// See [`Faults::capacity`](super::Faults::capacity).
+    fn capacity(&self) -> Option<u64> {
+        None
+    }
 }
 
 #[derive(Clone)]
@@ -122,6 +126,11 @@ fn injected(kind: io::ErrorKind) -> io::Error {
 impl Disk for FaultyDisk {
     fn block_bytes(&self) -> u64 {
         self.device.block_bytes()
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let capacity = self.injector.capacity()?;
+        Some(capacity.saturating_sub(self.device.list().ok()?.iter().map(|(_, bytes)| bytes).sum()))
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {

@@ -103,6 +103,13 @@ impl Story {
         )
     }
 
+    /// The nodes that have lacked room for a segment at any time.
+    pub fn have_been_full(&self) -> String {
+        let says_so =
+            |member| notices(&self.world.trace.text, member).any(|it| it.contains("cannot prepare"));
+        format!("have been full: {:?}", self.world.setup.everyone().filter(says_so))
+    }
+
     pub fn watching(&self) -> String {
         format!("{:?} have a watch", self.world.those(|status| status.watches > 0))
     }

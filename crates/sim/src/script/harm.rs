@@ -77,6 +77,10 @@ impl Story {
                 world[member].host.state().clock_behind = args.time("by")?.ok_or("by how much?")?
             }
             "disk-full" => world.steer(member, |faults| Faults { capacity: Some(0), ..faults }),
+            "disk-holds" => {
+                let capacity = Some(args.number("bytes")?.ok_or("how many bytes?")?);
+                world.steer(member, |faults| Faults { capacity, ..faults })
+            }
             "slow-disk" => {
                 let latency = args.time("by")?.ok_or("by how much?")?;
                 world.steer(member, |faults| Faults { latency, ..faults })

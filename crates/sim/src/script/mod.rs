@@ -69,6 +69,7 @@ impl Story {
             "said" => return Ok(self.said(nodes, args.get("about").unwrap_or(""))),
             "written" => return Ok(self.written()),
             "sources" => return Ok(self.sources()),
+            "have-been-full" => return Ok(self.have_been_full()),
             "copies" => return self.copies(args),
             "inspect" => return Ok(self.inspect(args.node(everyone)?)),
             "recycling" => return self.recycling(nodes),
@@ -91,7 +92,9 @@ impl Story {
             "finalize" => return self.finalize(args, nodes),
             "versions" => return Ok(self.versions()),
             "members" => return self.members(),
-            "fill" => self.fill(args.number("puts")?.ok_or("how many puts?")?)?,
+            "fill" => self
+                .fill(args.number("puts")?.ok_or("how many puts?")?, args.number("bytes")?.unwrap_or(300))?,
+            "links-accept" => world.network.most_bytes = args.number("bytes")?.map(|bytes| bytes as usize),
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "until" => self.until(args)?,
             "restart" => world.start_all(nodes)?,

@@ -287,9 +287,21 @@ impl Storage {
         disk.rename(&name, &kept).or_else(|_| self.delete_checkpoint(&name))
     }
 
+    /// How much of the disk is free, if it can tell.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.log.segments.disk.free_bytes()
+    }
+
+    /// Whether segments from before a jump will be deleted as soon as the resting copies of the metadata allow.
+    pub fn is_deleting_old_log(&self) -> bool {
+        let (segments, end) = (&self.log.segments, self.deletable_to.min(self.metadata.next_log_start()));
+        let first = segments.all().next().filter(|first| first.end <= end);
+        first.is_some_and(|first| segments.unbroken_to(first.start) < self.deletable_to)
+    }
+
     /// How many bytes of entries can be set aside, if the disk can tell. The rest is left for the node to run on.
     pub fn room_to_set_aside(&self) -> Option<u64> {
-        let spare = self.log.segments.disk.free_bytes()?.saturating_sub(4 * self.settings.segment_bytes);
+        let spare = self.free_bytes()?.saturating_sub(4 * self.settings.segment_bytes);
         // The copy is a little larger than its entries.
         Some(spare - spare / 32)
     }

@@ -7,6 +7,7 @@ mod tasks;
 
 pub use checkpointer::Checkpointer;
 pub use room::Room;
+pub(super) use tasks::first_few;
 
 use super::scrub::Scrubbed;
 use super::{Context, Open, Replica};
@@ -92,6 +93,7 @@ impl Open {
                 Outcome::Removed
             });
         }
+        std::mem::take(&mut self.held_tasks).into_iter().for_each(|task| self.start_task(context, task));
         self.prepare_segment(context);
         self.start_checkpoint(context);
         if let Some(job) = self.scrub_job_due(context) {

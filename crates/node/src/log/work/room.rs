@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// A log that takes a segment in less than this leaves no time to prepare the next one gently.
 const BRISK: Duration = Duration::from_millis(800);
+/// About what the peers may be sending to a repair at one time, in I/O units.
+const UNITS_IN_FLIGHT: u64 = 8;
 
 /// Whether the log can go on growing. A full disk is noticed half a segment before it matters.
 #[derive(Clone, Copy)]
@@ -34,6 +36,27 @@ impl Room {
 }
 
 impl Open {
+    /// Tells consensus how much of the disk is free. Others may fill it too, so that is looked up now and then.
+    pub(in crate::log) fn measure_disk(&mut self, context: &Context) {
+        if self.measure_at <= context.now() {
+            self.measure_at = context.now() + context.config.election_timeout / 2;
+            // A disk that cannot tell, or has a quota, shows it only by being full.
+            self.consensus.set_free_bytes(if self.room.is_left() {
+                self.storage.free_bytes()
+            } else {
+                Some(0)
+            });
+        }
+    }
+
+    /// Whether fetches must wait until the log from before a jump is gone. One that did not fit would close the disk, and
+    /// the deletion, which takes W, would begin again with each opening.
+    pub(super) fn awaits_room(&self, context: &Context) -> bool {
+        let margin = UNITS_IN_FLIGHT * context.config.io_unit_bytes + 4 * context.config.segment_bytes;
+        self.storage.is_deleting_old_log()
+            && self.storage.free_bytes().is_some_and(|free| free < self.consensus.lacking_bytes() + margin)
+    }
+
     pub(super) fn prepare_segment(&mut self, context: &mut Context) {
         self.room_bytes.store(self.storage.room(), Relaxed);
         let due = match self.room {

@@ -10,9 +10,12 @@ use caulk_storage::{ReadError, Reader};
 /// A peer that fetches one leader's entries is also sent those of the leaders that follow, up to this many, to save
 /// round trips.
 const MAX_SEQUELS: usize = 64;
+/// A reply takes no further chunk once it has this many I/O units. The peer asks by number, and a chunk is as large as
+/// the value in it, so a few could be more than a link accepts.
+const UNITS_OF_CHUNKS: u64 = 16;
 
 impl Open {
-    pub(in crate::log) fn start_task(&self, context: &mut Context, task: Task) {
+    pub(in crate::log) fn start_task(&mut self, context: &mut Context, task: Task) {
         match task {
             Task::CatchUp { peer, after, bytes, urgent } => {
                 let (reader, io_unit) = (self.reader(), context.config.io_unit_bytes);
@@ -25,6 +28,7 @@ impl Open {
             Task::Serve { peer, request, until, urgent } => {
                 self.start_serve(context, peer, request, until, urgent)
             }
+            Task::Allowance { .. } if self.awaits_room(context) => self.held_tasks.push(task),
             Task::Allowance { peer, bytes } => {
                 let io_unit = context.config.io_unit_bytes;
                 self.start(context, "fetch", self.repair_priority(), move |pace| {
@@ -54,7 +58,7 @@ impl Open {
             _ => self.reader(),
         };
         self.start(context, "serve", priority_for_peer(urgent), move |pace| {
-            let response = read_response(&reader, request);
+            let response = read_response(&reader, request, io_unit);
             let sequels = match &response {
                 Ok(FetchResponse::Entries(batch)) => read_sequels(&log, batch.range.last, until),
                 _ => Vec::new(),
@@ -128,20 +132,24 @@ fn spend_by_units(pace: &mut dyn Pace, bytes: u64, io_unit: u64) {
 }
 
 /// Damage after the first entry or chunk only ends the response early.
-fn read_response(reader: &Reader, request: FetchRequest) -> Result<FetchResponse, ReadError> {
+fn read_response(reader: &Reader, request: FetchRequest, io_unit: u64) -> Result<FetchResponse, ReadError> {
     match request {
         FetchRequest::Entries { span, .. } => reader.span(span).map(FetchResponse::Entries),
         FetchRequest::Chunks { at, chunks } => {
             let (first, mut read) = (chunks.start, reader.chunks(at, chunks));
             let first_chunk = read.next().ok_or(ReadError::Absent)??;
-            Ok(FetchResponse::Chunks {
-                at,
-                first,
-                chunks: [first_chunk].into_iter().chain(read.map_while(Result::ok)).collect(),
-            })
+            let chunks = [first_chunk].into_iter().chain(read.map_while(Result::ok));
+            Ok(FetchResponse::Chunks { at, first, chunks: first_few(chunks, UNITS_OF_CHUNKS * io_unit) })
         }
         FetchRequest::AnyCheckpoint => Err(ReadError::Absent),
     }
+}
+
+/// Takes `chunks` until they come to `bytes`, and reads none beyond that.
+pub(in crate::log) fn first_few(mut chunks: impl Iterator<Item = Bytes>, bytes: u64) -> Vec<Bytes> {
+    let mut taken = 0;
+    let next = || (taken < bytes).then(|| chunks.next())?.inspect(|chunk| taken += chunk.len() as u64);
+    std::iter::from_fn(next).collect()
 }
 
 /// Reads the entries of later leaders. Damage only ends them early: it is reported when the peer asks for that entry
