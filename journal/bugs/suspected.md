@@ -3,10 +3,6 @@
 These come from reading the code, or from an earlier run that nobody has repeated. None has a test. One that proves real gets an id
 and a file of its own.
 
-**Lost data**
-
-- After `caulk recover`, one disk has the only copy of the new base until the others have fetched it.
-
 **Security**
 
 - A read at an old revision can hold `--retain-bytes` of memory.

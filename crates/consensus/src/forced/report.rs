@@ -2,7 +2,7 @@
 
 use super::fence::Inventory;
 use crate::answer::Answer;
-use crate::{Chain, EntryId, EntryRange, ForcedRecovery, LeaderId, Manifest, Term, TermIndex};
+use crate::{Chain, EntryId, EntryRange, ForcedRecovery, Index, LeaderId, Manifest, Term, TermIndex};
 use serde::{Deserialize, Serialize};
 
 /// What one member tells `caulk recover`.
@@ -25,6 +25,12 @@ pub struct MemberReport {
 }
 
 impl MemberReport {
+    /// Whether it has entries or a checkpoint that a trim at this index makes useless.
+    pub fn holds_any_before(&self, trim: Index) -> bool {
+        self.answer.intact().any(|range| range.after.index < trim)
+            || self.answer.checkpoints.iter().any(|held| held.at.index < trim)
+    }
+
     /// It is still reading its checkpoints, and may have more or less than it says.
     pub fn is_searching(&self) -> bool {
         self.inventory.searches > 0

@@ -383,9 +383,11 @@ impl Plan {
         }
         let heard = Vec::from_iter(reported().map(|(_, report)| report));
         let copies = Vec::from_iter(replies.iter().map(|reply| &reply.copies));
-        let copy = recovery
-            .history_lost
-            .and_then(|_| next_copy(&copies, &recovery.forced_recovery.chain, recovery.needed));
+        // The trim may be an old one, which some have missed, and of whose checkpoint the majority have lost their copies.
+        let ForcedRecovery { chain, trim, .. } = &recovery.forced_recovery;
+        let gives_up_log =
+            recovery.history_lost.is_some() || heard.iter().any(|report| report.holds_any_before(trim.index));
+        let copy = gives_up_log.then(|| next_copy(&copies, chain, recovery.needed)).flatten();
         let plan = Plan {
             copy,
             cluster: cluster.ok_or(RecoverError::AllBlank)?,
