@@ -5,13 +5,13 @@
 //! out themselves, but one that is being repaired cannot read the log.
 
 use super::Context;
-use super::forwarder::{CallId, ForwardResponse};
+use super::forwarder::{CallId, ForwardResponse, WireReply};
 use super::proposer::{BatchBuilder, PendingReply, Proposer};
 use super::state::Fate;
 use super::write_request::WriteRequest;
 use crate::api::Error;
 use caulk_consensus::{EntryId, LeaderId, Time};
-use caulk_kv::Effects;
+use caulk_kv::{Effects, Outcome, Response};
 use std::collections::VecDeque;
 
 /// How many of its own past leaderships a node still answers for.
@@ -114,6 +114,15 @@ impl Leader {
     }
 }
 
+/// That counts from the reply, and another leader may have been counting it down for seconds. So the origin is left to
+/// renew the lease before it answers.
+fn tells_a_time_to_live(result: &Result<WireReply, Error>) -> bool {
+    matches!(
+        result,
+        Ok(WireReply::Kv(Response { outcome: Outcome::Granted { .. } | Outcome::Renewed { .. }, .. }))
+    )
+}
+
 impl PastLeadership {
     fn settle(&mut self, cx: &mut Context) {
         if cx.now >= self.until {
@@ -122,6 +131,9 @@ impl PastLeadership {
         let Some(state) = cx.applier.state() else { return };
         while let Some(pending) = self.pending.pop_front() {
             match state.fate(self.leader_id, pending.index) {
+                Fate::Committed if tells_a_time_to_live(&pending.result) => {
+                    cx.forwarder.respond(pending.id, ForwardResponse::Done(Err(Error::OutcomeUnknown)))
+                }
                 Fate::Committed => cx.forwarder.respond(pending.id, ForwardResponse::Done(pending.result)),
                 Fate::Replaced => cx.forwarder.respond(pending.id, ForwardResponse::NotExecuted),
                 Fate::Undecided => return self.pending.push_front(pending),

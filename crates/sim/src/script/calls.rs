@@ -14,7 +14,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 impl Story {
-    fn send(&mut self, member: NodeId, request: Request) -> RequestId {
+    pub fn send(&mut self, member: NodeId, request: Request) -> RequestId {
         let (id, world) = (self.world.clients.next_id(), &mut self.world);
         let input = world.clients.send(member, request, world.now);
         world.submit(member, input);

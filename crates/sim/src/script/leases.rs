@@ -9,7 +9,7 @@ use caulk_node::kv::{Command, LeaseId, Outcome};
 use caulk_node::{Reply, Request};
 
 impl Story {
-    /// `grant` a lease with a `ttl`, or `renew` it.
+    /// `grant` a lease with a `ttl`, or `renew` it. With `unawaited`, the story goes on, until it asks for the `reply`.
     pub fn promise(&mut self, args: &Args, nodes: NodeSet) -> Result {
         let (lease, command) = match (args.time("ttl")?, self.lease) {
             (Some(ttl), _) => {
@@ -19,7 +19,16 @@ impl Story {
             }
             (None, last) => last.map(|(lease, _)| (lease, Command::Renew(lease))).ok_or("with what ttl?")?,
         };
-        let id = self.call(self.server(nodes)?, Request::Kv { command, serializable: false })?;
+        let member = self.server(nodes)?;
+        let id = self.send(member, Request::Kv { command, serializable: false });
+        self.promised = Some((lease, member, id));
+        if args.has("unawaited") { Ok(String::new()) } else { self.reply(args) }
+    }
+
+    /// Waits for the answer to the last `grant` or `renew`.
+    pub fn reply(&mut self, args: &Args) -> Result {
+        let (lease, member, id) = self.promised.take().ok_or("to what?")?;
+        self.await_answer(member, id)?;
         self.lease = Some((lease, self.world.now));
         let answer = match self.world.clients.answer(id).ok_or("no answer")? {
             Ok(Reply::Kv(response)) => match response.outcome {

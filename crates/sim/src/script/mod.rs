@@ -63,6 +63,7 @@ impl Story {
             "watch" => self.watch(nodes),
             "watching" => return Ok(self.watching()),
             "grant" | "renew" => return self.promise(args, nodes),
+            "reply" => return self.reply(args),
             "expiry" => return self.expiry(args),
             "status" => return Ok(self.status()),
             "loaded" => return Ok(self.loaded()),

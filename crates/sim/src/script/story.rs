@@ -25,6 +25,8 @@ pub struct Story {
     pub values: BTreeMap<String, Bytes>,
     /// The last lease that was granted, and when its grant or renewal was last answered.
     pub lease: Option<(LeaseId, Duration)>,
+    /// The grant or renewal that has yet to be answered, and who was asked.
+    pub promised: Option<(LeaseId, NodeId, caulk_node::RequestId)>,
 }
 
 impl Story {
@@ -49,6 +51,7 @@ impl Story {
             world: World::new(setup, Rng::with_seed(0), Detail::Story),
             values: BTreeMap::new(),
             lease: None,
+            promised: None,
         };
         story.world.clients.wind_down(false);
         story.world.found()?;

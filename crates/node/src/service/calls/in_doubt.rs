@@ -19,7 +19,7 @@ use super::{Call, Calls, Stage};
 use crate::api::{Error, Request};
 use crate::job::Priority;
 use caulk_consensus::{LeaderId, Time};
-use caulk_kv::NotRebuilt;
+use caulk_kv::{Command, NotRebuilt, Outcome};
 use caulk_storage::ReadError;
 use std::collections::BTreeMap;
 
@@ -134,6 +134,14 @@ impl Calls {
             }
         };
         cx.out.responses_rebuilt += u64::from(result.is_ok());
+        // A time to live counts from the reply, and this lease may have been running for seconds.
+        if let Ok(WireReply::Kv(response)) = &result
+            && let Outcome::Granted { lease, .. } = response.outcome
+        {
+            call.request = Request::Kv { command: Command::Renew(lease), serializable: false }.into();
+            call.granted = Some(Box::new(response.clone()));
+            return self.try_again(number, cx);
+        }
         self.finish(number, result, cx);
     }
 }

@@ -19,7 +19,7 @@ use super::write_request::WriteRequest;
 use crate::api::{Error, Reply, Request, RequestId, Verdict};
 use bytes::Bytes;
 use caulk_consensus::{EntryId, Index, LeaderId, Member, PerMember, Time};
-use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Revision};
+use caulk_kv::{AuthUpdate, Command, Credential, HistoricalView, Outcome, Response, Revision};
 use effort::Effort;
 use in_doubt::Searches;
 use reads::Reads;
@@ -70,6 +70,8 @@ struct Call {
     request: Arc<Request>,
     /// The record to append, while `request` checks the receipt that came with it.
     then_append: Option<Bytes>,
+    /// The answer to a grant that was found in the log, while `request` renews its lease.
+    granted: Option<Box<Response>>,
     bytes: usize,
     arrived: Time,
     /// The highest revision that this node had shown by then.
@@ -189,6 +191,7 @@ impl Calls {
             credential,
             request,
             then_append,
+            granted: None,
             bytes,
             arrived: cx.now,
             shown: cx.out.shown,
@@ -249,7 +252,7 @@ impl Calls {
         }
         self.searches = Searches::default();
         for number in self.calls.keys().copied().collect::<Vec<_>>() {
-            if self.calls[&number].is_in_doubt() {
+            if self.calls[&number].is_in_doubt() || self.calls[&number].granted.is_some() {
                 self.finish(number, Err(Error::OutcomeUnknown), cx);
             } else {
                 self.try_again(number, cx);
@@ -274,6 +277,9 @@ impl Calls {
                     self.enter(id.number, Stage::Held, cx);
                 }
             }
+            // It is too late, and is what the log has shown already.
+            ForwardResponse::Done(Ok(WireReply::Kv(response)))
+                if call.granted.is_some() && matches!(response.outcome, Outcome::Granted { .. }) => {}
             // A slow answer to a read is as good as the answer to its latest attempt.
             ForwardResponse::Done(Ok(reply)) if awaited || call.is_repeatable() => {
                 self.finish(id.number, Ok(reply), cx)
@@ -478,6 +484,14 @@ impl Calls {
             result = Err(Error::Contradicted);
         }
         let call = self.remove(number);
+        if let Some(granted) = call.granted {
+            result = match result {
+                Ok(WireReply::Kv(Response { outcome: Outcome::Renewed { ttl_seconds: 1.. }, .. })) => {
+                    Ok(WireReply::Kv(*granted))
+                }
+                _ => Err(Error::OutcomeUnknown),
+            };
+        }
         // These two would tell the client that nothing has happened.
         let was_sent =
             matches!(*call.request, Request::ChangeMembers(_)) && (call.attempt > 0 || call.may_have_begun);
