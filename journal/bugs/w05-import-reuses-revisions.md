@@ -13,7 +13,7 @@ file that is restored twice, nor a `recover` after the backup.
 
 **Cost.** Every watcher reads afresh after a move, also one that had missed nothing. Revisions have 16 digits, so a client that
 keeps only 14, or 32 bits, cannot use a restored cluster; that was already so for a recovered one. With clocks that are wrong,
-the revision rises by a billion and `--bump-revision`.
+the members [wait](w36-a-restore-by-clocks-that-are-behind.md), or the revision rises by a billion and `--bump-revision`.
 
 **Test.** `a_revision_that_etcd_uses_after_the_import_is_compacted_in_caulk`, and
 `nothing_follows_from_the_file_and_the_flags_and_no_revision_is_used_twice`.

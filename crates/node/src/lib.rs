@@ -22,7 +22,7 @@ pub use api::*;
 pub use caulk_consensus::{
     Change, ChangeError, Configuration, DirectoryId, EntryId, Exposure, Hash, Index, Introduction, Link,
     MAX_MEMBERS, MAX_PEERS, MAX_VOTERS, Member, MemberInfo, Members, Outage, PerMember, Step, Time, Version,
-    Versions,
+    Versions, revision_after,
 };
 pub use caulk_kv as kv;
 pub use caulk_storage::{self as storage, ClusterId};

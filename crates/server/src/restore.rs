@@ -33,9 +33,10 @@ pub struct RestoreArgs {
     initial_cluster_token: String,
     /// Go on from more than this far above the backup's revision. The same for every member
     ///
-    /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong
-    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(i64).range(0..))]
-    bump_revision: i64,
+    /// The revision is normally taken from the clock, and needs no help. Give this if the clocks are or were wrong.
+    /// Without it, the members wait while their clocks are unset, or not above the backup's revision
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(i64).range(0..))]
+    bump_revision: Option<i64>,
     /// Accepted for etcdutl's sake: a backup has no history, so all is compacted in any case
     #[arg(long)]
     mark_compacted: bool,
@@ -61,7 +62,7 @@ pub fn restore(args: &RestoreArgs) -> Result<Store> {
     }
     let backup::Backup { store, digest, .. } = backup::load(&args.file)
         .with_context(|| format!("nothing was changed, for {} cannot be used", args.file.display()))?;
-    let bump = args.bump_revision;
+    let bump = args.bump_revision.unwrap_or(0);
     ensure!(
         bump == 0 || store.revision().0.saturating_add(bump) <= Revision::HIGHEST_ASKED.0,
         "--bump-revision {bump} would take the revision above {}; nothing was changed",
@@ -72,7 +73,14 @@ pub fn restore(args: &RestoreArgs) -> Result<Store> {
     let disk = open_data_dir(&args.data_dir)?;
     ensure!(disk.list()?.is_empty(), "the data directory is not empty; nothing was changed");
     let (name, token) = (args.name.clone(), args.initial_cluster_token.clone());
-    let note = Note { name, members: members.into_iter().collect(), token, bump, digest, ..Note::default() };
+    let note = Note {
+        name,
+        members: members.into_iter().collect(),
+        token,
+        bump: args.bump_revision,
+        digest,
+        ..Note::default()
+    };
     // The backup comes first, so that a directory which is half done cannot pass for a blank one.
     let write = || {
         let mut copy = File::create_new(args.data_dir.join(PACKED_BACKUP))?;

@@ -39,7 +39,8 @@ pub(crate) struct Note {
     /// Names and addresses. If there are none, they are those of `caulk serve`.
     pub members: Vec<(String, String)>,
     pub token: String,
-    pub bump: i64,
+    /// Only with one may the revision be other than the time.
+    pub bump: Option<i64>,
     /// The backup's.
     pub digest: Vec<u8>,
     pub share: Option<Share>,
@@ -147,6 +148,11 @@ impl Note {
     }
 }
 
+/// Whether a cluster that must go on from above `used` takes the time `clock` for its revision.
+fn goes_on_from(clock: u64, used: Revision) -> bool {
+    caulk_node::revision_after(used.0.cast_unsigned(), clock) == clock
+}
+
 fn list(members: &[(String, String)]) -> String {
     Vec::from_iter(members.iter().map(|(name, url)| format!("{name}={url}"))).join(",")
 }
@@ -240,8 +246,8 @@ impl Restoring {
         // A member that could not go through with it offers no share, so that it can simply be restored again.
         let is_ready = is_quiet && self.is_prepared.load(Ordering::SeqCst);
         let note = self.note.lock().clone()?;
-        let flags =
-            Sha256::new_with_prefix(note.bump.to_le_bytes()).chain_update(note.token).finalize().into();
+        let flags = postcard::to_stdvec(&(note.bump, note.token)).expect("it is plain data");
+        let flags = Sha256::digest(flags).into();
         let recipe = Recipe { digest: note.digest, flags, members: self.config.initial_cluster.clone() };
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let clock = since_1970.as_micros().try_into().unwrap_or_default();
@@ -250,6 +256,11 @@ impl Restoring {
             (None, Some(share)) if is_ready => Standing::Open(recipe, share, clock),
             (None, _) => Standing::NotReady,
         }))
+    }
+
+    /// The revision that the members' clocks must be above, unless the operator has given a number instead.
+    pub fn floor(&self, backup: &Backup) -> Option<Revision> {
+        self.note.lock().as_ref()?.bump.is_none().then(|| backup.store.revision())
     }
 
     /// Blocks on the disk. It can be interrupted at any point, and repeated.
@@ -264,7 +275,7 @@ impl Restoring {
                 .map(|((name, at), share)| (name.clone(), at.clone(), share.directory))
                 .collect(),
             directory: note.share.context("it has no share")?.directory,
-            at_least: Revision(store.revision().0.saturating_add(note.bump)),
+            at_least: Revision(store.revision().0.saturating_add(note.bump.unwrap_or(0))),
             clock: *clock,
         };
         let (disk, id) = (self.disk.clone(), beginning.cluster.public());
@@ -277,9 +288,10 @@ impl Restoring {
 
 impl Agreement {
     /// `offers` has what each member said, or why it said nothing, in the order of the recipe. This member's is among
-    /// them. `own` is what it would offer if it were ready.
+    /// them. `own` is what it would offer if it were ready, and `floor` is [`Restoring::floor`].
     pub fn reach(
         own: &Offer,
+        floor: Option<Revision>,
         offers: Vec<(String, Result<Option<Offer>, String>)>,
     ) -> Result<Agreement, Wait> {
         let (recipe, own) = match &own.0 {
@@ -327,6 +339,17 @@ impl Agreement {
         if !wait.members.is_empty() {
             return Err(wait);
         }
+        clocks.sort_unstable();
+        let clock = clocks[clocks.len() / 2];
+        // Nothing else tells how far the old cluster went after its backup, or another that was restored from it.
+        if let Some(Revision(floor)) = floor.filter(|&floor| !goes_on_from(clock, floor)) {
+            let reason = format!(
+                "the revision is taken from the time in microseconds, and the members' clocks, at {clock}, are unset \
+                 or not above the backup's {floor}. Set them. If they are right, empty every directory and restore \
+                 it with a --bump-revision that takes the backup's above any that a client can have seen"
+            );
+            return Err(Wait { reason, ..Wait::default() });
+        }
         // Each member sees other times, so only one may decide.
         if shares[0] != *own {
             return Err(Wait {
@@ -334,8 +357,7 @@ impl Agreement {
                 members: vec![first],
             });
         }
-        clocks.sort_unstable();
-        Ok(Agreement { recipe: recipe.clone(), shares, clock: clocks[clocks.len() / 2] })
+        Ok(Agreement { recipe: recipe.clone(), shares, clock })
     }
 
     fn cluster(&self) -> ClusterId {
@@ -363,7 +385,7 @@ mod tests {
 
     fn reach(own: &Offer, offers: [Option<&Offer>; 3]) -> Result<Agreement, Vec<String>> {
         let named = ["a", "b", "c"].into_iter().zip(offers).map(|(name, it)| (name.into(), Ok(it.cloned())));
-        Agreement::reach(own, named.collect()).map_err(|wait| wait.members)
+        Agreement::reach(own, None, named.collect()).map_err(|wait| wait.members)
     }
 
     #[test]
@@ -386,6 +408,17 @@ mod tests {
         for (wrong, median) in [(0, 100), (u64::MAX, 101)] {
             let (a, b, c) = (open_at(1, wrong), open_at(2, 100), open_at(3, 101));
             assert_eq!(reach(&a, [Some(&a), Some(&b), Some(&c)]).unwrap().clock, median);
+        }
+    }
+
+    #[test]
+    fn nothing_begins_by_clocks_that_are_unset_or_behind_the_backup() {
+        let now: u64 = 1_800_000_000_000_000;
+        for (clock, floor, begins) in [(now, 7, true), (60_000_000, 7, false), (now, now + 1, false)] {
+            let own = open_at(1, clock);
+            let reach = |floor| Agreement::reach(&own, floor, vec![("a".into(), Ok(Some(own.clone())))]);
+            assert_eq!(reach(Some(Revision(floor.cast_signed()))).is_ok(), begins);
+            assert!(reach(None).is_ok());
         }
     }
 

@@ -82,6 +82,16 @@ fn a_bump_beyond_the_clock_is_obeyed() {
     assert_eq!(revision(&json(&copy, "get a")), revision(&json(&source, "get a")) + bump + 1_000_000_000);
 }
 
+/// Each restore of this file would go on from the same revision.
+#[test]
+fn a_backup_that_is_ahead_of_the_clocks_needs_a_bump() {
+    let ahead = restored(&save(&cluster()), 1, |_| format!("--bump-revision {}", 1_i64 << 52));
+    let (file, mut copy) = (save(&ahead), Cluster::new(&Options { nodes: 1, ..Options::default() }).unwrap());
+    succeed(&mut restore(&file, &copy[0].data_dir, ""), "");
+    copy.start(&[0]).unwrap();
+    assert!(!settled(&copy[0], "--bump-revision").takes_writes);
+}
+
 #[test]
 fn a_member_that_is_restored_a_second_time_does_not_pass_for_the_first() {
     let source = cluster();

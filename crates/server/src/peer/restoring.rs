@@ -39,7 +39,7 @@ async fn attempt(links: &Links, restoring: &Arc<Restoring>) -> anyhow::Result<()
         let offers = join_all(roster.members.iter().map(ask_other)).await.into_iter();
         let offers = offers.map(|(name, theirs)| (name, theirs.unwrap_or_else(|| Ok(offer(links)))));
         let own = restoring.offer(true).expect("it has a note");
-        match (Agreement::reach(&own, offers.collect()), recent_caller(links)) {
+        match (Agreement::reach(&own, restoring.floor(&backup), offers.collect()), recent_caller(links)) {
             (Ok(agreement), _) => break agreement,
             (Err(wait), None) => restoring.report(wait),
             (Err(_), Some(address)) => {
