@@ -44,8 +44,10 @@ impl Store {
         }
     }
 
-    /// Drops a lease that has ended at the source. It must have no keys.
+    /// Drops a lease that has ended at the source. Its keys go with it.
     pub fn forget_lease(&mut self, lease: LeaseId) {
+        let keys = self.leases.get(lease).map(|lease| lease.keys.clone()).unwrap_or_default();
+        keys.iter().for_each(|key| _ = self.import_deletion(key));
         self.leases.revoke(lease);
     }
 

@@ -7,18 +7,20 @@
 //! ```text
 //! "caulk backup\n"      version: u8      revision: i64
 //! length: u32, then that many bytes      for each chunk of the state
+//! 00 00 00 00                            from `caulk import` only, and then
+//! length: u32, then ids: i64             the leases that ended while it wrote the state, which go with their keys
 //! ff ff ff ff           zeros, to a multiple of 512
 //! SHA-256 of all the above
 //! ```
 
-use caulk_node::kv::{Loader, Revision, Store};
+use caulk_node::kv::{LeaseId, Loader, Revision, Store};
 use caulk_node::storage::Unsupported;
 use caulk_node::{Snapshot, Version, Versions};
 use sha2::{Digest, Sha256};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::thread;
 
@@ -54,17 +56,44 @@ pub(crate) fn write(snapshot: Snapshot) -> impl Iterator<Item = Vec<u8>> + Send 
     })
 }
 
-/// Writes the file whole or not at all, for its owner alone.
-///
-/// The writers of an etcd may be waiting for this, so one thread encodes, one hashes, and this one writes.
-pub fn save(store: &Store, path: &Path) -> io::Result<()> {
-    let part = path.with_added_extension("part");
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&part)?;
-    let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)));
-    made_ahead(write(Snapshot { version: Versions::SUPPORTED.newest, revision: store.revision(), chunks }))
-        .try_for_each(|piece| file.write_all(&piece))?;
-    file.sync_all()?;
-    fs::rename(part, path)
+/// A file that has the whole state, and lacks only its end and its name. It is for its owner alone.
+pub struct Draft {
+    file: File,
+    path: PathBuf,
+    last_chunk: mpsc::Sender<Vec<u8>>,
+    rest: Box<dyn Iterator<Item = Vec<u8>> + Send>,
+}
+
+impl Draft {
+    /// The writers of an etcd may be waiting for this, so one thread encodes, one hashes, and this one writes.
+    pub fn write(store: &Store, path: &Path) -> io::Result<Draft> {
+        let part = path.with_added_extension("part");
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(part)?;
+        let (last_chunk, later) = mpsc::channel();
+        let chunks = Box::new(made_ahead(store.chunks(CHUNK_BYTES)).chain([Vec::new()]).chain(later));
+        let snapshot = Snapshot { version: Versions::SUPPORTED.newest, revision: store.revision(), chunks };
+        let mut rest = Box::new(made_ahead(write(snapshot)));
+        for piece in &mut rest {
+            file.write_all(&piece)?;
+            if piece == 0_u32.to_le_bytes() {
+                break;
+            }
+        }
+        file.sync_all()?;
+        Ok(Draft { file, path: path.into(), last_chunk, rest })
+    }
+
+    /// Takes these leases and their keys out of the state, and gives the file its name.
+    pub fn finish(self, ended: &[LeaseId]) -> io::Result<()> {
+        let Draft { mut file, path, last_chunk, mut rest } = self;
+        _ = last_chunk.send(ended.iter().flat_map(|lease| lease.0.to_le_bytes()).collect());
+        drop(last_chunk);
+        rest.try_for_each(|piece| file.write_all(&piece))?;
+        file.sync_all()?;
+        fs::rename(path.with_added_extension("part"), &path)?;
+        // Or a power loss could bring back the file of a rehearsal.
+        File::open(std::path::absolute(path)?.parent().expect("a file is in a folder"))?.sync_all()
+    }
 }
 
 /// The same items, made on a thread of their own.
@@ -114,11 +143,15 @@ pub fn load(path: &Path) -> Result<Backup, BackupError> {
     let file = File::open(path)?;
     let (sender, chunks) = mpsc::sync_channel(CHUNKS_AHEAD);
     let reader = thread::spawn(move || read(file, |chunk| _ = sender.send(chunk)));
-    let mut loader = Loader::default();
-    let loaded = chunks.into_iter().try_for_each(|chunk| loader.push(&chunk));
+    let (mut loader, mut chunks) = (Loader::default(), chunks.into_iter());
+    let mut state = chunks.by_ref().take_while(|chunk| !chunk.is_empty());
+    let loaded = state.try_for_each(|chunk| loader.push(&chunk));
+    let ended = Vec::from_iter(chunks.take_while(|_| loaded.is_ok()).flatten());
     let (version, digest) = reader.join().expect("reading does not panic")?;
     Unsupported::check("the backup", version, Versions::SUPPORTED)?;
-    let store = loaded.and_then(|()| loader.finish()).map_err(|_| BackupError::Malformed)?;
+    let mut store = loaded.and_then(|()| loader.finish()).map_err(|_| BackupError::Malformed)?;
+    let (ended, []) = ended.as_chunks() else { return Err(BackupError::Malformed) };
+    ended.iter().for_each(|&id| store.forget_lease(LeaseId(i64::from_le_bytes(id))));
     store.has_room_to_count().then_some(Backup { store, version, digest }).ok_or(BackupError::TooHigh)
 }
 
@@ -207,9 +240,25 @@ mod tests {
         let (mut store, path) = (Store::default(), folder.path().join("backup"));
         for (revision, fits) in [(Revision::HIGHEST_START.0, true), ((1 << 60) - 1, false)] {
             store.detach_from_log(Revision(revision));
-            save(&store, &path).unwrap();
+            Draft::write(&store, &path).unwrap().finish(&[]).unwrap();
             assert_eq!(matches!(load(&path), Err(BackupError::TooHigh)), !fits);
         }
+    }
+
+    #[test]
+    fn a_lease_that_ended_while_the_file_was_written_is_loaded_without_its_keys() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut store, path) = (Store::default(), folder.path().join("backup"));
+        let (create_revision, mod_revision) = (Revision(2), Revision(2));
+        for (key, lease) in [("a", LeaseId(1)), ("b", LeaseId(2)), ("c", LeaseId(1))] {
+            store.import_lease(lease, 10);
+            let kv = KeyValue { create_revision, mod_revision, version: 1, lease, ..Default::default() };
+            store.import_key(&KeyValue { key: key.into(), ..kv }).unwrap();
+        }
+        store.detach_from_log(mod_revision);
+        Draft::write(&store, &path).unwrap().finish(&[LeaseId(1)]).unwrap();
+        let loaded = load(&path).unwrap().store;
+        assert_eq!((loaded.key_count(), Vec::from_iter(loaded.lease_ttls())), (1, vec![(LeaseId(2), 10)]));
     }
 
     #[test]

@@ -93,7 +93,9 @@ impl Export {
                 "Users and roles were not exported. Add them to etcd before clients can reach it."
             )?;
         }
-        Ok(writeln!(stdout(), "{}", revision_advice(start, store.revision()))?)
+        // Each lease that runs out in the cluster from now on takes one more revision, which its watchers see.
+        let last = Revision(store.revision().0 + store.lease_count().cast_signed());
+        Ok(writeln!(stdout(), "{}", revision_advice(start, last))?)
     }
 
     fn etcd(&self) -> DialArgs {
@@ -107,18 +109,20 @@ impl Export {
     }
 }
 
+/// A watch that has seen `caulk` resumes just above it, and is told to read afresh only if etcd began above that.
 fn revision_advice(Revision(etcd): Revision, Revision(caulk): Revision) -> String {
-    if etcd >= caulk {
+    let bump = caulk + 2;
+    if etcd >= bump {
         return format!(
             "etcd was at revision {etcd} before the export, so no client will see the revision fall. The keys have \
              new revisions: restart the clients, so that they read afresh."
         );
     }
     format!(
-        "\nClients have seen revision {caulk}, but etcd began at {etcd}. If its revision falls, their watches miss \
-         changes in silence.\nBefore any client uses this etcd, raise its revision (with etcdutl 3.5.10 or later):\n\n    \
+        "\nClients can see revision {caulk}, as the leases run out, but etcd began at {etcd}. Unless it begins \
+         higher, their watches miss changes in silence.\nBefore any client uses this etcd, raise its revision (with etcdutl 3.5.10 or later):\n\n    \
          etcdctl snapshot save exported.db\n    \
-         etcdutl snapshot restore exported.db --bump-revision {caulk} --mark-compacted --data-dir NEW ...\n\n\
+         etcdutl snapshot restore exported.db --bump-revision {bump} --mark-compacted --data-dir NEW ...\n\n\
          Restore each member so, start etcd on the new directories, and restart the clients.\n\
          If revisions serve as fencing tokens, do that to an empty etcd and export again: only then is the \
          revision of every key above {caulk} too."

@@ -8,7 +8,7 @@ use super::remote::Remote;
 use super::users::Users;
 use anyhow::{Context, Result};
 use caulk_node::kv::Store;
-use caulk_server::backup;
+use caulk_server::backup::Draft;
 use caulk_server::dial::DialArgs;
 use std::io::{Write, stdin, stdout};
 use std::path::PathBuf;
@@ -81,9 +81,8 @@ impl Import {
     /// Also returns whether etcd has had writes that the file lacks.
     async fn write(&self, mirror: &mut Mirror) -> Result<(Store, bool)> {
         let attempts = async {
-            let mut knows_renewals = false;
             loop {
-                let attempt = self.try_to_write(mirror, &mut knows_renewals).await;
+                let attempt = self.try_to_write(mirror).await;
                 if let Some(written) = copy_again_if_overtaken(mirror, attempt).await?.flatten() {
                     return anyhow::Ok(written);
                 }
@@ -93,31 +92,30 @@ impl Import {
     }
 
     /// `None` if the file must be written again.
-    async fn try_to_write(
-        &self,
-        mirror: &mut Mirror,
-        knows_renewals: &mut bool,
-    ) -> Result<Option<(Store, bool)>> {
+    ///
+    /// With their holders stopped, leases run out all the while, and etcd does not say whether one ran out or was
+    /// revoked. So the file's end is written after the last look at etcd, and takes out every lease that has ended.
+    async fn try_to_write(&self, mirror: &mut Mirror) -> Result<Option<(Store, bool)>> {
         let mut store = mirror.snapshot().await?;
-        Users::read(mirror.source()).await?.add_to(&mut store, self.dial.user.as_ref())?;
+        let users = Users::read(mirror.source()).await?;
+        users.add_to(&mut store, self.dial.user.as_ref())?;
         let (copy, file) = (store.clone(), self.file.clone());
-        let saving = tokio::task::spawn_blocking(move || backup::save(&copy, &file));
+        let writing = tokio::task::spawn_blocking(move || Draft::write(&copy, &file));
         let confirmed = mirror.confirm(&store).await;
-        saving.await?.with_context(|| format!("cannot write {}", self.file.display()))?;
+        let cannot_write = || format!("cannot write {}", self.file.display());
+        let draft = writing.await?.with_context(cannot_write)?;
         if !confirmed? {
             return Ok(None);
         }
-        match mirror.since(&store).await? {
-            Since::Written => Ok(Some((store, true))),
-            // No watch shows a renewal, so one of these may have had far longer left than is known, and been revoked.
-            Since::Ended(ended) if !ended.is_empty() && !*knows_renewals => {
-                mirror.learn_of_renewals().await?;
-                *knows_renewals = true;
-                Ok(None)
-            }
-            // A lease whose time was up does not count: its copy, which nobody renews either, will run out too.
-            Since::Ended(_) => Ok(Some((store, false))),
-        }
+        // A change to the users takes no revision.
+        let has_same_users = Users::read(mirror.source()).await? == users;
+        let (ended, is_behind) = match mirror.since(&store).await? {
+            Since::Ended(ended) if has_same_users => (ended, false),
+            _ => (Vec::new(), true),
+        };
+        draft.finish(&ended).with_context(cannot_write)?;
+        ended.into_iter().for_each(|lease| store.forget_lease(lease));
+        Ok(Some((store, is_behind)))
     }
 }
 

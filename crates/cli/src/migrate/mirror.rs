@@ -49,7 +49,8 @@ impl std::fmt::Display for Overtaken {
 pub enum Since {
     /// A client has changed something.
     Written,
-    /// Nothing, but that these leases have ended, each at a time when it may have run out.
+    /// Nothing, but that these leases have ended, each at a time when it may have run out. No watch
+    /// shows a renewal, so any of them may have been revoked all the same.
     Ended(Vec<LeaseId>),
 }
 
@@ -178,13 +179,14 @@ impl Mirror {
         Ok(if is_written { Since::Written } else { Since::Ended(ended) })
     }
 
-    /// Looks up how long every lease has left.
-    pub async fn learn_of_renewals(&mut self) -> Result<()> {
-        self.look_up_again(self.store.lease_ttls().map(|(lease, _)| lease).collect()).await
-    }
-
     async fn catch_up(&mut self) -> Result<()> {
         let current = self.source.revision().await?;
+        ensure!(
+            current >= self.revision,
+            "the source's revision has fallen from {} to {}, so it was restored or is another cluster; run this again",
+            self.revision.0,
+            current.0
+        );
         self.advance_to(current).await
     }
 

@@ -11,7 +11,7 @@ use caulk_server::proto::etcdserverpb as pb;
 use std::collections::BTreeMap;
 use tonic::Code;
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Users {
     /// What makes the same users and roles in an empty store, none with a password.
     updates: Vec<AuthUpdate>,

@@ -6,6 +6,7 @@ use crate::tools::{PATIENCE, Running, cluster, etcd, fail, installed_folder, pos
 use caulk_lab::cluster::{Cluster, poll, program};
 use rustix::process::Signal;
 use serde_json::Value;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -83,6 +84,18 @@ fn following_outlasts_a_compaction_of_what_it_had_yet_to_copy() {
     finish(&import, &source);
 }
 
+/// Its watch would go on once the new history had reached the same revision.
+#[test]
+fn following_fails_if_the_revision_of_etcd_falls() {
+    let mut source = etcd();
+    populate(&source);
+    let mut import = follow(&source);
+    source[0].crash();
+    std::fs::remove_dir_all(&source[0].data_dir).unwrap();
+    source.start(&[0]).unwrap();
+    assert!(!import.exit().success());
+}
+
 /// Leases go on ending in etcd after the last copy, and its watchers see that.
 #[test]
 fn a_revision_that_etcd_uses_after_the_import_is_compacted_in_caulk() {
@@ -94,13 +107,76 @@ fn a_revision_that_etcd_uses_after_the_import_is_compacted_in_caulk() {
     fail(&mut command(&copy.endpoints(), &format!("get b --rev {}", seen + 1)), "compacted");
 }
 
-#[test]
-fn an_import_leaves_out_a_renewed_lease_that_is_revoked_while_it_writes() {
+/// An etcd whose file takes long enough to write for a test to come in between.
+fn large_etcd() -> Cluster {
     let source = etcd();
-    // So that to write the file leaves time to come in between.
     for n in 0..30 {
         succeed(&mut command(&source.endpoints(), &format!("put large-{n}")), &"v".repeat(1 << 20));
     }
+    source
+}
+
+/// Whether an import of [`large_etcd`] is writing the keys, and so has its last look at etcd before it.
+fn is_writing(source: &Cluster) -> bool {
+    source.dir().join("backup.part").metadata().is_ok_and(|part| part.len() < 30 << 20)
+}
+
+/// Orders the end, and pauses the import for `change` whenever it is found writing. Returns what it says next.
+fn finish_despite(import: &Running, source: &Cluster, mut change: impl FnMut()) -> String {
+    import.signal(Signal::USR1);
+    let began = std::time::Instant::now();
+    loop {
+        if let Some(line) = import.line_by_now() {
+            return line;
+        }
+        assert!(began.elapsed() < PATIENCE, "nothing is written");
+        if is_writing(source) {
+            import.signal(Signal::STOP);
+            change();
+            import.signal(Signal::CONT);
+        }
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+/// etcd never gives these leases more than a second, so each revocation looks like an expiry.
+#[test]
+fn an_import_leaves_out_every_lease_that_ends_while_it_writes() {
+    let source = large_etcd();
+    let (import, endpoint) = (follow(&source), source[0].endpoint());
+    (1..=20).for_each(|lease| grant(&source, lease, 2));
+    let (mut next, mut left, mut writing) = (1, 20, None);
+    let line = finish_despite(&import, &source, || {
+        // Once in each writing of the file.
+        let part = source.dir().join("backup.part").metadata().map(|part| part.ino()).ok();
+        if std::mem::replace(&mut writing, part) != part {
+            post(&endpoint, "lease/revoke", &format!(r#"{{"ID":{next}}}"#));
+            left -= u64::from(is_writing(&source));
+            next += 1;
+        }
+    });
+    assert!(line.starts_with("Wrote"), "{line}");
+    let kept = caulk_server::backup::load(&source.dir().join("backup")).unwrap().store.lease_count();
+    assert!(kept <= left && line.contains(&format!("and {kept} lease")), "{left} were left: {line}");
+}
+
+#[test]
+fn an_import_does_not_finish_while_the_users_are_changed() {
+    let source = large_etcd();
+    etcdctl(&source, "role add leaving");
+    let (import, mut is_in_time) = (follow(&source), None);
+    let line = finish_despite(&import, &source, || {
+        is_in_time.get_or_insert_with(|| {
+            etcdctl(&source, "role delete leaving");
+            is_writing(&source)
+        });
+    });
+    assert!(line.contains("still being written to") || is_in_time != Some(true), "{line}");
+}
+
+#[test]
+fn an_import_leaves_out_a_renewed_lease_that_is_revoked_while_it_writes() {
+    let source = large_etcd();
     let on_lease = r#"{"key":"YWNjZXNz","lease":1}"#;
     let _renewing = std::iter::repeat_with(|| {
         post(&source[0].endpoint(), "lease/grant", r#"{"ID":1,"TTL":3}"#);
@@ -123,7 +199,7 @@ fn an_import_leaves_out_a_renewed_lease_that_is_revoked_while_it_writes() {
     }
     import.signal(Signal::STOP);
     post(&source[0].endpoint(), "lease/revoke", r#"{"ID":1}"#);
-    let is_in_time = !file.exists();
+    let is_in_time = is_writing(&source);
     import.signal(Signal::CONT);
     let [line] = import.lines();
     let has_noticed = line.contains("30 keys and 0 leases") || line.contains("still being written to");
@@ -183,7 +259,8 @@ fn an_export_keeps_keys_leases_and_the_order_of_a_locks_queue() {
 
     let printed = succeed(&mut export(&source, &target), "");
     assert!(printed.contains("Exported and verified 505 keys and 5 leases at revision 14."), "{printed}");
-    assert!(printed.contains("--bump-revision 14 --mark-compacted"), "{printed}");
+    // The five leases have yet to run out in the source.
+    assert!(printed.contains("--bump-revision 21 --mark-compacted"), "{printed}");
     for field in ["key", "value", "lease"] {
         assert_eq!(column(&target, EVERYTHING, field), column(&source, EVERYTHING, field));
     }
@@ -194,7 +271,7 @@ fn an_export_keeps_keys_leases_and_the_order_of_a_locks_queue() {
     assert!(column(&target, queue, "create_revision").is_sorted_by(|a, b| a.as_i64() < b.as_i64()));
 
     fail(&mut export(&source, &target), "already has 505 keys");
-    (0..14).for_each(|_| drop(etcdctl(&target, "put bump 1")));
+    (0..21).for_each(|_| drop(etcdctl(&target, "put bump 1")));
     succeed(command(&target.endpoints(), "del --from-key").arg(""), "");
     assert!(succeed(&mut export(&source, &target), "").contains("no client will see the revision fall"));
 }

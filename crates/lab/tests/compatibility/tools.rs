@@ -95,6 +95,15 @@ impl Running {
         [(); N].map(|()| self.lines.recv_timeout(PATIENCE).expect("the program printed no further line"))
     }
 
+    pub fn line_by_now(&self) -> Option<String> {
+        self.lines.try_recv().ok()
+    }
+
+    #[track_caller]
+    pub fn exit(&mut self) -> std::process::ExitStatus {
+        poll(PATIENCE, || self.child.try_wait().unwrap()).expect("the program goes on")
+    }
+
     pub fn is_silent(&self) -> bool {
         self.lines.try_recv().is_err()
     }
