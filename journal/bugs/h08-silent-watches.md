@@ -21,6 +21,7 @@ any outage of over 13 s, also those that do not require a leader. A failover of 
 
 - `etcdctl lock` had resumed its watch, and got the lock. With `--user` it exited with "no leader", since it signs in again for each new stream.
 - aetcd raised `ConnectionFailedError`. Its caller must watch again from the last revision that it saw.
-- etcd3gw's iterator neither ended nor yielded again: that library does not pass on an error of the stream.
+- etcd3gw's iterator neither ended nor yielded again: that library does not pass on an error of the stream, nor its end. A plain HTTP client beside it
+  got the error after 12.5 s, and then the end of the body. etcd3gw 2.7.0 is just as silent after a restart of etcd 3.5.1.
 
 **Test.** The scripts in `crates/sim/scripts/watches`, and the two tests of a removed member in `api/tests.rs`.
