@@ -82,6 +82,8 @@ pub struct Status {
     pub slow_writes: Option<SlowWrites>,
     /// It is known to hold every vote and acknowledgement that it ever gave.
     pub proven: bool,
+    /// Why it cannot keep its memo, if so. A restart then counts as a power loss.
+    pub memo_error: Option<String>,
     /// The trios that this node holds a permit for.
     pub permits: Vec<Vec<String>>,
     /// Its own disk has no room for the log to grow, or too few of the cluster's have.

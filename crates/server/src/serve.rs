@@ -65,7 +65,7 @@ pub fn serve(mut args: ServeArgs, wrap_disk: impl FnOnce(Arc<dyn Disk>) -> Arc<d
     let budget = Budget::new(run_dir.clone(), args.storage.recovery_budget, metrics.clone());
     let machine = Machine {
         disk: Arc::new(MeteredDisk { disk: wrap_disk(directory), metrics, budget: budget.clone() }),
-        memory: Box::new(run_dir.memory(&data_dir)?.at_address(&roster.token, &roster.address)),
+        memory: Box::new(run_dir.memory(&data_dir)?.at_address(&roster.token, &roster.address).reserved()),
         clock: Arc::new(Monotonic),
         seed: rand::random(),
     };

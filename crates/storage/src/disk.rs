@@ -65,7 +65,7 @@ pub trait Memory: Send {
     /// Identifies the machine, so that a node can tell that its disk has been on another. It is the same after a
     /// reboot.
     fn machine(&self) -> u64;
-    /// What was last stored since the machine booted. The end of a longer, earlier memo may follow it.
+    /// What was last stored since the machine booted. Zeros, or the end of a longer, earlier memo, may follow it.
     fn load(&mut self) -> Option<Vec<u8>>;
     /// Replaces the memo.
     fn store(&mut self, memo: &[u8]) -> io::Result<()>;

@@ -41,10 +41,28 @@ impl StoredMemo {
         (supported.contains(version) && memo.owner.admits(node)).then_some(StoredMemo { version, ..memo })
     }
 
-    /// If it cannot be stored, the old one is deleted. A missing memo only costs a recovery, but a stale one would be
-    /// believed.
     pub fn store(&self, memory: &mut dyn Memory) -> io::Result<()> {
-        memory.store(&envelope::seal_at(self.version, Purpose::Memo, self, 1)).or_else(|_| memory.delete())
+        self.store_what_fits(memory).map(drop)
+    }
+
+    /// Returns why the memo could not be stored whole, if so. A stale one would be believed, so it then gives way to one
+    /// that only says how far the log went, which is far smaller, or else to none.
+    pub fn store_what_fits(&self, memory: &mut dyn Memory) -> io::Result<Option<io::Error>> {
+        let seal = |memo: &StoredMemo| envelope::seal_at(memo.version, Purpose::Memo, memo, 1);
+        let Err(error) = memory.store(&seal(self)) else { return Ok(None) };
+        let mut short = self.revoked();
+        let end = self.kept.memo.as_ref().map(|memo| memo.chain.end().term_index());
+        short.kept.remembered = short.kept.remembered.max(end.unwrap_or_default());
+        memory.store(&seal(&short)).or_else(|_| memory.delete()).map(|()| Some(error))
+    }
+
+    fn revoked(&self) -> StoredMemo {
+        let kept = MemoFile {
+            acked_at_most: self.acked_at_most(),
+            remembered: self.kept.remembered,
+            ..MemoFile::default()
+        };
+        StoredMemo { kept, revoked: true, owner: self.owner.clone(), ..*self }
     }
 
     /// After a failed sync the memo cannot vouch for the disk, so this deletes all of it but `acked_at_most`. That is
@@ -52,13 +70,7 @@ impl StoredMemo {
     pub fn revoke(memory: &mut dyn Memory, node: &Owner, supported: Versions) -> io::Result<()> {
         let file = StoredMemo::load(memory, node, supported);
         memory.delete()?;
-        let Some(file) = file else { return Ok(()) };
-        let kept = MemoFile {
-            acked_at_most: file.acked_at_most(),
-            remembered: file.kept.remembered,
-            ..MemoFile::default()
-        };
-        StoredMemo { kept, revoked: true, ..file }.store(memory)
+        file.map_or(Ok(()), |file| file.revoked().store(memory))
     }
 
     /// Sets `is_guarded` in the memo that is stored, and changes nothing else.

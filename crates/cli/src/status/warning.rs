@@ -15,6 +15,7 @@ pub enum Warning {
     NoRackLabel { members: Vec<String> },
     CrowdedRack { rack: String, members: Vec<String> },
     FourVoters,
+    NoMemo { member: String, error: String },
     Removed { nodes: Vec<String> },
     UpgradeNotFinalized { from: Version, to: Version, held_up_by: Vec<String> },
 }
@@ -38,9 +39,14 @@ pub fn warnings(nodes: &[&Status], members: &[MemberStatus], removed: &[&Status]
         .into_iter()
         .filter_map(warning)
         .chain((voters.len() == 4).then_some(Warning::FourVoters))
+        .chain(nodes.iter().filter_map(no_memo))
         .chain(removed)
         .chain(unfinished_upgrade(nodes, members))
         .collect()
+}
+
+fn no_memo(node: &&Status) -> Option<Warning> {
+    Some(Warning::NoMemo { member: node.name.clone(), error: node.memo_error.clone()? })
 }
 
 /// If some program supports a newer version than the cluster is at, the members that are not known to.
@@ -68,6 +74,11 @@ impl fmt::Display for Warning {
             Warning::FourVoters => write!(
                 f,
                 "There are four voters. With one away each write is slow, and with two writes stop. Add a fifth."
+            ),
+            Warning::NoMemo { member, error } => write!(
+                f,
+                "{member} cannot keep its memo ({error}), so its restart would count as a power loss. Give it a --run-dir \
+                 in memory, with room."
             ),
             Warning::Removed { nodes } => {
                 write!(

@@ -115,6 +115,8 @@ struct Context {
     era: Era,
     /// The leader that was last named in the operator's log.
     followed: Option<(Term, Member)>,
+    /// That log last said that the memo cannot be kept.
+    lacks_memo: bool,
 }
 
 /// The state of the disk.
@@ -188,6 +190,7 @@ impl Replica {
             era,
             commit,
             followed: None,
+            lacks_memo: false,
         };
         let (life, door) = (Life::Blank(Blank::default()), Door::new(context.now()));
         let mut replica = Replica {

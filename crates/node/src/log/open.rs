@@ -127,6 +127,7 @@ impl Open {
         context.commit = self.consensus.log().commit();
         context.era = Era::of(&self.consensus);
         context.follow_members(&self.consensus);
+        context.report_memo(self.storage.memo_error());
         while let Some(event) = self.consensus.poll_event() {
             context.report(event);
         }

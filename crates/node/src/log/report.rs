@@ -176,6 +176,7 @@ impl Open {
         status.verified = self.scrubber.has_seen_everything() && !unread;
         status.counters.bytes_set_aside = self.storage.bytes_set_aside();
         status.damage = self.damage();
+        status.memo_error = self.storage.memo_error().map(String::from);
 
         (status.state, status.detail) = match consensus.condition() {
             Condition::Serving if status.leader.is_some() => (State::Serving, "in service".into()),
@@ -235,6 +236,22 @@ impl Context {
         self.counters.bytes_read_at_start += boot.bytes_read;
         self.report_local_damage(boot.local_damage > 0, "a copy of the metadata, or padding in the log,");
         boot.damage.iter().for_each(|&hole| self.report(Event::Damaged(hole)));
+    }
+
+    pub(super) fn report_memo(&mut self, error: Option<&str>) {
+        if std::mem::replace(&mut self.lacks_memo, error.is_some()) == error.is_some() {
+            return;
+        }
+        match error {
+            Some(error) => self.notice(
+                Level::Warning,
+                format!(
+                    "cannot keep its memo: {error}. A restart would count as a power loss, until --run-dir is in memory \
+                     and has room"
+                ),
+            ),
+            None => self.notice(Level::Info, "keeps its memo again".into()),
+        }
     }
 
     /// Reports damage that needed no peer, and has been repaired already.

@@ -3,6 +3,7 @@
 
 mod budget;
 pub(crate) mod data_dir;
+mod homes;
 mod jobs;
 mod metered;
 mod nap;

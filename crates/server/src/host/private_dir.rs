@@ -50,6 +50,12 @@ impl PrivateDir {
         self.file(name, OFlags::RDWR | OFlags::CREATE)
     }
 
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        let listing =
+            fs::Dir::new(fs::openat(&self.0, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)?;
+        listing.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
     pub fn remove(&self, name: &str) -> io::Result<()> {
         Ok(fs::unlinkat(&self.0, name, AtFlags::empty())?)
     }

@@ -5,6 +5,7 @@
 //! folder is on a disk, the memo lies in the default folder instead. This one then holds only a random *tag* without which
 //! the memo does not count, so that emptying it is still a power loss.
 
+use super::homes;
 use super::private_dir::PrivateDir;
 use anyhow::{Context, Result, ensure};
 use caulk_node::storage::Memory;
@@ -17,6 +18,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+/// Room for a memo whose chain has about a hundred leaders.
+const RESERVED_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
 pub(crate) struct RunDir {
@@ -72,14 +76,18 @@ impl RunDir {
 
     fn keeper(&self, name: &str) -> Keeper {
         if self.directory.lock().is_in_memory() {
+            homes::sweep(&self.directory.lock());
             return Keeper::RunDir;
         }
         let on_disk = format!("--run-dir {} is not in memory", self.path.display());
         let default = RunDir::open(None).ok().filter(|default| default.directory.lock().is_in_memory());
+        default.iter().for_each(|default| homes::sweep(&default.directory.lock()));
+        let note =
+            default.as_ref().and_then(|default| homes::note(&default.directory.lock(), &self.path).ok());
         match default.filter(|default| default.file(&self.name_elsewhere(name)).is_ok()) {
             Some(default) => {
                 tracing::info!("{on_disk}, so the memo is kept in {}", default.path.display());
-                Keeper::Default(default)
+                Keeper::Default { default, _note: note }
             }
             None => {
                 tracing::warn!(
@@ -105,7 +113,7 @@ impl RunDir {
 
     /// What one of this folder's files is called in the default one.
     fn name_elsewhere(&self, name: &str) -> String {
-        format!("{name}-{:032x}", xxh3_128(self.path.as_os_str().as_bytes()))
+        homes::name_elsewhere(&self.path, name)
     }
 
     fn tag(&self, name: &str) -> Option<[u8; 16]> {
@@ -140,7 +148,7 @@ impl RunDir {
 /// The folder in memory that holds the memo.
 enum Keeper {
     RunDir,
-    Default(RunDir),
+    Default { default: RunDir, _note: Option<File> },
     Nobody,
 }
 
@@ -153,6 +161,17 @@ struct Kept {
 impl Kept {
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(&[&self.prefix, bytes].concat(), 0)
+    }
+
+    fn blank_if_reserved(&self) -> bool {
+        self.file.metadata().is_ok_and(|found| found.len() >= RESERVED_BYTES as u64)
+            && self.file.write_all_at(&[0; RESERVED_BYTES], 0).is_ok()
+    }
+
+    /// Makes room for so many `bytes`, and changes none that are there.
+    fn reserve(&self, bytes: usize) -> io::Result<()> {
+        let length = self.file.metadata()?.len();
+        self.file.write_all_at(&vec![0; (self.prefix.len() + bytes).saturating_sub(length as usize)], length)
     }
 }
 
@@ -180,11 +199,21 @@ impl Memo {
         self
     }
 
+    /// Takes the room that the memo will need, so that the folder may fill up later. If that fails, so will a `store`, which
+    /// is reported.
+    pub fn reserved(self) -> Memo {
+        if let Some(pointer) = &self.last_at_address {
+            _ = self.open(pointer).and_then(|file| file.reserve(self.name.len()));
+        }
+        _ = self.open(&self.name).and_then(|file| file.reserve(RESERVED_BYTES - file.prefix.len()));
+        self
+    }
+
     fn read(&self, name: &str) -> Option<Vec<u8>> {
         let Memo { run_dir, keeper, .. } = self;
         let (bytes, tag) = match keeper {
             Keeper::RunDir => (run_dir.read(name)?, Vec::new()),
-            Keeper::Default(default) => {
+            Keeper::Default { default, .. } => {
                 (default.read(&run_dir.name_elsewhere(name))?, run_dir.tag(name)?.into())
             }
             Keeper::Nobody => return None,
@@ -196,11 +225,13 @@ impl Memo {
         let Memo { run_dir, keeper, .. } = self;
         match keeper {
             Keeper::RunDir => Ok(Kept { file: run_dir.file(name)?, prefix: self.prefix(&[]) }),
-            Keeper::Default(default) => {
+            Keeper::Default { default, .. } => {
                 let tag = run_dir.tag(name).map_or_else(|| run_dir.new_tag(name), Ok)?;
                 Ok(Kept { file: default.file(&run_dir.name_elsewhere(name))?, prefix: self.prefix(&tag) })
             }
-            Keeper::Nobody => Err(io::ErrorKind::Unsupported.into()),
+            Keeper::Nobody => {
+                Err(io::Error::other("--run-dir is not in memory, and /dev/shm cannot be used"))
+            }
         }
     }
 
@@ -237,9 +268,13 @@ impl Memory for Memo {
 
     fn delete(&mut self) -> io::Result<()> {
         self.file = None;
+        // Without its prefix it does not count, and yet keeps its room.
+        if self.open(&self.name).is_ok_and(|kept| kept.blank_if_reserved()) {
+            return Ok(());
+        }
         match &self.keeper {
             Keeper::RunDir => self.run_dir.remove(&self.name),
-            Keeper::Default(default) => default.remove(&self.run_dir.name_elsewhere(&self.name)),
+            Keeper::Default { default, .. } => default.remove(&self.run_dir.name_elsewhere(&self.name)),
             // An earlier run's memo may come within reach again. Without its tag, it will not count.
             Keeper::Nobody if self.run_dir.tag(&self.name).is_some() => self.run_dir.remove(&self.name),
             Keeper::Nobody => Ok(()),
@@ -317,7 +352,7 @@ mod tests {
         let run_dir = RunDir::open(Some(&root.path().join("run"))).unwrap();
         let open = || run_dir.memory(root.path()).unwrap();
         let mut memo = open();
-        let Keeper::Default(_) = memo.keeper else { return };
+        let Keeper::Default { .. } = memo.keeper else { return };
         let file = default_path().join(run_dir.name_elsewhere(&memo.name));
         memo.store(b"old").unwrap();
         drop(memo);
@@ -333,6 +368,20 @@ mod tests {
         fs::remove_file(&file).unwrap();
         outcome.unwrap();
         assert_eq!(stale, None);
+    }
+
+    #[test]
+    fn the_reserved_room_is_no_memo_harms_none_and_outlasts_a_deletion() {
+        let (run, data) = (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir().unwrap());
+        let run_dir = RunDir::open(Some(run.path())).unwrap();
+        let open = || run_dir.memory(data.path()).unwrap().at_address("", "here").reserved();
+        assert_eq!(open().load(), None);
+        open().store(b"promised").unwrap();
+        let mut memo = open();
+        assert!(memo.load().unwrap().starts_with(b"promised"));
+        memo.delete().unwrap();
+        assert_eq!(memo.load(), None);
+        assert_eq!(fs::metadata(run.path().join(&memo.name)).unwrap().len(), RESERVED_BYTES as u64);
     }
 
     #[test]

@@ -230,6 +230,7 @@ impl Storage {
                 revoked: false,
                 is_guarded: Guard::marked(files) != Guard::Never,
             },
+            memo_error: None,
             retired: names.filter(|name| name.starts_with(TEMPORARY)).collect(),
             bytes_set_aside: 0,
             deletable_to: 0,

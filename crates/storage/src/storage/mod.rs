@@ -72,6 +72,7 @@ pub struct Storage {
     metadata: metadata::Writer,
     checkpoints: Checkpoints,
     memo_file: StoredMemo,
+    memo_error: Option<String>,
     /// The version that the directory's marker names.
     marked: Version,
     /// What its other marker says.
@@ -135,6 +136,11 @@ impl Storage {
     /// The most that this node may have acknowledged, according to the memo that it last wrote.
     pub fn remembered_bound(&self) -> Option<AckBound> {
         self.memo_file.acked_at_most()
+    }
+
+    /// Why the last memo could not be kept. A crash would then count as a power loss.
+    pub fn memo_error(&self) -> Option<&str> {
+        self.memo_error.as_deref()
     }
 
     /// How many bytes of entries have been set aside since the directory was opened.
@@ -328,7 +334,8 @@ impl Storage {
 
     fn remember(&mut self, memory: &mut dyn Memory) -> std::io::Result<()> {
         self.memo_file.written = self.metadata.last_written();
-        self.memo_file.store(memory)
+        self.memo_error = self.memo_file.store_what_fits(memory)?.map(|error| error.to_string());
+        Ok(())
     }
 
     /// Consensus has forgotten the checkpoint, and only a boot would find it again. So a file that can be neither

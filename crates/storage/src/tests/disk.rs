@@ -175,6 +175,7 @@ impl File for TestFile {
 pub struct TestMemory {
     memo: Option<Vec<u8>>,
     pub is_elsewhere: bool,
+    pub room: Option<usize>,
 }
 
 impl Memory for TestMemory {
@@ -187,6 +188,9 @@ impl Memory for TestMemory {
     }
 
     fn store(&mut self, memo: &[u8]) -> io::Result<()> {
+        if self.room.is_some_and(|room| room < memo.len()) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.memo = Some(memo.into());
         Ok(())
     }

@@ -5,7 +5,7 @@ use super::{DIRECTORY, FALLBACK, LEADER, Node, SEGMENT, configuration, reopen, s
 use crate::metadata::{self, COPIES};
 use crate::segments::{Name, parse_name};
 use crate::{Boot, Disk, Fallback, Settings, Storage, configurations};
-use caulk_consensus::{DirectoryId, Write};
+use caulk_consensus::{DirectoryId, Memo, MemoFile, Metadata, Write};
 use std::sync::Arc;
 
 const FRESH: DirectoryId = DirectoryId(0xf4e5);
@@ -106,4 +106,16 @@ fn a_boot_finds_the_configuration_in_each_entry_that_the_metadata_does_not_list(
     assert_eq!(reopen(&node.disk).found.configurations, batch.configurations);
     node.save();
     assert_eq!(reopen(&node.disk).found.configurations, []);
+}
+
+#[test]
+fn a_memo_that_outgrows_its_room_is_reported_and_still_tells_a_wiped_disk_where_the_log_ended() {
+    let mut node = three_segments();
+    node.memory.room = Some(200);
+    let Metadata { hard_state, synced_to: chain, configurations, trim, .. } = node.metadata.clone();
+    let (end, memo) = (chain.end().term_index(), Some(Memo { hard_state, chain, configurations, trim }));
+    node.write(Write::Memo(Box::new(MemoFile { memo, ..MemoFile::default() }))).unwrap();
+    assert!(node.storage.memo_error().is_some());
+    let kept = start(&TestDisk::default(), &mut node.memory).found.memo.unwrap();
+    assert_eq!((kept.is_revoked, kept.file.remembered), (true, end));
 }
