@@ -1,13 +1,19 @@
-# H17: a full disk cannot repair one flipped bit
+# H17: a full disk could not repair one flipped bit
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** Three full disks, whose segments have room, each get a flipped bit. The nodes try to repair it for ever, and
-no write is taken.
+**How it showed.** Three full disks, whose segments had room, each got a flipped bit. The nodes tried to repair it for ever, and
+no write was taken.
 
 **Cause.** A repair in place goes through `repair-journal`, which is kept empty, and so needs new blocks.
 
-**Lead.** Keep a reserve. That has not been tried.
+**Fix.** A start makes a file of three blocks, `repair-reserve`. If the journal finds no room, that file takes its name for one repair at a time.
+It never gives its blocks up, so whatever filled the disk cannot take them.
 
-**Test,** expected to fail:
-[`h17_a_full_disk_cannot_repair_one_flipped_bit.py`](../../bug-tests/open/h17_a_full_disk_cannot_repair_one_flipped_bit.py).
+**What still needs room.** A segment that is missing, metadata that has grown by over 2 KiB since the disk filled (dozens of holes or
+elections), and any write to a file system that copies on write. `caulk status` then says to make room.
+
+**Cost.** 12 KiB, and one more file in the format. On a full disk each hole takes four syncs of its own.
+
+**Test.** Script `regressions/a_full_disk_repairs_entries_that_share_blocks`, and `a_torn_repair_on_a_full_disk_harms_no_neighbour` in
+`crates/storage/src/tests/repair.rs`.

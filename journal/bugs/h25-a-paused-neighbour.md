@@ -1,14 +1,14 @@
-# H25: a paused neighbour slows every recovery
+# H25: a paused neighbour slowed every recovery
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A node is paused while it holds the lock of the machine's budget. Another, with 1.4 GB of keys, then takes
+**How it showed.** A node was paused while it held the lock of the machine's budget. Another, with 1.4 GB of keys, then took
 over 40 s to restart, in place of 3 s.
 
-**Cause.** Each draw on the budget, of 1 MiB at most, tries the lock for 25 ms (`with_schedule`, in `host/budget.rs`).
+**Cause.** Each draw on the budget, of 1 MiB at most, tried the lock for 25 ms (`with_schedule`, in `host/budget.rs`).
 
-**What was tried.** Remember that the lock was stuck. A trial of that made the reproduction pass. It was not tested further, or
-kept.
+**Fix.** A node remembers that it waited in vain, and then tries only once for each draw, until it finds the lock free.
 
-**Test,** expected to fail:
-[`h25_a_paused_neighbour_slows_every_recovery.py`](../../bug-tests/open/h25_a_paused_neighbour_slows_every_recovery.py).
+**Cost.** None. As before, each job keeps to the rate by itself while the lock is stuck, so together they may exceed it.
+
+**Test.** `a_paused_process_is_waited_for_only_once` in `crates/server/src/host/budget.rs`.

@@ -14,6 +14,7 @@ use crate::disk::rename_to_unused;
 use crate::entry::HEADER_BYTES;
 use crate::envelope::{self, Purpose};
 use crate::failure::{Failure, sync_file, sync_names};
+use crate::scan::file_length;
 use crate::segments::{Name, Segments, TEMPORARY, UNREADABLE};
 use crate::spare::{STEP_BYTES, Spare};
 use bytes::Bytes;
@@ -25,6 +26,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// The name of the repair journal. It is empty except during such a write.
 pub const REPAIR_JOURNAL: &str = "repair-journal";
+/// A full disk has no room for the journal to grow, so this file is kept to stand in for it.
+pub const REPAIR_RESERVE: &str = "repair-reserve";
+/// Enough for the two ends of one write, in their envelope.
+const RESERVE_BLOCKS: u64 = 3;
 /// Segments may be small, and a process may open only so many files.
 const MAX_OPEN_FILES: usize = 32;
 /// How often a block that is about to be rewritten is read before it counts as unreadable.
@@ -339,8 +344,29 @@ impl Writer {
         Ok(())
     }
 
-    /// Finishes a write through the repair journal that was interrupted.
-    pub fn replay_journal(&mut self, must_read: bool) -> Result<(), Failure> {
+    /// Finishes a write through the repair journal that was interrupted, and makes the files for the next.
+    pub fn open_for_repairs(&mut self, files: &[(String, u64)], is_patient: bool) -> Result<(), Failure> {
+        let disk = self.segments.disk.clone();
+        // A disk that is full already must do without these files.
+        let unless_full =
+            |made: Result<(), Failure>| made.or_else(|it| if it.is_disk_full() { Ok(()) } else { Err(it) });
+        match file_length(files, REPAIR_JOURNAL) {
+            Some(length) => self.replay_journal(is_patient && length > 0)?,
+            None => unless_full(disk.create(REPAIR_JOURNAL).map(drop).map_err(Failure::Write))?,
+        }
+        if file_length(files, REPAIR_RESERVE) < Some(RESERVE_BLOCKS * disk.block_bytes()) {
+            unless_full(self.make_reserve())?;
+        }
+        sync_names(&*disk)
+    }
+
+    fn make_reserve(&self) -> Result<(), Failure> {
+        let reserve = self.segments.disk.create(REPAIR_RESERVE)?;
+        reserve.write(0, &vec![0; (RESERVE_BLOCKS * self.segments.block_bytes()) as usize])?;
+        sync_file(&*reserve)
+    }
+
+    fn replay_journal(&mut self, must_read: bool) -> Result<(), Failure> {
         let disk = self.segments.disk.clone();
         let journal = disk.create(REPAIR_JOURNAL)?;
         let blocks = match envelope::read(&*journal, 0, disk.block_bytes()) {
@@ -356,8 +382,7 @@ impl Writer {
             let block = self.keeping_intact_entries(start, block.into());
             self.write_blocks(start, &block)?;
         }
-        self.clear_journal(&*journal)?;
-        sync_names(&*disk)
+        self.clear_journal(&*journal)
     }
 
     /// A disk can forget that the journal was emptied, and yet keep a later repair of the same block. Replaying the
@@ -507,19 +532,59 @@ impl Writer {
 
     /// Any block that is shared with other bytes goes through the repair journal.
     fn write_images(&mut self, images: &[Image]) -> Result<(), Failure> {
+        let Some(record) = self.journal_for(images) else {
+            return images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes));
+        };
+        let written =
+            self.open_journal().and_then(|journal| Ok(journal.write(0, &record).map(|()| journal)?));
+        let journal = match written {
+            Err(failure) if failure.is_disk_full() => {
+                return images.iter().try_for_each(|image| self.write_on_full_disk(image));
+            }
+            written => written?,
+        };
+        sync_file(&*journal)?;
+        images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes))?;
+        self.clear_journal(&*journal)
+    }
+
+    /// The reserve has the journal's name for as long as the write takes, and so never gives up its blocks.
+    fn write_on_full_disk(&mut self, image: &Image) -> Result<(), Failure> {
+        let Some(record) = self.journal_for(std::slice::from_ref(image)) else {
+            return self.write_blocks(image.start, &image.bytes);
+        };
+        let disk = self.segments.disk.clone();
+        let reserve = disk.create(REPAIR_RESERVE)?;
+        reserve.write(0, &record)?;
+        sync_file(&*reserve)?;
+        disk.rename(REPAIR_RESERVE, REPAIR_JOURNAL)?;
+        sync_names(&*disk)?;
+        self.write_blocks(image.start, &image.bytes)?;
+        self.sync()?;
+        disk.rename(REPAIR_JOURNAL, REPAIR_RESERVE)?;
+        sync_names(&*disk)
+    }
+
+    fn open_journal(&self) -> Result<Box<dyn File>, Failure> {
+        let disk = &*self.segments.disk;
+        match disk.open(REPAIR_JOURNAL) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let journal = disk.create(REPAIR_JOURNAL)?;
+                sync_names(disk).map(|()| journal)
+            }
+            opened => Ok(opened?),
+        }
+    }
+
+    /// `None` if no block is shared.
+    fn journal_for(&self, images: &[Image]) -> Option<Vec<u8>> {
         let block = self.segments.block_bytes();
         let shared =
             images.iter().flat_map(|image| image.shared.iter().map(|&at| (at, image.block(at, block))));
         // Of two images of one block, the later includes the earlier.
         let blocks = Vec::from_iter(BTreeMap::from_iter(shared));
-        if blocks.is_empty() {
-            return images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes));
-        }
-        let journal = self.segments.disk.create(REPAIR_JOURNAL)?;
-        journal.write(0, &envelope::seal(Purpose::RepairJournal(self.segments.cluster), &blocks, block))?;
-        sync_file(&*journal)?;
-        images.iter().try_for_each(|image| self.write_blocks(image.start, &image.bytes))?;
-        self.clear_journal(&*journal)
+        (!blocks.is_empty())
+            .then(|| envelope::seal(Purpose::RepairJournal(self.segments.cluster), &blocks, block))
     }
 
     /// Returns false if the block cannot be read.

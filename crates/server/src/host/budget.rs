@@ -12,7 +12,7 @@ use caulk_node::{Clock, Pace, Priority, Read};
 use parking_lot::Mutex;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -45,12 +45,15 @@ pub(crate) struct Budget {
     unpaid: Arc<AtomicI64>,
     /// Set while the node opens its files: until when its reads will wait for their turns.
     starting_until: Arc<Mutex<Option<Instant>>>,
+    /// The last wait for the schedule's lock was in vain.
+    is_stuck: Arc<AtomicBool>,
     metrics: Arc<Metrics>,
 }
 
 impl Budget {
     pub fn new(run_dir: RunDir, bytes_per_second: u64, metrics: Arc<Metrics>) -> Budget {
-        Budget { run_dir, bytes_per_second, unpaid: Arc::default(), starting_until: Arc::default(), metrics }
+        let (unpaid, starting_until, is_stuck) = Default::default();
+        Budget { run_dir, bytes_per_second, unpaid, starting_until, is_stuck, metrics }
     }
 
     /// Runs a node's start, whose reads take turns as the most urgent work. A whole rack starts at once, and would
@@ -134,9 +137,12 @@ impl Budget {
         }
     }
 
-    /// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms.
+    /// The kernel frees a dead process's lock, but not a paused one's, so this gives up after about 25 ms. It then does not
+    /// wait again until it has found the lock free, or each draw would cost that.
     fn with_schedule<T>(&self, act: impl FnOnce(&mut Schedule) -> T) -> Option<T> {
-        self.try_schedule(11, act)
+        let result = self.try_schedule(if self.is_stuck.load(Relaxed) { 1 } else { 11 }, act);
+        self.is_stuck.store(result.is_none(), Relaxed);
+        result
     }
 
     /// The file is opened each time: a lock belongs to an open file, and the folder may have been emptied.
@@ -300,5 +306,22 @@ mod tests {
         let paused = budget.run_dir.file(FILE_NAME).unwrap();
         paused.lock().unwrap();
         budget.claim(Priority::Repair).spend(1);
+    }
+
+    #[test]
+    fn a_paused_process_is_waited_for_only_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let budget = budget(&folder, u64::MAX);
+        let paused = budget.run_dir.file(FILE_NAME).unwrap();
+        paused.lock().unwrap();
+        // However busy the machine, one of so many draws is quick, unless each sleeps.
+        let draw = |_| {
+            let began = Instant::now();
+            budget.claim(Priority::Repair).spend(1);
+            began.elapsed()
+        };
+        assert!((0..100).map(draw).min().unwrap() < Duration::from_millis(20));
+        paused.unlock().unwrap();
+        assert!(budget.with_schedule(|_| ()).is_some() && !budget.is_stuck.load(Relaxed));
     }
 }

@@ -16,7 +16,7 @@ use crate::memo::StoredMemo;
 use crate::metadata::{self, COPIES, Copy, MetadataFile, Owner};
 use crate::scan::{self, Depth, Scan};
 use crate::segments::{Segments, TEMPORARY};
-use crate::writer::{REPAIR_JOURNAL, Writer};
+use crate::writer::Writer;
 use crate::{ClusterId, Disk, HEADER_BYTES, Memory, Unsupported, version};
 use caulk_consensus::{
     AckBound, Chain, Checkpoint, ChunkSet, DirectoryId, EntryRange, Found, Index, Metadata, Offset, Rng,
@@ -257,7 +257,7 @@ impl Storage {
         term_may_be_old: bool,
     ) -> Result<Scan, Failure> {
         let is_patient = !self.settings.gives_up_unreadable;
-        self.log.replay_journal(is_patient && scan::file_length(files, REPAIR_JOURNAL) > Some(0))?;
+        self.log.open_for_repairs(files, is_patient)?;
         self.restore_lengths(files)?;
         let io_unit = self.settings.io_unit_bytes;
         let quick = Depth { newest_bytes: 8 * io_unit, blank_bytes: io_unit };

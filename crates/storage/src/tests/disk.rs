@@ -20,6 +20,8 @@ pub struct State {
     /// Reads fail in every file whose name begins so.
     pub unreadable: Option<&'static str>,
     pub syncs_fail: bool,
+    /// No write may make a file longer.
+    pub is_full: bool,
     /// Of every file.
     pub origin: Origin,
     /// The files that have been synced.
@@ -137,6 +139,10 @@ impl File for TestFile {
         assert!(offset.is_multiple_of(BLOCK) && (blocks.len() as u64).is_multiple_of(BLOCK));
         self.record(|| Call::Write(offset, blocks.into()));
         let mut state = self.disk.state();
+        let length = state.files.get(&self.name).map_or(0, Vec::len);
+        if state.is_full && offset as usize + blocks.len() > length {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let torn = state.tears_after == Some(0);
         state.tears_after = state.tears_after.and_then(|writes| writes.checked_sub(1));
         let file = state.files.get_mut(&self.name).ok_or(io::ErrorKind::NotFound)?;

@@ -24,6 +24,7 @@ fn tear_everywhere(setup: impl Fn() -> (Node, EntryRange, Write)) {
         if node.write(write).is_ok() {
             return assert!(writes >= 2, "the journal and the log were both torn");
         }
+        assert_eq!(node.disk.state().tears_after, None, "it failed though nothing tore");
         let mut holdings = reopen(&node.disk).found.holdings;
         holdings.remove(&hurt);
         assert_eq!(holdings, node.holdings_without(&[hurt]), "torn after {writes} writes");
@@ -72,6 +73,15 @@ fn what_the_journal_adds_to_a_short_file_is_kept() {
 #[test]
 fn a_torn_repair_harms_no_neighbour() {
     tear_everywhere(holed);
+}
+
+#[test]
+fn a_torn_repair_on_a_full_disk_harms_no_neighbour() {
+    tear_everywhere(|| {
+        let setup = holed();
+        setup.0.disk.state().is_full = true;
+        setup
+    });
 }
 
 #[test]
