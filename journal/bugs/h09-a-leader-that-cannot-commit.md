@@ -1,15 +1,19 @@
-# H9: a leader that can commit nothing keeps its place
+# H9: a leader that could commit nothing kept its place
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** One follower's disk is full, and the leader loses its links to two others. Three healthy nodes reach each
-other, and no write is taken.
+**How it showed.** One follower's disk was full, and the leader lost its links to two others. Three healthy nodes reached each
+other, and no write was taken.
 
-**Cause.** The leader still hears a majority, so `heartbeat` in `leader/mod.rs` does not resign. The follower that hears it
-denies every pre-vote.
+**Cause.** Raft judges a leader by its heartbeats. This one still heard a majority, so it did not resign, and the follower that heard
+it denied every pre-vote.
 
-**What was tried.** Transfer the leadership when commits stall while voters are silent. Resigning is not enough. A trial of that
-made the reproduction pass. It was not tested further, or kept.
+**Fix.** Each append says how long its leader has been waiting for a commit. After three election timeouts and 2 W, followers ask for
+pre-votes and grant them, and go on following meanwhile ([R14](../../docs/internals/protocol-members.md#a-leader-that-commits-nothing-is-replaced)).
+A leader that resigned, or transferred its place, could not know whether another would do better. If none can commit, the old one
+still serves reads, which a new one could not. The pre-vote asks just that question.
 
-**Test,** expected to fail:
-[`h09_a_leader_that_cannot_commit_keeps_its_place`](../../crates/sim/open-bugs/h09_a_leader_that_cannot_commit_keeps_its_place).
+**Cost.** Appends changed format. Writes stop for 7 s before the search for another leader begins.
+
+**Tests.** Scripts `away/a_leader_that_cannot_commit_is_replaced` and `away/a_stuck_leader_that_nobody_can_replace_serves_reads`, and
+`caulk-lab sim --climate unruly`.

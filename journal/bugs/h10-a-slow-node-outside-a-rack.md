@@ -1,17 +1,23 @@
-# H10: a slow node outside a rack keeps it from its permits
+# H10: a slow node outside a rack kept it from its permits
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** Three healthy members share a labelled rack. With a slow leader outside it, writes never resume. With a slow
-voter, they stop for up to 57 s. With `--fsync-window 5s` and no labels there were also gaps of 54 s, which nobody has traced.
+**How it showed.** Three healthy members shared a labelled rack. With a slow leader outside it, writes never resumed. With a slow
+voter, they stopped for up to 57 s. With a slow follower, each commit took longer than clients wait.
 
-**Cause.** The rack's 10 s of patience begin again with each campaign. A slow leader's attempt to make way lapses inside its own
-sync.
+**Cause.** Signs of life were taken for progress.
 
-**Lead.** Waive the 10 s once the network is seen to work. That much was tried. A transfer must also outlast the leader's sync.
-No trial was tested further, or kept.
+- The rack's 10 s of patience began again with each campaign, each leader, and each late acknowledgement.
+- A slow leader's attempt to make way lapsed inside its own sync.
+- A node that granted every pre-vote and failed every real one kept the other three from asking for permits.
+- A leader that had stopped committing still had its followers drop the permits that they had just given to a candidate.
 
-**Tests,** expected to fail:
+**Fix.** Each node has one clock of how long it has waited for a commit, which only a commit stops (`context/commit_wait.rs`). The
+rack's 10 s run on that clock. They are waived if an outsider has been heard while a commit was overdue, since the switch then works.
+That one rule replaces the leader's and the candidate's, and their exceptions for learners and surveys. No permit is dropped while a
+commit is overdue. A transfer does not count the leader's own syncs. After one vote has failed, the next may ask for permits.
 
-- [`h10_a_slow_leader_outside_the_rack_stops_writes`](../../crates/sim/open-bugs/h10_a_slow_leader_outside_the_rack_stops_writes)
-- [`h10_a_slow_voter_keeps_a_rack_from_its_permits`](../../crates/sim/open-bugs/h10_a_slow_voter_keeps_a_rack_from_its_permits)
+**Cost.** For 10 s after such a stall, a rack whose switch dies takes permits at once. If it then loses power, the cluster waits for it.
+
+**Tests.** Scripts `racks/a_rack_replaces_a_slow_leader_outside_it`, `racks/a_rack_does_not_wait_for_a_slow_voter` and
+`racks/a_rack_does_not_wait_for_a_slow_follower`, and `caulk-lab sim --climate unruly`.

@@ -1,15 +1,15 @@
-# H14: two members are down, and neither is on record as away
+# H14: two members were down, and neither was on record as away
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A member dies, and 5 s later the leader. The other three run for a minute. Two of them then lose power and
-return whole, and wait for ever.
+**How it showed.** A member died, and 5 s later the leader. The other three ran for a minute. Two of them then lost power and
+returned whole, and waited for ever.
 
-**Cause.** A record that is begun for one member neither completes nor makes way for another: `follow_attendance`, in
-`records.rs`, stays at `Unsettled`.
+**Cause.** A record that was begun for one member ended only if a leader called that very member away. The new leader named the other.
 
-**What was tried.** Let the record leave that state. A trial of that made the reproduction pass. It was not tested further, or
-kept.
+**Fix.** It ends if the member is silent and the leader calls anyone away. A leader that names another misses two, and a record of
+either is enough. Safety never depended on who is named, only on the record's having aged.
 
-**Test,** expected to fail:
-[`h14_two_down_and_nobody_on_record_as_away`](../../crates/sim/open-bugs/h14_two_down_and_nobody_on_record_as_away).
+**Cost.** None.
+
+**Test.** Script `away/a_record_that_is_begun_ends_under_the_next_leader`.

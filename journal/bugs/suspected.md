@@ -13,6 +13,5 @@ and a file of its own.
 
 **Hangs**
 
-- A member that restarts every 200 ms may stop all commits, since each recovery changes the nonces.
 - Harsh seed 3076, with changes of members forced on, ended in a needless refusal at bbff0a6.
 - [The longest gaps in the test of failover](../../docs/results/failover.md) were never traced.

@@ -96,6 +96,8 @@ pub struct Append {
     pub wide: Option<Index>,
     /// R14: if the next append does not come within this time, the leader has probably failed.
     pub silence: Duration,
+    /// R14: for how long the leader has been waiting for a commit.
+    pub waited: Duration,
     /// The receiver keeps up, and nobody has it on record as away.
     pub counts: bool,
     /// Echoed in the acknowledgement, to confirm reads.

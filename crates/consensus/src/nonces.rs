@@ -7,9 +7,19 @@
 //!
 //! A node that learns of such a change begins a new *round*: it draws a new *request nonce*, discards the replies that
 //! it has, and asks again. The replies of one round were therefore all true at the same moment.
+//!
+//! A member that restarts again and again would end every round before its replies were in. So each peer may end only so many,
+//! and its further messages are dropped for a while. That is as safe as any loss of a message.
 
-use crate::{Member, PerMember, Rng};
+use crate::{Member, PerMember, Rng, Time};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// How many recoveries a peer may begin in a row, and after that, in how many election timeouts it may begin one.
+const RECOVERIES_IN_A_ROW: u32 = 4;
+const TIMEOUTS_PER_RECOVERY: u32 = 2;
+/// A peer changes its nonce for the recoveries of each of the others too, so it may do that this many times as often.
+const NONCES_PER_RECOVERY: u32 = 4;
 
 /// Changes whenever its node may have forgotten a promise, or vouches for one that may have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +48,24 @@ pub struct Nonces {
     peers: PerMember<ReceiverNonce>,
     /// The last recovery that each peer told of.
     recoveries: PerMember<RecoveryId>,
+    /// What is left of each peer's rations of new nonces and new recoveries.
+    nonce_rations: PerMember<Ration>,
+    recovery_rations: PerMember<Ration>,
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Debug, Default)]
+struct Ration(Time);
+
+impl Ration {
+    fn take(&mut self, capacity: u32, refill: Duration, now: Time) -> bool {
+        let full_at = self.0.max(now) + refill;
+        let has_one = full_at <= now + refill * capacity;
+        if has_one {
+            self.0 = full_at;
+        }
+        has_one
+    }
 }
 
 impl Nonces {
@@ -61,6 +89,25 @@ impl Nonces {
     /// The caller must discard the replies that it has.
     pub fn draw_round(&mut self, rng: &mut Rng) {
         self.round = RequestNonce(rng.draw());
+    }
+
+    /// Whether to heed `peer` when it tells of `nonce`.
+    pub fn admits(&mut self, peer: Member, nonce: ReceiverNonce, now: Time, timeout: Duration) -> bool {
+        let refill = timeout * TIMEOUTS_PER_RECOVERY / NONCES_PER_RECOVERY;
+        self.peers[peer] == nonce
+            || self.nonce_rations[peer].take(RECOVERIES_IN_A_ROW * NONCES_PER_RECOVERY, refill, now)
+    }
+
+    /// Whether to heed a survey that `peer` makes for `recovery`.
+    pub fn admits_recovery(
+        &mut self,
+        peer: Member,
+        recovery: RecoveryId,
+        now: Time,
+        timeout: Duration,
+    ) -> bool {
+        self.recoveries[peer] == recovery
+            || self.recovery_rations[peer].take(RECOVERIES_IN_A_ROW, timeout * TIMEOUTS_PER_RECOVERY, now)
     }
 
     /// Returns whether this is news, which ends the round.

@@ -220,7 +220,8 @@ impl RecordKeeper {
             (Absence::Away(member), _) if !silent.contains(member) => Absence::Unsettled(member),
             (Absence::Unsettled(_), _) if !ageing.is_done(now) => return false,
             (Absence::Unsettled(member), _) if !silent.contains(member) => Absence::None,
-            (Absence::Unsettled(member), Some(away)) if away == member => {
+            // A leader that calls another member away misses two, and then a record of either will do.
+            (Absence::Unsettled(member), Some(_)) => {
                 self.promised_at_most = self.promised_at_most.max(promised);
                 Absence::Away(member)
             }

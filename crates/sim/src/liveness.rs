@@ -12,7 +12,7 @@ use caulk_node::{Loss, Role, State};
 use std::time::Duration;
 
 /// Promise 5.
-const RESUME_WITHIN: Duration = Duration::from_secs(30);
+pub const RESUME_WITHIN: Duration = Duration::from_secs(30);
 
 impl World {
     /// Ends all faults, and takes the cluster through each situation in which it has promised to serve.

@@ -41,6 +41,8 @@ pub enum Climate {
     Rack,
     /// Only blackouts: all five lose power in the middle of a batch, on disks that tear writes and do nothing worse
     Blackout,
+    /// Three of five stay healthy and connected, and must serve all the while. The other two misbehave without end
+    Unruly,
 }
 
 impl Climate {
@@ -50,6 +52,7 @@ impl Climate {
             Climate::Harsh => &[2, 3, 5, 10, 20],
             Climate::Rack => &[1, 3, 6, 12],
             Climate::Blackout => &[12],
+            Climate::Unruly => &[1, 1, 1, 2],
         }
     }
 }
@@ -111,6 +114,17 @@ impl Setup {
             // So that segments are soon recycled.
             (config.segment_bytes, config.retain_bytes, config.replay_bytes) = (4 << 10, 4 << 10, 0);
         }
+        if climate == Climate::Unruly && rng.percent(80) {
+            // Only against the product's own times do 30 s mean much.
+            let usual = small_config(5);
+            config = Config {
+                fsync_window: millis(rng.pick(&[0, 2000, 2000, 2000, 2000, 5000])),
+                heartbeat_interval: usual.heartbeat_interval,
+                election_timeout: usual.election_timeout,
+                request_timeout: usual.request_timeout,
+                ..config
+            };
+        }
         let racks = match draw_racks(climate, rng) {
             // Every quorum then commits at once, so the rules of recovery get no help from ageing.
             racks if racks.is_empty() && config.survives == Outage::Rack && rng.percent(80) => {
@@ -141,6 +155,7 @@ impl Setup {
             Climate::Harsh => harshen(hazards, rng),
             Climate::Rack => rack_hazards(rng),
             Climate::Blackout => Hazards::default(),
+            Climate::Unruly => Hazards { lies: hazards.lies, garbles: hazards.garbles, ..Hazards::default() },
         };
         Setup { members: NodeSet::all(config.initial_cluster.len()), racks, hazards, config, timing, load }
     }
@@ -234,7 +249,8 @@ fn small_config(size: usize) -> Config {
 
 fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
     let is_rack = matches!(climate, Climate::Rack | Climate::Blackout);
-    let size = if is_rack { 5 } else { rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]) };
+    let size =
+        if is_rack || climate == Climate::Unruly { 5 } else { rng.pick(&[5, 5, 5, 5, 5, 5, 5, 3, 3, 1]) };
     let election_timeout = millis(rng.pick(&[150, 300, 300, 1000]));
     let config = Config {
         fsync_window: election_timeout * rng.pick(&[0, 1, 1, 2, 2, 4]).max(is_rack.into()) / 2,
@@ -265,7 +281,9 @@ fn draw_config(climate: Climate, rng: &mut Rng) -> Config {
 /// The last three letters are for nodes that may be added.
 fn draw_racks(climate: Climate, rng: &mut Rng) -> String {
     let layouts: &[&str] = match climate {
-        Climate::Rack => &["", "", "aaabcabc", "aaabcabc", "aabbccab", "aaabbabc", "aa-b--ab"],
+        Climate::Rack | Climate::Unruly => {
+            &["", "", "aaabcabc", "aaabcabc", "aabbccab", "aaabbabc", "aa-b--ab"]
+        }
         _ => &["", "", "", "", "", "aaabcabc", "aabbccab", "abaabcab", "aaaabbba", "aa-b--ab"],
     };
     rng.pick(layouts).into()

@@ -84,6 +84,14 @@ fn blackouts_that_tear_a_batch_cause_no_refusal() {
 }
 
 #[test]
+fn three_healthy_members_serve_whatever_the_other_two_do() {
+    let report = simulate(Climate::Unruly, 0, 100);
+    for kind in ["healthy trios inside one rack", "power losses that undid a sync", "writes that timed out"] {
+        assert!(report.tally.contains_key(kind), "there were no {kind}");
+    }
+}
+
+#[test]
 fn fresh_seeds_keep_the_promises() {
     let first_seed = fastrand::u64(1 << 32..1 << 48);
     // Past the harness's capture, so that it shows even if the run is cut short.

@@ -5,6 +5,7 @@
 
 mod address_book;
 mod ageing;
+mod commit_wait;
 mod disk;
 mod lag;
 mod outbox;
@@ -17,13 +18,14 @@ pub(crate) use lag::LocalLag;
 use crate::hard_state::HardStateWriter;
 use crate::message::{Attendance, Body, Fitness, History, Note, Request};
 use crate::nonces::Nonces;
-use crate::quorum::{Conditions, Voters};
+use crate::quorum::{Conditions, RACK_PATIENCE, Voters};
 use crate::{
     Config, Configuration, Configurations, EntryId, Event, HardState, Index, LeaderId, Log, Member, Members,
-    Message, Rng, Term, TermIndex, Time, Versions,
+    Message, Outage, Rng, Term, TermIndex, Time, Versions,
 };
 pub use address_book::AddressBook;
 use ageing::LogAgeing;
+use commit_wait::CommitWait;
 use outbox::Outbox;
 use peers::Peers;
 use schedule::SaveSchedule;
@@ -48,6 +50,7 @@ pub(crate) struct Context {
     /// The configuration that the operator was last told of.
     reported: Arc<Configuration>,
     pub lag: LocalLag,
+    pub wait: CommitWait,
     /// Until then it does not give up a leadership for being slow (R14).
     pub keeps_leading_until: Time,
     /// The last leadership that it tried to give up for that reason.
@@ -75,6 +78,7 @@ impl Context {
             nonces,
             peers,
             lag,
+            wait: CommitWait::default(),
             keeps_leading_until: Time::ZERO,
             made_way_in: None,
             remembered: TermIndex::default(),
@@ -159,6 +163,30 @@ impl Context {
     pub fn aged_up_to(&self, upto: EntryId) -> EntryId {
         let aged = self.ageing.aged(self.now);
         if self.config.fsync_window.is_zero() || aged.end >= upto.end { upto } else { aged }
+    }
+
+    /// Whether this node has waited for a commit for an election timeout, beyond any time that every commit takes.
+    pub fn is_commit_overdue(&self) -> bool {
+        let usual =
+            if self.config.survives == Outage::All { self.config.fsync_window } else { Duration::ZERO };
+        self.wait.since(self.now) + usual + self.config.election_timeout <= self.now
+    }
+
+    /// R13: whether permits for `trio` may be asked for yet. A rack's switch often dies seconds before its power. If the rack's
+    /// three took permits meanwhile, the other two could not vouch for them afterwards.
+    pub fn may_ask_for(&self, trio: Members) -> bool {
+        let (voters, since) = (self.voters(), self.wait.since(self.now));
+        let others = voters.all().except(trio);
+        // If commits stall although an outsider can be heard, the switch is not to blame.
+        let is_heard_through_switch = |peer| {
+            !voters.share_a_rack(trio.with(peer))
+                && self.peers.heard_late_at(peer).is_some_and(|at| self.now < at + RACK_PATIENCE)
+        };
+        !voters.share_a_rack(trio)
+            || self.hard.records().has_given(trio)
+            || others.iter().all(|peer| self.peers.has_closed(peer))
+            || others.iter().any(is_heard_through_switch)
+            || since + RACK_PATIENCE <= self.now
     }
 
     /// R3: records a permit for `trio`, if this node is in it. Returns it once it has aged.

@@ -11,8 +11,8 @@ struct Peer {
     link: Option<Link>,
     /// When it last spoke. A broken connection clears this.
     heard_at: Option<Time>,
-    /// When it last asked what this node holds, which it does only while it is not serving.
-    surveyed_at: Option<Time>,
+    /// When it last spoke while a commit was overdue.
+    heard_late_at: Option<Time>,
     /// The newest of its statements of attendance, as leader, that this node has seen.
     attendance: (LeaderId, u32),
     /// A loss that it reports, and until when to believe that.
@@ -31,8 +31,11 @@ impl Peers {
         self.0.retain(peers);
     }
 
-    pub fn on_message(&mut self, peer: Member, now: Time) {
+    pub fn on_message(&mut self, peer: Member, is_overdue: bool, now: Time) {
         self.0[peer].heard_at = Some(now);
+        if is_overdue {
+            self.0[peer].heard_late_at = Some(now);
+        }
     }
 
     pub fn learn_versions(&mut self, peer: Member, versions: Versions) {
@@ -58,12 +61,8 @@ impl Peers {
         self.is_disconnected(peer) && self.0[peer].link == Some(Link::Closed)
     }
 
-    pub fn on_survey(&mut self, peer: Member, now: Time) {
-        self.0[peer].surveyed_at = Some(now);
-    }
-
-    pub fn has_surveyed_since(&self, peer: Member, since: Time) -> bool {
-        self.0[peer].surveyed_at.is_some_and(|at| at >= since)
+    pub fn heard_late_at(&self, peer: Member) -> Option<Time> {
+        self.0[peer].heard_late_at
     }
 
     pub fn heard_at(&self, peer: Member) -> Option<Time> {

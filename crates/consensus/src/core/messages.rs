@@ -37,7 +37,18 @@ impl Consensus {
         if !self.cx.book.members().contains(from) || !self.is_of_this_era(from, &message) {
             return;
         }
-        self.cx.peers.on_message(from, now);
+        self.cx.peers.on_message(from, self.cx.is_commit_overdue(), now);
+        let (nonces, timeout) = (&mut self.cx.nonces, self.cx.config.election_timeout);
+        let is_heeded = match message.body {
+            Body::Request { request: Request::Survey { recovery, .. }, .. } => {
+                nonces.admits_recovery(from, recovery, now, timeout)
+            }
+            Body::Stale(nonce) => nonces.admits(from, nonce, now, timeout),
+            _ => true,
+        };
+        if !is_heeded {
+            return;
+        }
         match message.body {
             Body::Request { round, receiver, request } => {
                 self.on_request(from, message.term, round, receiver, request)
@@ -79,7 +90,6 @@ impl Consensus {
             // A disk that has just moved could forget having been here, so it does not answer yet (R6).
             Request::Survey { .. } if !self.health.is_proven() && cx.now < self.quiet_until => None,
             Request::Survey { loss, .. } => {
-                cx.peers.on_survey(from, cx.now);
                 cx.peers.report_loss(from, loss, cx.now + cx.config.election_timeout * 3);
                 Some(Reply::Answer(Box::new(self.answer())))
             }
@@ -87,6 +97,9 @@ impl Consensus {
             // R12: another directory must not answer for the one on record. It says who it is instead.
             Request::Append(append) if append.directory != cx.config.own.directory => Some(self.introduce()),
             Request::Vote(request) if request.directory != cx.config.own.directory => None,
+            Request::Append(append) if term == cx.term() && raft::is_stuck(&append, cx) => {
+                self.on_append_of_stuck_leader(from, term, *append)
+            }
             Request::Append(append) => self.on_append(from, term, *append),
             Request::Learn(learn) => self.on_learn(from, term, *learn),
             // A node without a role is silent rather than negative, so that the candidate asks for a trio at once.
@@ -136,6 +149,23 @@ impl Consensus {
             self.halt(halt);
             None
         })
+    }
+
+    /// R14: this node follows a leader that commits nothing like any other, and meanwhile asks for pre-votes.
+    fn on_append_of_stuck_leader(&mut self, from: Member, term: Term, mut append: Append) -> Option<Reply> {
+        let pre_vote = self.health.role_mut().and_then(Role::take_pre_vote);
+        let configuration = self.cx.log.configuration().clone();
+        // Its successor may need the member that it calls away.
+        append.attendance.away = None;
+        let reply = self.on_append(from, term, append);
+        self.health.review(&self.cx.log);
+        self.follower.look_for_another(self.cx.now);
+        if let (Some(role), Some(pre_vote)) = (self.health.role_mut(), pre_vote)
+            && configuration == *self.cx.log.configuration()
+        {
+            *role = pre_vote;
+        }
+        reply
     }
 
     pub(super) fn follow(&mut self, leader: Member, id: LeaderId, silence: Duration, counts: bool) {

@@ -22,8 +22,8 @@ use crate::repair::{self, Repair};
 use crate::retention::Retention;
 use crate::source::Source;
 use crate::{
-    Batch, Condition, EntryId, Event, Exposure, LeaderId, Log, Member, Members, Message, RoleName, Task,
-    Term, Time, Write,
+    Batch, Condition, EntryId, Event, Exposure, Index, LeaderId, Log, Member, Members, Message, RoleName,
+    Task, Term, Time, Write,
 };
 use recovery::Search;
 use std::time::Duration;
@@ -57,6 +57,7 @@ impl Consensus {
         self.cx.lag.woke(now, &self.cx.config);
         self.advance_repair();
         self.advance_recovery();
+        self.watch_commits();
         match self.health.role_mut() {
             Some(role) => role.advance(&mut self.follower, &mut self.cx),
             None => self.follower.expire(now),
@@ -83,10 +84,11 @@ impl Consensus {
 
     /// Every write that was polled is durable, as far as the disk says, and `poll_write` has no more.
     pub fn handle_synced(&mut self, now: Time) {
+        let took = now.saturating_sub(self.cx.now);
         self.cx.on_synced(now, self.health.is_proven());
         self.quiet_until = self.quiet_until.min(now + self.cx.config.fsync_window);
         if let Some(leader) = self.health.leader_mut() {
-            leader.on_own_log_synced(&mut self.cx);
+            leader.on_own_log_synced(took, &mut self.cx);
         }
     }
 
@@ -131,6 +133,15 @@ impl Consensus {
         self.retention.free_bytes = bytes;
     }
 
+    /// With nothing in the log to wait for, a node that has no leader, no quorum or no room waits for the entry that cannot be written.
+    fn watch_commits(&mut self) {
+        let (commit, end) = (self.cx.log.commit().index, self.cx.log.end().index);
+        let could_write =
+            || self.follower.has_live_leader(&self.cx) || self.takes_writes() && !self.is_full();
+        let is_blocked = commit == end && !could_write();
+        self.cx.wait.observe(commit, Index(end.0.saturating_add(is_blocked.into())), self.cx.now);
+    }
+
     fn advance_retention(&mut self) {
         if !self.cx.schedule.take_due(self.cx.now) {
             return;
@@ -154,7 +165,7 @@ impl Consensus {
         match &self.health {
             Health::Serving(role) => {
                 assert!(log.is_anchored() && log.is_whole(), "promise 4: a damaged node has no role");
-                assert!(matches!(role, Role::Follower) || self.follower.leader().is_none());
+                assert!(role.name() == RoleName::Follower || self.follower.leader().is_none());
             }
             Health::Damaged => assert!(log.is_anchored() && !log.is_whole()),
             Health::Unproven(_) => assert!(self.recovery.is_some(), "only a recovery proves a node"),

@@ -4,7 +4,7 @@ use super::Consensus;
 use crate::answer::Answer;
 use crate::context::Context;
 use crate::evidence::Evidence;
-use crate::hard_state::Halt;
+use crate::hard_state::{Halt, Vote};
 use crate::health::{Decision, Health, Recovery, Target, boot};
 use crate::message::{History, Note};
 use crate::raft::Follower;
@@ -128,6 +128,9 @@ impl Consensus {
         }
         cx.review_members();
         cx.out.save();
+        if cx.hard.vote() == Vote::For(cx.config.me) && cx.log.commit().leader_id.term < cx.term() {
+            self.follower.hold_back(cx);
+        }
         self.follower.campaign_soon(cx);
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::message::{Attendance, Fitness, Request, VoteRequest};
-use crate::quorum::{Conditions, RACK_PATIENCE};
+use crate::quorum::Conditions;
 use crate::{Index, Member, Members, PerMember, TermIndex, Time};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -212,28 +212,20 @@ impl Campaign {
     /// first gets time to reply, and one that has a better log gets time to win.
     fn consider_trio(&mut self, cx: &Context) {
         let willing = self.willing(cx);
-        if self.ballot != Ballot::PreVote || !cx.voters().has_trios() || willing.len() != 3 {
+        // A fourth node may grant every pre-vote, which needs no disk, and fail every real one.
+        let expects_a_fourth = self.ballot == Ballot::Vote && self.setbacks == 0;
+        if expects_a_fourth || !cx.voters().has_trios() || willing.len() != 3 {
             return;
         }
         let (others, three_since) =
             (cx.voters().all().except(willing), *self.three_since.get_or_insert(cx.now));
         let soonest = self.permits_from.max(self.began_at + cx.config.heartbeat_interval);
-        // One that is in reach and still cannot recover may be waiting for a leader to admit it. It could vouch for nobody.
-        let is_stuck = |peer| cx.peers.has_surveyed_since(peer, three_since + cx.patience());
         let ask_at = match () {
-            // R13: the rack's switch may have died, and its power may be next. The wait is to spare it new permits, so a
-            // trio that has them already, and has only lost its leader, does not wait again.
-            () if cx.voters().share_a_rack(willing)
-                && !cx.hard.records().has_given(willing)
-                && !others.iter().all(|peer| cx.peers.has_closed(peer) || is_stuck(peer)) =>
-            {
-                three_since + RACK_PATIENCE
-            }
             () if !self.denied.is_empty() => self.began_at + cx.patience(),
             () if others.iter().all(|peer| !cx.peers.is_linked(peer)) => soonest,
             () => soonest.max(three_since + cx.lag.allowance(cx.now) / 2),
         };
-        if ask_at <= cx.now {
+        if ask_at <= cx.now && cx.may_ask_for(willing) {
             self.trio = Some(willing);
         }
     }

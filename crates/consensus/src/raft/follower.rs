@@ -22,6 +22,8 @@ pub struct Follower {
     suspected: Option<(LeaderId, Time)>,
     /// How often false suspicions have doubled the shortest silence, and when that last changed.
     doublings: (u32, Time),
+    /// It does not campaign before this.
+    holds_back_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -36,11 +38,19 @@ struct KnownLeader {
     campaign_at: Time,
     /// Its last append said that this node counts in quorums.
     counts_this_node: bool,
+    /// That append also showed that it commits nothing.
+    is_stuck: bool,
 }
 
 impl Follower {
     pub fn stopped() -> Follower {
-        Follower { leader: None, until: Time::MAX, suspected: None, doublings: (0, Time::ZERO) }
+        Follower {
+            leader: None,
+            until: Time::MAX,
+            suspected: None,
+            doublings: (0, Time::ZERO),
+            holds_back_until: Time::ZERO,
+        }
     }
 
     pub fn stop(&mut self) {
@@ -88,7 +98,7 @@ impl Follower {
         if cx.now < self.campaign_at() {
             return None;
         }
-        let Some(leader) = self.leader else { return Some(cx.now) };
+        let Some(leader) = self.leader.filter(|leader| !leader.is_stuck) else { return Some(cx.now) };
         self.suspected = Some((leader.id, cx.now));
         cx.out.tell(Event::Suspects(leader.member));
         Some(leader.heard_at + cx.patience())
@@ -124,13 +134,40 @@ impl Follower {
         let campaign_at =
             if own_wait < cx.patience() { cx.now + own_wait + turn_after(member, cx) } else { self.until };
         let (heard_at, suspected_at) = (cx.now, cx.now + silence);
-        self.leader =
-            Some(KnownLeader { member, id, heard_at, suspected_at, campaign_at, counts_this_node: counts });
+        self.leader = Some(KnownLeader {
+            member,
+            id,
+            heard_at,
+            suspected_at,
+            campaign_at,
+            counts_this_node: counts,
+            is_stuck: false,
+        });
+    }
+
+    /// The leader commits nothing, so this node asks for pre-votes and grants them.
+    pub fn look_for_another(&mut self, now: Time) {
+        if let Some(leader) = &mut self.leader {
+            (leader.is_stuck, leader.suspected_at, leader.campaign_at) = (true, now, now);
+        }
+    }
+
+    /// Such a leader is followed until a pre-vote carries, for there may be no better one, and it can still serve reads.
+    pub fn follows_stuck_leader(&self, now: Time) -> bool {
+        self.leader.is_some_and(|leader| leader.is_stuck) && now < self.until
     }
 
     /// Waits a full election timeout for a leader.
     pub fn follow_nobody(&mut self, cx: &mut Context) {
         (self.leader, self.until) = (None, cx.election_deadline());
+    }
+
+    /// R14: this node's last campaign or leadership ended with its process, before it had committed anything. If it went
+    /// on being the first to campaign, each of its elections would put off the others' for another timeout.
+    pub fn hold_back(&mut self, cx: &Context) {
+        if !cx.fellow_voters().is_empty() {
+            self.holds_back_until = cx.now + cx.config.election_timeout * 2;
+        }
     }
 
     /// If there is no leader, campaigns without waiting for a timeout.
@@ -144,7 +181,7 @@ impl Follower {
         let is_fit = cx.fitness.loaded && cx.fitness.has_room || cx.log.configuration().is_lone();
         let handicap = if is_fit { Duration::ZERO } else { cx.config.heartbeat_interval };
         if self.leader.is_none() {
-            self.until = self.until.min(cx.now + delay + handicap);
+            self.until = self.until.min(self.holds_back_until.max(cx.now + delay + handicap));
         }
     }
 
@@ -174,6 +211,12 @@ fn turn_after(leader: Member, cx: &Context) -> Duration {
     cx.config.heartbeat_interval / 8 * before.len() as u32
 }
 
+/// R14: whether the sender has waited for a commit for longer than it takes to give up on a follower, get permits, and let an
+/// entry age. A node whose disk is full may be the very reason, and would be for the next leader too.
+pub fn is_stuck(append: &Append, cx: &Context) -> bool {
+    append.waited >= cx.patience() * 3 + cx.config.fsync_window * 2 && cx.fitness.has_room
+}
+
 /// Raft's AppendEntries, for a proven node that has accepted the sender as its leader.
 ///
 /// A log with holes takes entries too: it knows which entries belong in them, and so can still be matched.
@@ -194,7 +237,10 @@ pub fn accept_append(append: Append, repair: &mut Repair, cx: &mut Context) -> R
     assert!(cx.log.chain().contains(upto), "a node acknowledges only what is in its chain");
     cx.advance_commit(if append.commit.end < upto.end { append.commit } else { upto });
     cx.learn_trim(append.trim);
-    cx.review_permits(append.attendance.trio, append.wide);
+    // A leader that has stopped committing must not undo the permits that its successor needs.
+    if !cx.is_commit_overdue() {
+        cx.review_permits(append.attendance.trio, append.wide);
+    }
     Ok(Some(Reply::Ack(Box::new(Ack {
         upto,
         directory: cx.config.own.directory,

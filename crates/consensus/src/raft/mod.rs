@@ -8,7 +8,7 @@ mod election;
 mod follower;
 mod leader;
 
-pub(crate) use follower::{Follower, accept_append};
+pub(crate) use follower::{Follower, accept_append, is_stuck};
 pub(crate) use leader::Leader;
 
 use crate::context::Context;
@@ -42,6 +42,12 @@ impl Role {
             Role::Candidate(campaign) if campaign.ballot() == Ballot::Vote => RoleName::Candidate,
             _ => RoleName::Follower,
         }
+    }
+
+    /// Interrupts a campaign for pre-votes, and returns it.
+    pub fn take_pre_vote(&mut self) -> Option<Role> {
+        let is_pre_vote = matches!(self, Role::Candidate(campaign) if campaign.ballot() == Ballot::PreVote);
+        is_pre_vote.then(|| std::mem::replace(self, Role::Follower))
     }
 
     pub fn deadline(&self, follower: &Follower, cx: &Context) -> Time {
@@ -205,7 +211,9 @@ impl Role {
         cx: &mut Context,
     ) {
         assert!(cx.log.is_whole(), "promise 4: a damaged node never campaigns");
-        follower.stop();
+        if ballot == Ballot::Vote || !follower.follows_stuck_leader(cx.now) {
+            follower.stop();
+        }
         let previous = if let Role::Candidate(previous) = self { Some(&**previous) } else { None };
         let mut campaign = Campaign::begin(ballot, trio, previous, permits_from, cx);
         let outcome = campaign.advance(cx);

@@ -127,6 +127,7 @@ fn heartbeat(after: EntryId) -> Request {
         attendance_changes: 0,
         wide: None,
         silence: Time::from_secs(1),
+        waited: Time::ZERO,
         counts: true,
         read_seq: 0,
         attempt: 0,

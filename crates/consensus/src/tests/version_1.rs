@@ -30,6 +30,7 @@ fn samples() -> Vec<(&'static str, Body)> {
         attendance_changes: 5,
         wide: Some(e(2).index),
         silence: Time::from_millis(150),
+        waited: Time::from_millis(20),
         counts: true,
         read_seq: 6,
         attempt: 7,

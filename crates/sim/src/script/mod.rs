@@ -99,6 +99,11 @@ impl Story {
             "wait" => world.run_for(humantime::parse_duration(args.words().next().ok_or("how long?")?)?)?,
             "until" => self.until(args)?,
             "restart" => world.start_all(nodes)?,
+            "restart-repeatedly" => {
+                let every = args.time("every")?.ok_or("how often?")?;
+                world.restart_repeatedly(args.node(everyone)?, args.has("power-loss"), every)?;
+                return Ok("writes went on".into());
+            }
             "partition" => world.network.isolate(nodes, everyone),
             "cut" => {
                 let far = args.nodes_in("from", everyone).ok_or("from whom?")?;

@@ -34,6 +34,7 @@ impl Story {
     pub fn begin(args: &Args) -> Result<Story> {
         let mut setup = Setup::plain(args.words().next().ok_or("of how many?")?.parse()?);
         setup.racks = args.get("racks").unwrap_or_default().into();
+        setup.timing.message = args.time("latency")?.unwrap_or(setup.timing.message);
         let config = &mut setup.config;
         config.strict_recovery = args.has("strict");
         if args.has("verify-tail") {

@@ -3,7 +3,7 @@
 use super::Leader;
 use crate::context::Context;
 use crate::message::Attendance;
-use crate::quorum::{Conditions, RACK_PATIENCE};
+use crate::quorum::Conditions;
 use crate::{Event, Member, Members};
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ impl Leader {
     pub(super) fn take_attendance(&mut self, cx: &mut Context) {
         let (now, fellows, suspicion_time) = (cx.now, cx.fellow_voters(), cx.suspicion_time());
         fellows.iter().for_each(|peer| self.followers[peer].watch_for_stalls(suspicion_time, now));
+        self.blame_for_overdue_commit(cx);
         let silent = fellows.except(self.alive(cx).filter(|peer| self.followers[peer].has_answered()));
         let trio = if cx.voters().has_trios() { self.choose_trio(cx) } else { None };
 
@@ -32,6 +33,24 @@ impl Leader {
         }
         if before.trio != trio {
             cx.out.tell(Event::TrioChanged(trio));
+        }
+    }
+
+    /// R14: a follower can seem to keep up and still never complete a quorum, if it restarts before its log has aged, say. So
+    /// when a commit is overdue and a majority have done their part, the rest count as unsteady.
+    fn blame_for_overdue_commit(&mut self, cx: &Context) {
+        let ageing = self.exposure(cx).map_or(Duration::ZERO, |_| cx.config.fsync_window);
+        let Some(awaited) = cx.wait.index().filter(|_| self.waited(cx) >= cx.patience() + ageing) else {
+            return;
+        };
+        let late =
+            cx.fellow_voters().filter(|peer| !self.followers[peer].has_offered(awaited, !ageing.is_zero()));
+        if cx.voters().all().except(late).len() >= cx.voters().majority() {
+            // The others are left out already, and are welcome back at once.
+            for peer in late.filter(|peer| self.followers[peer].lags_less_than(cx.patience(), cx.now)).iter()
+            {
+                self.followers[peer].distrust(cx.now + cx.config.fsync_window);
+            }
         }
     }
 
@@ -78,23 +97,13 @@ impl Leader {
         };
         let wanted = match self.attendance.trio {
             _ if four_can_commit(steady(prompt(near))) => return None,
-            Some(trio) if keeping_up.contains_all(trio) => return Some(trio),
             _ if steady(keeping_up).len() == 3 => steady(keeping_up),
+            Some(trio) if keeping_up.contains_all(trio) => return Some(trio),
             _ if keeping_up.len() > 3 => return None,
             _ if keeping_up.len() == 3 => keeping_up,
             _ if alive.len() == 2 => alive.with(me),
             unchanged => return unchanged,
         };
-        // R13: a rack's switch often dies seconds before its power. If the rack's three took permits meanwhile, the other two
-        // could not vouch for them afterwards.
-        let is_gone = |peer| {
-            let is_long_behind = !self.followers[peer].lags_less_than(RACK_PATIENCE, now);
-            // One that answers as a learner is in reach, and only a commit without it can make it count again.
-            let is_learner = self.followers[peer].learner().is_some();
-            cx.peers.has_closed(peer) || is_learner || is_long_behind && self.since + RACK_PATIENCE <= now
-        };
-        let may_ask =
-            !cx.voters().share_a_rack(wanted) || cx.voters().all().except(wanted).iter().all(is_gone);
-        Some(wanted).filter(|&wanted| may_ask || self.attendance.trio == Some(wanted))
+        Some(wanted).filter(|&wanted| cx.may_ask_for(wanted))
     }
 }

@@ -18,6 +18,7 @@ use crate::{
 use progress::Progress;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 use transfer::Transfer;
 
 /// How much may be uncommitted, in I/O units.
@@ -209,6 +210,11 @@ impl Leader {
             }
         }
         Ok(())
+    }
+
+    /// For how long this leadership has been waiting for a commit.
+    fn waited(&self, cx: &Context) -> Duration {
+        cx.now.saturating_sub(cx.wait.since(cx.now).max(self.since))
     }
 
     fn has_opened(&self, cx: &Context) -> bool {

@@ -2,7 +2,7 @@
 
 use crate::fetch_window::FetchWindow;
 use crate::message::{Ack, Fitness};
-use crate::{Config, EntryId, Introduction, Offset, Time};
+use crate::{Config, EntryId, Index, Introduction, Offset, Time};
 use std::time::Duration;
 
 /// R14: a follower that stalls this often within `STEADY_AFTER` counts as silent, until it has gone as long without a stall.
@@ -20,6 +20,8 @@ pub struct Learner {
 pub struct Progress {
     /// The follower's best reply of this round. Nothing else here counts towards a quorum.
     ack: Option<Ack>,
+    /// How far its last acknowledgement of any round reached, and how much of that had aged.
+    offered: (Index, Index),
     /// The next append follows this entry: Raft's next index, less one.
     sent: EntryId,
     /// Up to here nothing is in flight.
@@ -96,9 +98,18 @@ impl Progress {
             self.stalls.rotate_left(1);
             self.stalls[STALLS - 1] = Some(now);
             if !self.is_steady(now) || self.stalls[0].is_some_and(|first| now < first + STEADY_AFTER) {
-                self.unsteady_until = now + STEADY_AFTER;
+                self.distrust(now);
             }
         }
+    }
+
+    /// It is unsteady until a while after `at`.
+    pub fn distrust(&mut self, at: Time) {
+        self.unsteady_until = self.unsteady_until.max(at + STEADY_AFTER);
+    }
+
+    pub fn has_offered(&self, index: Index, aged: bool) -> bool {
+        index <= if aged { self.offered.1 } else { self.offered.0 }
     }
 
     pub fn sent(&self) -> EntryId {
@@ -194,7 +205,7 @@ impl Progress {
             self.ack = Some(ack);
         }
         self.on_reply(now);
-        (self.fitness, self.learner) = (ack.fitness, None);
+        (self.fitness, self.learner, self.offered) = (ack.fitness, None, (ack.upto.index, ack.aged.index));
         if ack.upto.end > self.landed {
             (self.landed, self.is_stuck) = (ack.upto.end, false);
         }

@@ -4,6 +4,7 @@ use super::Leader;
 use crate::context::Context;
 use crate::message::Ack;
 use crate::{EntryId, Exposure, MAX_VOTERS, Member, Members};
+use std::time::Duration;
 
 impl Leader {
     /// Raft's read index: starts to confirm that this node still leads. It has once `confirmed` reaches the result.
@@ -61,7 +62,9 @@ impl Leader {
         !cx.fitness.has_room || !full.is_empty() && alive.except(full).len() + 1 < cx.voters().majority()
     }
 
-    pub fn on_own_log_synced(&mut self, cx: &mut Context) {
+    /// Nothing could be sent or heard during the sync, which `took` so long.
+    pub fn on_own_log_synced(&mut self, took: Duration, cx: &mut Context) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.until += took);
         self.synced = cx.log.end();
         self.count_acks(cx);
     }

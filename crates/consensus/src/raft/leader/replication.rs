@@ -96,7 +96,7 @@ impl Leader {
 
     pub(super) fn send_append(&mut self, peer: Member, payload: AppendPayload, cx: &mut Context) {
         let Some(directory) = cx.voters().directory(peer) else { return };
-        let (counts, commit) = (self.counts(peer, cx), cx.log.commit());
+        let (counts, commit, waited) = (self.counts(peer, cx), cx.log.commit(), self.waited(cx));
         let follower = &mut self.followers[peer];
         let after = follower.sent();
         let last = if let AppendPayload::Entries(batch) = &payload { batch.range.last } else { after };
@@ -113,6 +113,7 @@ impl Leader {
             attendance_changes: self.attendance_changes,
             wide: self.wide,
             silence: if self.is_idle { cx.config.election_timeout } else { cx.suspicion_time() },
+            waited,
             counts,
             read_seq: self.read_seq,
             attempt: follower.attempt(),

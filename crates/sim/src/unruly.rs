@@ -1,0 +1,232 @@
+//! `--climate unruly`: three members stay healthy and connected, while the other two misbehave without end.
+//!
+//! The other climates demand service only once every fault has ended. Promise 5 does not wait for that. Here no fault ever
+//! touches the healthy three or the links between them, so at every moment a write that is sent to one of them from then on
+//! must be acknowledged within 30 s. Nothing is excused.
+
+use super::dice::{Dice, millis};
+use super::fault_kinds::Kill;
+use super::liveness::RESUME_WITHIN;
+use super::outcome::{Check, Stop};
+use super::trace::note;
+use super::world::World;
+use crate::disk::Faults;
+use crate::nodes::{NodeId, NodeSet};
+use caulk_node::RequestId;
+use std::time::Duration;
+
+/// How long the two keep the same habits: time enough for a hang that begins late to show.
+const SPELL: Duration = Duration::from_secs(65);
+/// On average. At even times the probes could keep step with a link that flaps.
+const PROBE_EVERY: Duration = millis(400);
+
+#[derive(Clone, Copy, Debug)]
+enum Vice {
+    SlowDisk(Duration),
+    FullDisk,
+    ReadOnlyDisk,
+    /// This share of all calls fails.
+    FlakyDisk(f64),
+    /// Nothing of its own reaches `mute_to`, and nothing from `deaf_to` reaches it.
+    Links {
+        mute_to: NodeSet,
+        deaf_to: NodeSet,
+    },
+    SlowLinks(Duration),
+    Frozen,
+    Crashed,
+    Powerless,
+}
+
+/// A vice, and when its member gives way to it.
+#[derive(Debug)]
+struct Habit {
+    member: NodeId,
+    vice: Vice,
+    /// For how long it is off and then on, by turns. `None` if it is never off again.
+    rhythm: Option<[Duration; 2]>,
+    /// Each of those times is drawn afresh, up to twice as long.
+    is_erratic: bool,
+    is_on: bool,
+    turns_at: Duration,
+}
+
+/// The writes that are sent to the healthy three.
+struct Probes {
+    healthy: NodeSet,
+    unanswered: Vec<(RequestId, Duration)>,
+    next_at: Duration,
+    /// When the newest that was acknowledged had been sent.
+    served_at: Duration,
+}
+
+impl Probes {
+    fn new(healthy: NodeSet, now: Duration) -> Probes {
+        Probes { healthy, unanswered: Vec::new(), next_at: now, served_at: now }
+    }
+}
+
+impl World {
+    pub fn suffer_two_unruly_members(&mut self, spells: u32) -> Check {
+        self.await_normal_operation()?;
+        let unruly = self.draw_unruly();
+        let mut probes = Probes::new(self.setup.everyone().except(unruly), self.now);
+        // A long log would only make the run slow.
+        self.setup.load.pause *= 12;
+        for _ in 0..spells {
+            let mut habits = Vec::new();
+            for member in unruly.iter() {
+                habits.extend((0..self.rng.pick(&[1, 1, 2, 3])).map(|_| self.draw_habit(member)));
+            }
+            note!(self, Story, "== {:?} are healthy, and the others have {habits:?}", probes.healthy);
+            self.tally.add("spells of two unruly members", 1);
+            self.endure(unruly, &mut habits, &mut probes)?;
+        }
+        self.network.distant = Default::default();
+        self.end_all_faults()?;
+        self.everyone_ends_whole()
+    }
+
+    /// For scripts: `member` stops and starts again `every` so often, and the others that run must serve meanwhile.
+    #[cfg(test)]
+    pub fn restart_repeatedly(&mut self, member: NodeId, loses_power: bool, every: Duration) -> Check {
+        let (vice, rhythm) =
+            (if loses_power { Vice::Powerless } else { Vice::Crashed }, Some([every, millis(1)]));
+        let habit = Habit { member, vice, rhythm, is_erratic: false, is_on: false, turns_at: self.now };
+        let mut probes = Probes::new(self.running().without(member), self.now);
+        self.endure(NodeSet::default().with(member), &mut [habit], &mut probes)
+    }
+
+    fn endure(&mut self, unruly: NodeSet, habits: &mut [Habit], probes: &mut Probes) -> Check {
+        let end = self.now + SPELL;
+        while self.now < end {
+            self.follow_habits(unruly, habits)?;
+            self.demand_writes(probes)?;
+            let next = habits.iter().map(|habit| habit.turns_at).fold(probes.next_at, Duration::min);
+            self.run_for(next.saturating_sub(self.now))?;
+        }
+        Ok(())
+    }
+
+    /// Often the leader is one of them, and often they leave the healthy three alone in one rack.
+    fn draw_unruly(&mut self) -> NodeSet {
+        let everyone = self.setup.everyone();
+        let outsiders = everyone.filter(|member| self.setup.rack_mates(member).len() < 3);
+        if outsiders.len() == 2 && self.rng.percent(70) {
+            self.tally.add("healthy trios inside one rack", 1);
+            return outsiders;
+        }
+        match self.leader().filter(|_| self.rng.bool()) {
+            Some(leader) => self.rng.subset(everyone.without(leader), 1).with(leader),
+            None => self.rng.subset(everyone, 2),
+        }
+    }
+
+    fn draw_habit(&mut self, member: NodeId) -> Habit {
+        let (rng, timeout) = (&mut self.rng, self.setup.config.election_timeout);
+        let others = self.setup.everyone().without(member);
+        let delay = timeout * rng.pick(&[1, 3, 8, 20, 50]) / 10;
+        let [mute_to, deaf_to] = [(); 2].map(|()| {
+            let size = rng.usize(0..=4);
+            rng.subset(others, size)
+        });
+        let vice = match rng.u32(..14) {
+            0 | 1 => Vice::SlowDisk(delay),
+            2 => Vice::FullDisk,
+            3 => Vice::ReadOnlyDisk,
+            4 => Vice::FlakyDisk(rng.pick(&[0.01, 0.1])),
+            5 | 6 => Vice::Links { mute_to, deaf_to },
+            7 => Vice::Links { mute_to, deaf_to: mute_to },
+            8 => Vice::SlowLinks(delay / 2),
+            9 => Vice::Frozen,
+            10 | 11 => Vice::Crashed,
+            _ => Vice::Powerless,
+        };
+        let stops_it = matches!(vice, Vice::Frozen | Vice::Crashed | Vice::Powerless);
+        let rhythm = [[30, 200, 200, 700, 1500, 4000, 9000], [1, 1, 200, 700, 1500, 4000, 9000]]
+            .map(|times| millis(rng.pick(&times)));
+        Habit {
+            member,
+            vice,
+            rhythm: rng.percent(if stops_it { 80 } else { 35 }).then_some(rhythm),
+            is_erratic: rng.bool(),
+            is_on: false,
+            turns_at: self.now + rng.up_to(timeout) * rng.pick(&[0, 1, 10]),
+        }
+    }
+
+    /// Turns on and off what is due, and makes the machines and links of the `unruly` agree with that.
+    fn follow_habits(&mut self, unruly: NodeSet, habits: &mut [Habit]) -> Check {
+        let now = self.now;
+        for habit in habits.iter_mut().filter(|habit| habit.turns_at <= now) {
+            habit.is_on = !habit.is_on;
+            habit.turns_at = match habit.rhythm.map(|times| times[usize::from(habit.is_on)]) {
+                Some(time) if habit.is_erratic => now + self.rng.up_to(time * 2),
+                Some(time) => now + time,
+                None => Duration::MAX,
+            };
+            let Habit { member, vice, is_on, .. } = *habit;
+            note!(self, Story, "== {member:?} {} {vice:?}", if is_on { "begins" } else { "ends" });
+            match vice {
+                Vice::Crashed if is_on => self.kill(member, Kill::Crash)?,
+                Vice::Powerless if is_on => {
+                    let kill = self.draw_kill();
+                    self.kill(member, kill)?;
+                }
+                _ => {}
+            }
+        }
+        self.calm();
+        self.network.distant = Default::default();
+        let mut awake = unruly;
+        for &Habit { member, vice, .. } in habits.iter().filter(|habit| habit.is_on) {
+            let faults = self[member].host.state().faults;
+            self[member].host.state().faults = match vice {
+                Vice::SlowDisk(latency) => Faults { latency, ..faults },
+                Vice::FullDisk => Faults { capacity: Some(0), ..faults },
+                Vice::ReadOnlyDisk => Faults { write_errors: 1.0, sync_errors: 1.0, ..faults },
+                Vice::FlakyDisk(share) => {
+                    Faults { read_errors: share, write_errors: share, sync_errors: share, ..faults }
+                }
+                _ => faults,
+            };
+            match vice {
+                Vice::Links { mute_to, deaf_to } => {
+                    mute_to.iter().for_each(|peer| self.network.cut(member, peer));
+                    deaf_to.iter().for_each(|peer| self.network.cut(peer, member));
+                }
+                Vice::SlowLinks(delay) => self.network.distant = (self.network.distant.0.with(member), delay),
+                Vice::Frozen => self[member].process.iter_mut().for_each(|process| process.paused = true),
+                Vice::Crashed | Vice::Powerless => awake = awake.without(member),
+                _ => {}
+            }
+        }
+        // A machine whose disk is still busy with the last process cannot start the next.
+        self.start_all(awake.filter(|member| self[member].host.state().time <= now))
+    }
+
+    fn demand_writes(&mut self, probes: &mut Probes) -> Check {
+        if self.now < probes.next_at {
+            return Ok(());
+        }
+        let waited = self.now - probes.served_at;
+        probes.unanswered.retain(|&(id, sent)| {
+            let answer = self.clients.answer(id);
+            if answer.is_some_and(Result::is_ok) {
+                probes.served_at = probes.served_at.max(sent);
+            }
+            answer.is_none()
+        });
+        self.slowest_recovery = self.slowest_recovery.max(waited);
+        if waited > RESUME_WITHIN {
+            let (healthy, nodes) = (probes.healthy, self.describe(self.setup.everyone()));
+            return Err(Stop::NeedlessRefusal(format!(
+                "{healthy:?} are healthy, and took no write in {RESUME_WITHIN:?}: {nodes}"
+            )));
+        }
+        probes.unanswered.push((self.clients.next_id(), self.now));
+        self.probe(probes.healthy);
+        probes.next_at = self.now + self.rng.up_to(PROBE_EVERY * 2);
+        Ok(())
+    }
+}
