@@ -1,16 +1,18 @@
-# S35: the events of a huge deletion take over 512 MB
+# S35: the events of a huge deletion took over 512 MB
 
-**Status: open.**
+**Status: fixed.**
 
-**How it shows.** A client watches a prefix, and two million keys under it are deleted by one request. The node grows by some 700 MB, where
-the threat model allows 512, until the watcher has been sent them.
+**How it showed.** A client watched a prefix, and two million keys under it were deleted by one request. The node grew by 672 MB, where the threat
+model allows 512.
 
-**Cause.** A watcher is given a whole revision at once, and the pool of events lets any source begin one. An event takes some 250 bytes
-however short its key, besides the deletion's own record of it and the encoded message. Sources that read the same deletion from
-history at different times each get a copy.
+**Cause.** A watcher is given a whole revision in one message. Each event took some 250 bytes however short its key, and the message was
+encoded whole, once for each watcher.
 
-**What was tried.** [S15](s15-json-watcher.md) took away the copies that each watcher made, so that a million keys fit. The rest needs
-events that are only references to the deletion's changes, or a limit on the keys of one deletion, which etcd does not have.
+**Fix.** An event now only refers to the change's records, and gets etcd's form as it is encoded. A message is encoded 256 KiB at a time, as
+its client takes it, in gRPC and in JSON. No error comes between those pieces. The same run now takes 280 to 320 MB, and the deletion alone 270.
 
-**Test,** expected to fail:
-[`s35_the_events_of_a_huge_deletion_take_too_much_memory`](../../bug-tests/open/s35_the_events_of_a_huge_deletion_take_too_much_memory.py).
+**Cost.** In a message of over 256 KiB the events come before the other fields. A watcher that reads such a revision from the log still needs all
+of it in memory.
+
+**Test.** [`s35_the_events_of_a_huge_deletion_take_too_much_memory`](../../bug-tests/fixed/s35_the_events_of_a_huge_deletion_take_too_much_memory.py), and
+`a_huge_revision_is_encoded_in_pieces_that_make_one_message_and_no_error_comes_between_them` in `api/tests.rs`.

@@ -269,23 +269,12 @@ impl Change {
         self.record.bytes() + self.previous.as_ref().map_or(0, Record::bytes)
     }
 
-    /// Follows etcd in two details. A change at or below `compacted` does not show what it replaced. And if one
-    /// transaction changed a key twice, both events show the version from before the transaction; to find that,
-    /// `all` must include every change of this revision.
-    pub(crate) fn to_event<'a>(
-        &'a self,
-        compacted: Revision,
-        mut all: impl Iterator<Item = &'a Change>,
-    ) -> Event {
-        let (key, revision) = (self.record.key(), self.record.revision());
-        let is_twin = |record: &Record| record.revision() == revision && record.key() == key;
-        let first = self.previous.as_ref().filter(|previous| is_twin(previous));
-        let first = first.and_then(|_| all.find(|change| is_twin(&change.record))).unwrap_or(self);
-        let previous = first.previous.as_ref().filter(|_| revision > compacted);
+    /// The change as clients see it. This takes several times the memory, so it is made only when it is sent.
+    pub fn to_event(&self) -> Event {
         Event {
             deleted: self.record.is_deletion(),
             kv: self.record.to_key_value(),
-            previous: previous.map(Record::to_key_value),
+            previous: self.previous.as_ref().map(Record::to_key_value),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! How unsynced watchers become synced again. Those that can share one pass over history do.
 
 use super::index::Index;
-use super::{State, Watchers};
-use crate::api::{Revision, WatchNews};
+use super::{State, WatchNews, Watchers};
+use crate::api::Revision;
 use crate::recent::Recent;
 use crate::record::Change;
 use crate::store::Store;

@@ -5,8 +5,9 @@
 //! waits for its turn to catch up. Too many watchers therefore make events late, and do not hold up the node.
 
 use super::index::{Index, count_candidacies};
+use super::twins::Twins;
 use super::{State, Watcher, Watchers};
-use crate::api::{Event, Keys, Revision};
+use crate::api::{Keys, Revision};
 use crate::meter::BYTES_PER_VISIT;
 use crate::record::Change;
 use std::sync::Arc;
@@ -99,7 +100,7 @@ impl Watcher {
     }
 
     fn has_begun(&self, revision: Revision) -> bool {
-        self.gathered.0.last().is_some_and(|last| last.kv.mod_revision == revision)
+        self.gathered.0.last().is_some_and(|last| last.record.revision() == revision)
     }
 }
 
@@ -118,8 +119,12 @@ impl Watchers {
         let looks = if self.is_in_background { LOOKS_IN_BACKGROUND * looks } else { looks };
         let mut budget = Budget { looks, large_events, revision: Revision(0), large_keys: Vec::new() };
         let (mut told, mut left_behind, mut rest) = (Vec::new(), Vec::new(), changes.clone());
+        let mut twins = Twins::new(changes);
         while let Some(change) = rest.clone().next().filter(|_| !index.is_empty()) {
-            let (revision, mut event) = (change.record.revision(), None::<Arc<Event>>);
+            let (revision, mut event) = (change.record.revision(), None::<Arc<Change>>);
+            if revision != budget.revision {
+                twins = Twins::new(rest.clone());
+            }
             budget.note_change(revision, rest.clone());
             rest.next();
             for number in index.candidates(change.record.key()) {
@@ -141,7 +146,7 @@ impl Watchers {
                         let weight = EVENT_WEIGHT + bytes;
                         self.room.take(stream, weight);
                         watcher.gathered.1 += weight;
-                        let make = || change.to_event(self.compacted, changes.clone()).into();
+                        let make = || twins.as_event(change, self.compacted).into();
                         watcher.gathered.0.push(event.get_or_insert_with(make).clone());
                         continue;
                     }

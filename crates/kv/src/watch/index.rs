@@ -26,6 +26,8 @@ impl Index {
 
     pub fn insert(&mut self, keys: &Keys, watcher: u64) {
         let prefix = prefix(keys);
+        // A slice would keep all of this watcher's key alive for as long as any other shares the prefix.
+        let prefix = if keys.is_single() { prefix } else { Bytes::copy_from_slice(&prefix) };
         let bucket =
             if keys.is_single() { &mut self.singles } else { self.ranges.entry(prefix.len()).or_default() };
         bucket.entry(prefix).or_default().insert(watcher, keys.clone());
@@ -93,4 +95,14 @@ fn prefixes_of_many_lengths_cost_a_key_few_look_ups() {
     assert!(index.ranges.len() <= LONGEST_PREFIX);
     let is_watched = |last| index.watches(("a".repeat(500) + last).as_bytes());
     assert_eq!(["a", "b", "bb", "c"].map(is_watched), [false, true, true, false]);
+}
+
+#[test]
+fn a_shared_prefix_does_not_keep_the_key_of_a_watcher_that_has_ended() {
+    let mut index = Index::default();
+    let [long, short] = [vec![b'a'; 1000], vec![b'a']].map(|key| Keys { key: key.into(), end: "b".into() });
+    index.insert(&long, 1);
+    index.insert(&short, 2);
+    index.remove(&long, 1);
+    assert!(long.key.is_unique() && index.watches(b"a"));
 }

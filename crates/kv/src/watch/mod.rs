@@ -8,13 +8,17 @@
 mod catch_up;
 mod fan_out;
 mod index;
+mod news;
 mod room;
+mod twins;
 
 pub use catch_up::CatchUp;
+pub use news::{WatchNews, WatchResponse};
 
-use crate::api::{Event, Revision, Watch, WatchId, WatchNews, WatchRequest, WatchResponse};
+use crate::api::{Revision, Watch, WatchId, WatchRequest};
 use crate::auth::Auth;
 use crate::recent::Recent;
+use crate::record::Change;
 use crate::store::Store;
 use bytes::Bytes;
 use index::Index;
@@ -87,7 +91,7 @@ struct Watcher {
     /// It needs nothing older. Not kept up to date while it is synced.
     next: Revision,
     /// Whole revisions that are about to become a message, and their weight.
-    gathered: (Vec<Arc<Event>>, u64),
+    gathered: (Vec<Arc<Change>>, u64),
     /// It has had no events since the last periodic progress.
     quiet: bool,
 }

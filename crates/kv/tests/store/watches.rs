@@ -1,7 +1,7 @@
 //! Watchers see exactly the model's events, however slowly they read and wherever those come from.
 
 use crate::cluster::Cluster;
-use crate::commands::{delete, keys, put};
+use crate::commands::{delete, keys, put, txn};
 use crate::model::{Model, contains};
 use crate::random::Run;
 use caulk_kv::*;
@@ -28,7 +28,8 @@ impl Client {
         wanted.cloned().collect()
     }
 
-    fn receive(&mut self, events: &[std::sync::Arc<Event>], model: &Model) {
+    fn receive(&mut self, events: &[std::sync::Arc<Change>], model: &Model) {
+        let events = Vec::from_iter(events.iter().map(|change| change.to_event()));
         let last = events.last().unwrap().kv.mod_revision;
         let owed = self.owed(model, last);
         assert_eq!(events.len(), owed.len());
@@ -343,9 +344,30 @@ fn small_events_weigh_what_they_take_up_in_memory() {
         watchers.advance(&cluster.follower, &cluster.recent);
         while let Some(delivery) = watchers.poll() {
             if let WatchNews::Events { events, .. } = delivery.response.news {
-                unread += events.iter().map(|event| size_of_val(&**event) as u64).sum::<u64>();
+                unread += (events.len() * size_of::<Event>()) as u64;
             }
         }
     }
     assert!((WINDOW / 2..WINDOW).contains(&unread), "{unread} bytes of events");
+}
+
+#[test]
+fn keys_that_one_revision_changes_twice_are_found_in_a_few_passes_over_it() {
+    let mut cluster = Cluster::new();
+    (0..5000).for_each(|key| _ = cluster.op(put(&format!("a{key}"), "")));
+    let twins = (0..100).map(|key| put(&format!("b{key}"), ""));
+    let ops = [delete("a", "b")].into_iter().chain(twins).chain([delete("b", "\0")]);
+    let start = cluster.op(txn(ops.collect(), Vec::new())).unwrap().revision;
+    cluster.recent.shrink_to(0);
+    let (changes, mut watchers) = (cluster.changes_from(start), Watchers::new(4 << 20));
+    let watch = Watch { keys: keys("b", "c"), start, prev_kv: true, ..Watch::default() };
+    exchange(&cluster, &mut watchers, vec![WatchRequest::Create(watch)]);
+    let (catch_up, visits) = (watchers.start_catch_up().unwrap(), std::cell::Cell::new(0));
+    let counted = changes.iter().inspect(|_| visits.set(visits.get() + 1));
+    watchers.finish_catch_up(catch_up, counted, Revision(start.0 + 1));
+    let WatchNews::Events { events, .. } = watchers.poll().unwrap().response.news else {
+        panic!("no events")
+    };
+    assert!(events.len() == 200 && events.iter().all(|event| event.previous.is_none()));
+    assert!(visits.get() < 10 * changes.len(), "{visits:?}");
 }

@@ -305,25 +305,120 @@ async fn one_stream_has_hundreds_of_renewals_under_way_while_none_is_answered() 
     assert_eq!(requests_in_the_node(&service, "/etcdserverpb.Lease/LeaseKeepAlive", &renewals, 1).await, 400);
 }
 
-#[tokio::test]
-async fn a_large_message_of_a_json_stream_is_translated_on_another_thread() {
-    use caulk_node::kv::{Event, KeyValue, Revision, WatchId, WatchNews, WatchResponse};
-    let (service, mut inputs) = (port(Settings::default()), Vec::new());
-    let inbox = &service.0.backend.handle.0.inbox;
-    let request =
-        Request::post("/v3/watch").body(Full::from(r#"{"create_request":{"key":"YQ=="}}"#)).unwrap();
+/// The change that a put of so many bytes makes.
+pub(super) fn put_of(bytes: usize) -> std::sync::Arc<caulk_node::kv::Change> {
+    use caulk_node::kv::{Change, Command, ExecContext, Op, Put, Store};
+    let put = Put { key: "k".into(), value: vec![0; bytes].into(), ..Put::default() };
+    let context = ExecContext { offset: 0, lease_clock: Duration::ZERO, salt: 0 };
+    let (_, effects) = Store::default().execute(&Command::Op(Op::Put(put)), &[], context).unwrap();
+    Change { record: effects.unwrap().changes()[0].0.clone(), previous: None }.into()
+}
+
+/// Makes `request`, which must create a watch, and has the node send it one revision of `count` events.
+async fn watch_events(service: &Service, request: Request<Full<Bytes>>, count: usize) -> transport::Body {
+    use caulk_node::kv::{Revision, WatchId, WatchNews, WatchResponse};
+    let (inbox, mut inputs) = (&service.0.backend.handle.0.inbox, Vec::new());
     let node = async {
-        inbox.arrival().await;
-        inbox.collect(&mut inputs);
+        while inputs.is_empty() {
+            tokio::task::yield_now().await;
+            inbox.collect(&mut inputs);
+        }
         let Input::WatchOpened(_, watcher) = &inputs[0] else { panic!("a stream is opened first") };
-        let kv = KeyValue { key: "k".repeat(50).into(), ..Default::default() };
-        let events = vec![Event { deleted: true, kv, previous: None }.into(); 10_000];
-        let news = WatchNews::Events { watch: WatchId(0), prev_kv: false, events };
+        let news = WatchNews::Events { watch: WatchId(7), prev_kv: false, events: vec![put_of(50); count] };
         watcher.send((Ok(WatchResponse { revision: Revision(2), news }), 0)).unwrap();
     };
-    let mut lines = tokio::join!(service.call(request), node).0.into_body();
+    let body = tokio::join!(service.call(request), node).0.into_body();
+    // The node keeps the stream open.
+    service.0.backend.handle.0.inbox.post_all(&mut inputs);
+    body
+}
+
+fn json_watch() -> Request<Full<Bytes>> {
+    Request::post("/v3/watch").body(Full::from(r#"{"create_request":{"key":"YQ=="}}"#)).unwrap()
+}
+
+#[tokio::test]
+async fn a_large_message_of_a_json_stream_is_translated_on_another_thread() {
+    let mut lines = watch_events(&port(Settings::default()), json_watch(), 10_000).await;
     assert!(lines.frame().await.unwrap().unwrap().into_data().unwrap().len() > 500_000);
     assert_eq!(transport::LARGEST_DECODED.get(), 0);
+}
+
+/// The streams require a leader, and lose it after their first piece.
+#[tokio::test]
+async fn a_huge_revision_is_encoded_in_pieces_that_make_one_message_and_no_error_comes_between_them() {
+    for (is_json, mut request) in [(false, grpc("Watch/Watch", vec![])), (true, json_watch())] {
+        let service = port(Settings { election_timeout: Duration::from_millis(5), ..Settings::default() });
+        let has_leader = if is_json { "grpc-metadata-hasleader" } else { "hasleader" };
+        request.headers_mut().insert(has_leader, "true".parse().unwrap());
+        let led = caulk_node::Headline { leader_silence: Some(Duration::ZERO), ..Default::default() };
+        service.0.backend.handle.publish_step(led, std::time::Instant::now() + Duration::from_secs(3600));
+        let (mut body, mut all) = (watch_events(&service, request, 50_000).await, Vec::new());
+        while let Some(Ok(piece)) = body.frame().await.map(|frame| frame.unwrap().into_data()) {
+            assert!(piece.len() < 1 << 20, "{} bytes at once", piece.len());
+            all.extend(piece);
+            step(&service, Some(Duration::from_secs(1)));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        if is_json {
+            let lines = serde_json::Deserializer::from_slice(&all).into_iter::<serde_json::Value>();
+            let [first, last] = &Vec::from_iter(lines.map(Result::unwrap))[..] else {
+                panic!("not two lines")
+            };
+            assert_eq!(first["result"]["events"].as_array().unwrap().len(), 50_000);
+            assert!(
+                first["result"]["watch_id"] == "7" && last["error"]["message"] == "etcdserver: no leader"
+            );
+        } else {
+            let message = pb::WatchResponse::decode(&all[5..]).unwrap();
+            assert_eq!((message.events.len(), message.watch_id), (50_000, 7));
+            assert_eq!(all[..5], framed(message)[..5]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn streams_that_are_not_read_keep_no_room_from_the_watches_of_others() {
+    use futures_util::FutureExt;
+    let handle = port(Settings::default()).0.backend.handle.clone();
+    let (sender, _receiver) = handle.watch();
+    let ask = || Box::pin(tokio::task::unconstrained(sender.send(caulk_node::kv::WatchRequest::Progress)));
+    let mut unread = Vec::from_iter((0..5000).map(|_| ask()));
+    unread.retain_mut(|request| request.now_or_never().is_none());
+    let mut other = ask();
+    for _ in 0..10_000 {
+        if (&mut other).now_or_never().is_some() {
+            return assert!(!unread.is_empty());
+        }
+        handle.0.inbox.collect(&mut Vec::new());
+        tokio::task::yield_now().await;
+    }
+    panic!("the node has taken all that it was sent, and there is still no room");
+}
+
+#[tokio::test]
+async fn a_backup_counts_even_before_its_stream_has_come_for_it() {
+    let service = port(Settings::default());
+    let (handle, mut inputs) = (&service.0.backend.handle, Vec::new());
+    handle.publish_step(Default::default(), std::time::Instant::now() + Duration::from_secs(3600));
+    let (state, mut streams) = (std::sync::Arc::new(()), Vec::new());
+    for _ in 0..5 {
+        let mut stream = service.call(grpc("Maintenance/Snapshot", framed(()))).await.into_body();
+        while inputs.is_empty() {
+            assert!(futures_util::FutureExt::now_or_never(stream.frame()).is_none());
+            tokio::task::yield_now().await;
+            handle.0.inbox.collect(&mut inputs);
+        }
+        let Some(Input::Request(.., reply_to, _)) = inputs.pop() else { panic!("it asks the node") };
+        let ((version, revision), chunks) = (Default::default(), [state.clone()].into_iter().map(|_| vec![]));
+        let snapshot = caulk_node::Snapshot { version, revision, chunks: Box::new(chunks) };
+        reply_to.send(Ok(caulk_node::Reply::Snapshot(snapshot))).unwrap();
+        streams.push(stream);
+    }
+    for _ in 0..100 {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(std::sync::Arc::strong_count(&state), 1 + 2);
 }
 
 #[tokio::test]

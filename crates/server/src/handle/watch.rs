@@ -33,9 +33,13 @@ pub struct WatchSender {
 impl WatchSender {
     /// Waits only while the node's inbox is full. After the stream has ended, this does nothing.
     pub async fn send(&self, request: WatchRequest) {
-        let permit =
-            self.handle.0.watch_room.clone().acquire_owned().await.expect("the semaphore is never closed");
-        self.handle.0.inbox.post(Input::Watch(self.stream, request, permit));
+        let (WatchSender { handle, stream }, room) = (self.clone(), self.handle.0.watch_room.clone());
+        let post = move |permit| handle.0.inbox.post(Input::Watch(stream, request, permit));
+        match room.clone().try_acquire_owned() {
+            Ok(permit) => post(permit),
+            // In a task of its own. A stream is polled only while its client reads, and would keep a permit meanwhile.
+            Err(_) => drop(tokio::spawn(async move { room.acquire_owned().await.map(post) }).await),
+        }
     }
 }
 

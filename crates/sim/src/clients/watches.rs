@@ -7,7 +7,6 @@ use crate::outcome::{Check, require};
 use crate::process::Input;
 use caulk_node::StreamId;
 use caulk_node::kv::{Event, Keys, Revision, Watch, WatchNews, WatchRequest, WatchResponse};
-use std::sync::Arc;
 use std::time::Duration;
 
 const MAX_WATCHERS: usize = 3;
@@ -92,6 +91,7 @@ impl Clients {
             }
             WatchNews::Created(_) => watcher.next,
             WatchNews::Events { events, .. } => {
+                let events = Vec::from_iter(events.iter().map(|change| change.to_event()));
                 let last = self.check_events(watcher, &events)?;
                 self.seen = self.seen.max(last);
                 self.tally.add("watch events checked", events.len() as u64);
@@ -124,10 +124,10 @@ impl Clients {
     }
 
     /// Returns the revision of the last.
-    fn check_events(&self, watcher: &Watcher, events: &[Arc<Event>]) -> Check<Revision> {
+    fn check_events(&self, watcher: &Watcher, events: &[Event]) -> Check<Revision> {
         let last = events.last().map_or(Revision(0), |event| event.kv.mod_revision);
         let expected: Vec<_> = self.model.events(&watcher.keys, watcher.next, last).collect();
-        let same = |(got, expected): (&Arc<Event>, &&Event)| {
+        let same = |(got, expected): (&Event, &&Event)| {
             let may_lack_previous =
                 got.previous.is_none() && self.may_be_compacted(Revision(got.kv.mod_revision.0 - 1));
             (got.deleted, &got.kv) == (expected.deleted, &expected.kv)

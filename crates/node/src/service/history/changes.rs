@@ -21,14 +21,20 @@ pub(in crate::service) struct Versions {
 }
 
 impl Versions {
+    /// No change points at a deletion.
     fn insert(&mut self, record: &Record) {
-        self.bytes += record.bytes();
-        self.bytes -= self.by_key.insert(record.key().into(), record.clone()).map_or(0, |old| old.bytes());
+        let old = if record.is_deletion() {
+            self.by_key.remove(record.key())
+        } else {
+            self.bytes += record.bytes();
+            self.by_key.insert(record.key().into(), record.clone())
+        };
+        self.bytes -= old.map_or(0, |old| old.bytes());
     }
 }
 
-/// Versions still to be read: for each key, its offset and the place of the change that replaced it.
-type Missing = BTreeMap<Box<[u8]>, (LogOffset, usize)>;
+/// Versions still to be read: the offset of each, and the place of the change that replaced it. There may be millions.
+type Missing = Vec<(LogOffset, usize)>;
 
 impl History {
     /// Some of the changes that `catch_up` wants, and the revision to go on from.
@@ -55,7 +61,7 @@ impl History {
                         previous =
                             seen.by_key.get(record.key()).filter(|seen| seen.offset() == offset).cloned();
                         if previous.is_none() {
-                            missing.insert(record.key().into(), (offset, changes.len()));
+                            missing.push((offset, changes.len()));
                         }
                     }
                     seen.insert(record);
@@ -71,10 +77,7 @@ impl History {
         }
         // A sweep also serves the reads that follow this one, so it pays off much sooner than in a rewind.
         let gap = if seen.bytes < room && next <= self.revision { self.io_unit } else { self.io_unit / 8 };
-        self.fetch(missing, gap, |record, wanted| {
-            if let Some(at) = wanted {
-                changes[at].previous = Some(record.clone());
-            }
+        self.fetch(&mut changes, missing, gap, |record| {
             let replaced = |seen: &Record| (record.offset()..end).contains(&seen.offset());
             if seen.bytes < room
                 && catch_up.wants_previous(record.key())
@@ -86,24 +89,29 @@ impl History {
         Ok((changes, next))
     }
 
-    /// Shows `visit` every missing version, and the other puts that it reads on the way.
+    /// Gives `changes` their missing versions, and shows `visit` the other puts that it reads on the way.
     fn fetch(
         &self,
+        changes: &mut [Change],
         mut missing: Missing,
         gap: u64,
-        mut visit: impl FnMut(&Record, Option<usize>),
+        mut visit: impl FnMut(&Record),
     ) -> Result<(), ReadError> {
-        let offsets = missing.values().map(|&(offset, _)| offset).collect();
+        missing.sort_unstable_by_key(|&(offset, at)| (offset, changes[at].record.key()));
+        let offsets = missing.iter().map(|&(offset, _)| offset).collect();
         self.visit_entries(&offsets, gap, |effects| {
             for (record, _) in effects.changes().iter().filter(|(record, _)| !record.is_deletion()) {
-                let wanted = missing.get(record.key()).is_some_and(|&(offset, _)| offset == record.offset());
-                visit(
-                    record,
-                    wanted.then(|| missing.remove(record.key())).flatten().map(|(_, wanted)| wanted),
-                );
+                let found = missing
+                    .binary_search_by_key(&(record.offset(), record.key()), |&(offset, at)| {
+                        (offset, changes[at].record.key())
+                    });
+                match found {
+                    Ok(found) => _ = changes[missing[found].1].previous.get_or_insert_with(|| record.clone()),
+                    Err(_) => visit(record),
+                }
             }
         })?;
-        if missing.is_empty() { Ok(()) } else { Err(ReadError::Absent) }
+        missing.iter().all(|&(_, at)| changes[at].previous.is_some()).then_some(()).ok_or(ReadError::Absent)
     }
 
     /// Shows `visit` the entries at `offsets`. If they lie less than `gap` apart on average, it reads and shows all

@@ -1,6 +1,6 @@
 //! The Lease service.
 
-use super::{Answer, Backend, errors, mismatch};
+use super::{Answer, Backend, Piece, errors, mismatch};
 use crate::admission::Resource;
 use crate::proto::etcdserverpb as pb;
 use caulk_node::Error;
@@ -34,14 +34,14 @@ pub async fn revoke(
 pub fn keep_alive(
     backend: Arc<Backend>,
     requests: BoxStream<'static, Answer<pb::LeaseKeepAliveRequest>>,
-) -> impl Stream<Item = Answer<pb::LeaseKeepAliveResponse>> {
+) -> impl Stream<Item = Answer<(pb::LeaseKeepAliveResponse, Piece)>> {
     let backend = Arc::new(backend.urgently());
     let start = move |request: Answer<_>| {
         let claim = backend.account.claim(Resource::RequestBytes, RENEWAL_BYTES);
         let request = if claim.is_some() { request } else { Err(errors::status(Error::Overloaded)) };
         renew(backend.clone(), request).map(|response| (response, claim))
     };
-    requests.map(start).buffered(RENEWALS_AT_ONCE).map(|(response, _)| response)
+    requests.map(start).buffered(RENEWALS_AT_ONCE).map(|(response, _)| Ok((response?, Piece::Whole)))
 }
 
 async fn renew(

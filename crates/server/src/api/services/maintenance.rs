@@ -1,11 +1,10 @@
 //! The Maintenance calls that concern the data: hashes, backups, and a defragmentation with nothing to do.
 
-use super::{Answer, Backend, ETCD_MINOR_VERSION, errors, mismatch};
-use crate::admission::Resource;
+use super::{Answer, Backend, ETCD_MINOR_VERSION, mismatch};
 use crate::backup;
 use crate::proto::etcdserverpb as pb;
 use caulk_node::kv::{Command, Outcome, Revision};
-use caulk_node::{Error, Reply, Request};
+use caulk_node::{Reply, Request};
 use futures_util::{Stream, StreamExt, TryFutureExt, stream};
 use std::sync::Arc;
 
@@ -36,14 +35,8 @@ pub fn snapshot(
         let Reply::Snapshot(snapshot) = backend.request(Request::Snapshot).await? else {
             return Err(mismatch());
         };
-        // Not before, or callers who are going to be denied could use up the pool.
-        let claim =
-            backend.account.claim(Resource::Backups, 1).ok_or_else(|| errors::status(Error::Overloaded))?;
         let header = backend.header(snapshot.revision);
-        let pieces = backup::write(snapshot).inspect(move |_| {
-            let _kept = &claim;
-        });
-        Ok(stream::iter(pieces).then(move |piece| async move {
+        Ok(stream::iter(backup::write(snapshot)).then(move |piece| async move {
             // Encoding and hashing never wait, and other clients share this thread.
             tokio::task::yield_now().await;
             let version = ETCD_MINOR_VERSION.to_owned();

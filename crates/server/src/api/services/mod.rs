@@ -39,6 +39,24 @@ pub const ETCD_MINOR_VERSION: &str = "3.6.0";
 
 pub type Answer<T> = Result<T, tonic::Status>;
 
+/// Which part of a stream's message something is. One that is too large to encode at once is sent in pieces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Piece {
+    #[default]
+    Whole,
+    /// These two hold only elements of one list. The first says how long the whole message is.
+    First(usize),
+    Middle,
+    /// All the other fields.
+    Last,
+}
+
+impl Piece {
+    pub fn ends_message(self) -> bool {
+        matches!(self, Piece::Whole | Piece::Last)
+    }
+}
+
 /// What every call is given.
 #[derive(Clone)]
 pub struct Backend {

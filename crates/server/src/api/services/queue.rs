@@ -14,8 +14,8 @@ use crate::admission::{Claim, Resource};
 use bytes::Bytes;
 use caulk_node::Error;
 use caulk_node::kv::{
-    Command, Compare, Delete, Event, KeyValue, Keys, LeaseId, Op, Operand, Outcome, Put, Range, Relation,
-    Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews,
+    Change, Command, Compare, Delete, Event, KeyValue, Keys, LeaseId, Op, Operand, Outcome, Put, Range,
+    Relation, Response, Revision, SortOrder, SortTarget, Txn, Watch, WatchNews,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -219,7 +219,7 @@ impl Place {
 /// The events of one watch, one at a time.
 pub struct Changes {
     receiver: WatchReceiver,
-    events: VecDeque<Arc<Event>>,
+    events: VecDeque<Arc<Change>>,
     _claim: Claim,
 }
 
@@ -234,7 +234,7 @@ impl Changes {
     }
 
     /// `None` if a compaction has overtaken the watch, so that the caller must look again.
-    pub async fn next(&mut self) -> Answer<Option<Arc<Event>>> {
+    pub async fn next(&mut self) -> Answer<Option<Event>> {
         while self.events.is_empty() {
             match receive(&mut self.receiver).await?.news {
                 WatchNews::Events { events, .. } => self.events = events.into(),
@@ -244,7 +244,7 @@ impl Changes {
                 WatchNews::Refused { reason } => return Err(Status::resource_exhausted(reason)),
             }
         }
-        Ok(self.events.pop_front())
+        Ok(self.events.pop_front().map(|change| change.to_event()))
     }
 }
 

@@ -4,11 +4,12 @@
 //! for any time and make any number of requests, so each of those takes room by itself.
 
 use super::Backend;
-use crate::admission::{Claim, Resource};
+use crate::admission::{Account, Claim, Resource};
 use crate::handle::abandoned;
 use caulk_node::kv::{Outcome, Response};
-use caulk_node::{Error, Reply, Request};
+use caulk_node::{Error, Reply, Request, Snapshot};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -83,7 +84,7 @@ impl Backend {
                 () = caller.closed() => abandoned(asked).await,
             };
             // A stream may not come for its answer for as long as its earlier ones are unread.
-            drop(caller.send(result.map(|reply| {
+            drop(caller.send(result.and_then(|reply| count_backup(reply, &account)).map(|reply| {
                 let bytes = page_bytes(&reply);
                 let fits = bytes == 0 || account.has_room(Resource::AnswerBytes, 0);
                 fits.then(|| (reply, account.charge(Resource::AnswerBytes, bytes)))
@@ -91,6 +92,16 @@ impl Backend {
         });
         answer
     }
+}
+
+/// Not before the node has answered, or callers who are going to be denied could use up the pool.
+fn count_backup(reply: Reply, account: &Arc<Account>) -> Result<Reply, Error> {
+    let Reply::Snapshot(snapshot) = reply else { return Ok(reply) };
+    let claim = account.claim(Resource::Backups, 1).ok_or(Error::Overloaded)?;
+    let chunks = Box::new(snapshot.chunks.inspect(move |_| {
+        let _kept = &claim;
+    }));
+    Ok(Reply::Snapshot(Snapshot { chunks, ..snapshot }))
 }
 
 /// Zero for all but the answers to reads, so no other is ever made twice. Values count too, for old ones are not in the store.

@@ -4,7 +4,7 @@
 //! holds up its own stream and nothing else. Each watch is charged to its client's source for as long as it lasts.
 
 use super::kv::key_value;
-use super::{Answer, Backend, errors};
+use super::{Answer, Backend, Piece, errors};
 use crate::admission::Claim;
 use crate::proto::etcdserverpb::watch_create_request::FilterType;
 use crate::proto::etcdserverpb::{self as pb, watch_request::RequestUnion};
@@ -24,6 +24,8 @@ use tonic::Code;
 const MAX_CREATING: usize = 1024;
 /// A message with more events than this is measured on another thread, since the node shares this one.
 const MAX_INLINE_EVENTS: usize = 16_384;
+/// A message has a whole revision, which may be as large as the store. So it is encoded this much at a time.
+const PIECE_BYTES: usize = 256 << 10;
 /// The number of `WatchResponse.events`.
 const EVENTS_FIELD: u32 = 11;
 /// The id in a response that is about no watch in particular.
@@ -32,7 +34,7 @@ const NO_WATCH: WatchId = WatchId(-1);
 pub fn watch(
     backend: Arc<Backend>,
     requests: BoxStream<'static, Answer<pb::WatchRequest>>,
-) -> impl Stream<Item = Answer<Response>> {
+) -> impl Stream<Item = Answer<(Response, Piece)>> {
     let (sender, receiver) = backend.handle.watch();
     let session = Session {
         backend,
@@ -60,7 +62,7 @@ struct Session {
     /// Of the last response.
     revision: Revision,
     /// What is left of one response. Most are in one piece.
-    fragments: VecDeque<Response>,
+    fragments: VecDeque<(Response, Piece)>,
 }
 
 struct Admitted {
@@ -69,7 +71,7 @@ struct Admitted {
 }
 
 impl Session {
-    async fn next(&mut self) -> Answer<Response> {
+    async fn next(&mut self) -> Answer<(Response, Piece)> {
         loop {
             // Thousands of requests may be at hand, and other clients share this thread.
             tokio::task::coop::consume_budget().await;
@@ -139,7 +141,8 @@ impl Session {
                 let limit = if wants_fragments { self.backend.max_message_bytes } else { usize::MAX };
                 let is_short = events.len() <= MAX_INLINE_EVENTS;
                 let split = move || {
-                    fragment(pb::WatchResponse { watch_id: watch.0, ..response }, events, prev_kv, limit)
+                    let head = pb::WatchResponse { watch_id: watch.0, ..response };
+                    fragment(head, events, prev_kv, limit).into_iter().flat_map(into_pieces).collect()
                 };
                 self.fragments = match is_short {
                     true => split(),
@@ -162,7 +165,7 @@ impl Session {
             self.watches.remove(&watch);
         }
         let head = pb::WatchResponse { watch_id: watch.0, ..response };
-        self.fragments.push_back(Response { head, ..Response::default() });
+        self.fragments.push_back((Response { head, ..Response::default() }, Piece::Whole));
     }
 }
 
@@ -188,11 +191,11 @@ fn watch_of(create: pb::WatchCreateRequest) -> kv::Watch {
     }
 }
 
-fn event(event: &kv::Event, prev_kv: bool) -> mvccpb::Event {
+fn event(change: &kv::Change, prev_kv: bool) -> mvccpb::Event {
     mvccpb::Event {
-        r#type: if event.deleted { EventType::Delete } else { EventType::Put }.into(),
-        kv: Some(key_value(event.kv.clone())),
-        prev_kv: event.previous.as_ref().filter(|_| prev_kv).cloned().map(key_value),
+        r#type: if change.record.is_deletion() { EventType::Delete } else { EventType::Put }.into(),
+        kv: Some(key_value(change.record.to_key_value())),
+        prev_kv: change.previous.as_ref().filter(|_| prev_kv).map(|old| key_value(old.to_key_value())),
     }
 }
 
@@ -202,7 +205,7 @@ fn event(event: &kv::Event, prev_kv: bool) -> mvccpb::Event {
 pub struct Response {
     /// All but the events.
     head: pb::WatchResponse,
-    events: Vec<Arc<kv::Event>>,
+    events: Vec<Arc<kv::Change>>,
     prev_kv: bool,
     /// What `events` come to, once encoded.
     event_bytes: usize,
@@ -238,7 +241,7 @@ impl Message for Response {
 /// Each piece is within `limit`, or has a single event. All but the last are marked as fragments.
 fn fragment(
     head: pb::WatchResponse,
-    events: Vec<Arc<kv::Event>>,
+    events: Vec<Arc<kv::Change>>,
     prev_kv: bool,
     limit: usize,
 ) -> VecDeque<Response> {
@@ -258,17 +261,29 @@ fn fragment(
     pieces
 }
 
+/// Protobuf takes fields in any order, so the pieces make the same message when they are joined.
+fn into_pieces(whole: Response) -> Vec<(Response, Piece)> {
+    if whole.event_bytes <= PIECE_BYTES {
+        return vec![(whole, Piece::Whole)];
+    }
+    let mut place = Piece::First(whole.encoded_len());
+    let lists = fragment(pb::WatchResponse::default(), whole.events, whole.prev_kv, PIECE_BYTES).into_iter();
+    let lists = lists.map(|list| {
+        (
+            Response { head: pb::WatchResponse::default(), ..list },
+            std::mem::replace(&mut place, Piece::Middle),
+        )
+    });
+    lists.chain([(Response { head: whole.head, ..Response::default() }, Piece::Last)]).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn fragments_keep_every_event_in_order_and_only_the_last_is_unmarked() {
-        let sized = |bytes| {
-            let kv = kv::KeyValue { value: vec![0; bytes].into(), ..Default::default() };
-            Arc::new(kv::Event { deleted: false, kv, previous: None })
-        };
-        let events = [400, 401, 402, 5000, 1, 2].map(sized);
+        let events = [400, 401, 402, 5000, 1, 2].map(crate::api::tests::put_of);
         let pieces = fragment(pb::WatchResponse::default(), events.to_vec(), false, 1000);
         assert!(
             events.iter().all(|event| Arc::strong_count(event) == 2),

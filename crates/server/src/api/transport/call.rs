@@ -3,13 +3,13 @@
 use super::client::{Client, too_many_requests};
 use super::record::CallMetrics;
 use crate::admission::Resource;
-use crate::api::services::{Answer, Backend};
+use crate::api::services::{Answer, Backend, Piece};
 use bytes::{BufMut, Bytes};
 use futures_util::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures_util::stream::{BoxStream, Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use std::sync::Arc;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tonic::Status;
 
 /// gRPC puts a flag and a length before each message. Responses are encoded behind one, to save a copy.
@@ -21,7 +21,9 @@ static OFFLOAD_THREADS: Semaphore = Semaphore::const_new(4);
 pub type Messages = BoxStream<'static, Answer<Bytes>>;
 pub type UnaryFn =
     Box<dyn Fn(Arc<Backend>, Arc<Client>, Bytes) -> BoxFuture<'static, Answer<Bytes>> + Send + Sync>;
-pub type StreamFn = Box<dyn Fn(Arc<Backend>, Messages) -> Messages + Send + Sync>;
+/// Only the piece that begins a message has a prefix.
+pub type Pieces = BoxStream<'static, Answer<(Bytes, Piece)>>;
+pub type StreamFn = Box<dyn Fn(Arc<Backend>, Messages) -> Pieces + Send + Sync>;
 
 pub struct Call {
     /// `package.Service/Method`.
@@ -86,7 +88,7 @@ impl Call {
                 let claim = claim.ok_or_else(too_many_requests)?;
                 Answer::Ok(function(backend.clone(), decode(request)?).map(move |response| {
                     let _kept = &claim;
-                    encode(response?)
+                    encode(response?, Piece::Whole)
                 }))
             };
             requests.take(1).map(start).try_flatten().boxed()
@@ -101,18 +103,12 @@ impl Call {
     ) -> Call
     where
         Q: Message + Default,
-        A: Message + 'static,
-        S: Stream<Item = Answer<A>> + Send + 'static,
+        A: Message,
+        S: Stream<Item = Answer<(A, Piece)>> + Send + 'static,
     {
         let function = Function::Duplex(Box::new(move |backend, requests| {
             let requests = requests.map(|request| decode(request?)).boxed();
-            // A watch's message has a whole revision, which may be a million events.
-            let encode = |response: Answer<A>| async {
-                let response = response?;
-                let length = response.encoded_len();
-                offload(length, move || frame(response, length)).await
-            };
-            function(backend, requests).then(encode).boxed()
+            function(backend, requests).map(|next| next.and_then(|(part, piece)| encode(part, piece))).boxed()
         }));
         Call::new(name, paths, function)
     }
@@ -163,31 +159,54 @@ pub(super) async fn offload<T: Send + 'static>(bytes: usize, work: impl FnOnce()
     if bytes < OFFLOAD_BYTES {
         return work();
     }
-    let permit = OFFLOAD_THREADS.acquire().await;
-    let done = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        work()
+    // In a task of its own. A stream is polled only while its client reads, and would keep a thread's permit meanwhile.
+    let (mut caller, done) = oneshot::channel();
+    tokio::spawn(async move {
+        let permit = tokio::select! {
+            biased;
+            () = caller.closed() => return,
+            permit = OFFLOAD_THREADS.acquire() => permit,
+        };
+        tokio::task::spawn_blocking(move || drop((caller.send(work()), permit)));
     });
-    done.await.expect("a panic ends the process")
+    match done.await {
+        Ok(result) => result,
+        // The runtime is being shut down.
+        Err(_) => future::pending().await,
+    }
 }
 
 async fn encode_offloaded(response: impl Message + 'static, client: Arc<Client>) -> Answer<Bytes> {
     let length = response.encoded_len();
     let charge = client.admit(length)?;
-    offload(length, move || Ok(charge.carry(frame(response, length)?))).await
+    offload(length, move || Ok(charge.carry(frame(response, length, length)?))).await
 }
 
-fn encode(response: impl Message) -> Answer<Bytes> {
-    let length = response.encoded_len();
-    frame(response, length)
+fn encode(part: impl Message, piece: Piece) -> Answer<(Bytes, Piece)> {
+    let length = part.encoded_len();
+    let bytes = match piece {
+        Piece::Whole => frame(part, length, length)?,
+        Piece::First(whole_length) => frame(part, length, whole_length)?,
+        Piece::Middle | Piece::Last => part.encode_to_vec().into(),
+    };
+    Ok((bytes, piece))
 }
 
-fn frame(response: impl Message, length: usize) -> Answer<Bytes> {
+fn frame(part: impl Message, length: usize, whole_length: usize) -> Answer<Bytes> {
     let too_large = |_| Status::resource_exhausted("grpc: trying to send message larger than max");
-    let prefix = i32::try_from(length).map_err(too_large)?;
+    let prefix = i32::try_from(whole_length).map_err(too_large)?;
     let mut framed = Vec::with_capacity(PREFIX_BYTES + length);
     framed.put_u8(0);
     framed.put_i32(prefix);
-    response.encode_raw(&mut framed);
+    part.encode_raw(&mut framed);
     Ok(framed.into())
+}
+
+#[tokio::test]
+async fn work_that_nobody_comes_back_for_keeps_no_thread_from_others() {
+    let all = OFFLOAD_THREADS.acquire_many(4).await;
+    let mut unread = Vec::from_iter((0..4).map(|_| offload(OFFLOAD_BYTES, || ()).boxed()));
+    assert!(unread.iter_mut().all(|work| work.now_or_never().is_none()));
+    drop(all);
+    tokio::time::timeout(std::time::Duration::from_secs(60), offload(OFFLOAD_BYTES, || ())).await.unwrap();
 }

@@ -9,7 +9,7 @@ use super::reader::Reader;
 use super::to_json::{self, DESCRIPTORS};
 use super::{Body, Transports};
 use crate::admission::Claim;
-use crate::api::services::{Answer, errors};
+use crate::api::services::{Answer, Piece, errors};
 use bytes::Bytes;
 use caulk_node::kv::{self, Command};
 use futures_util::{StreamExt, stream};
@@ -64,7 +64,7 @@ where
         Function::Unary(function) => {
             let request = only_object(reader, input, limit);
             let response = transports.unary(call, function, head, request).await?;
-            let json = translate(method.output(), response, ["", ""]).await?;
+            let json = translate(method.output(), response, Piece::Whole, ["", ""]).await?;
             return Ok(respond(StatusCode::OK, "application/json", json.into()));
         }
         Function::Stream(function) => {
@@ -73,7 +73,7 @@ where
         }
         Function::Duplex(function) => (function, objects(reader, input)),
     };
-    let line = move |response| translate(method.output(), response, [r#"{"result":"#, "}\n"]);
+    let line = move |bytes, piece| translate(method.output(), bytes, piece, [r#"{"result":"#, "}\n"]);
     streamed(transports.stream(call, function, head, requests, line)).await
 }
 
@@ -189,22 +189,28 @@ fn count_parts(json: &[u8]) -> (usize, usize) {
     (objects, values)
 }
 
+/// `before` and `after` go round the whole message.
 async fn translate(
     kind: MessageDescriptor,
-    framed: Bytes,
+    bytes: Bytes,
+    piece: Piece,
     [before, after]: [&'static str; 2],
 ) -> Answer<Bytes> {
-    let work = move |framed: Bytes| {
+    let work = move |bytes: Bytes| {
         // Enough as a rule, so that a large one is not copied as it grows.
-        let mut json = Vec::with_capacity(4 * framed.len());
+        let mut json = Vec::with_capacity(4 * bytes.len());
+        let is_first = matches!(piece, Piece::Whole | Piece::First(_));
+        let (before, message) = if is_first { (before, &bytes[PREFIX_BYTES..]) } else { ("", &bytes[..]) };
         json.extend(before.as_bytes());
-        to_json::write(&kind, &framed[PREFIX_BYTES..], &mut json)
+        to_json::write_piece(&kind, message, piece, &mut json)
             .map_err(|error| Status::internal(error.to_string()))?;
-        json.extend(after.as_bytes());
+        if piece.ends_message() {
+            json.extend(after.as_bytes());
+        }
         json.shrink_to_fit();
         Ok(json.into())
     };
-    offload(JSON_COST * framed.len(), move || work(framed)).await
+    offload(JSON_COST * bytes.len(), move || work(bytes)).await
 }
 
 fn check_length(buffer: &[u8], limit: usize) -> Answer<()> {

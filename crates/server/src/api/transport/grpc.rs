@@ -39,7 +39,7 @@ where
             }
         }
         Function::Stream(function) | Function::Duplex(function) => streamed(
-            transports.stream(call, function, head, messages(reader, limit), future::ok),
+            transports.stream(call, function, head, messages(reader, limit), |bytes, _| future::ok(bytes)),
             &transports.client,
         ),
     };

@@ -19,21 +19,21 @@ pub use reader::STREAM_WINDOW_BYTES;
 #[cfg(test)]
 pub(super) use to_json::LARGEST_DECODED;
 
-use super::services::{Answer, Backend, errors};
+use super::services::{Answer, Backend, Piece, errors};
 use crate::admission::{Admitted, Claim, Resource};
 use crate::tls::Tls;
 use bytes::Bytes;
-use call::{Messages, StreamFn, UnaryFn};
+use call::{Messages, Pieces, StreamFn, UnaryFn};
 use caulk_node::Error;
 use client::too_many_requests;
 use futures_util::future::BoxFuture;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use http::{HeaderMap, HeaderName};
 use reader::Reader;
 use record::CallRecord;
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::Duration;
 use tonic::Code;
 
@@ -141,14 +141,14 @@ impl Transports {
         result
     }
 
-    /// Yields what `translate` makes of each framed message, and nothing after an error.
+    /// Yields what `translate` makes of each piece of a message, and nothing after an error.
     fn stream<F: Future<Output = Answer<Bytes>> + Send + 'static>(
         &self,
         call: &Call,
         function: &StreamFn,
         Head { backend, needs_leader }: Head,
         requests: Messages,
-        translate: impl Fn(Bytes) -> F + Send + 'static,
+        translate: impl Fn(Bytes, Piece) -> F + Clone + Send + 'static,
     ) -> Messages {
         let (record, client, pool) = (self.record(call), self.client.clone(), call.streams_from);
         let (responses, open) =
@@ -160,17 +160,19 @@ impl Transports {
                 Err(error) => (stream::once(async { Err(error) }).boxed(), None),
             };
         let responses = if needs_leader { self.while_led(responses) } else { responses };
-        let responses = responses.and_then(translate).boxed();
-        stream::unfold(Some((responses, client, record, open)), move |state| async move {
-            let (mut responses, client, record, open) = state?;
-            match next_with_room(&mut responses, &client, pool).await {
-                Some(Ok(response)) => {
-                    record.sent(&response);
-                    Some((Ok(response), Some((responses, client, record, open))))
-                }
-                end => {
-                    record.finish(end.as_ref().unwrap_or(&Ok(Bytes::new())));
-                    end.map(|error| (error, None))
+        stream::unfold(Some((responses, client, record, open)), move |state| {
+            let translate = translate.clone();
+            async move {
+                let (mut responses, client, record, open) = state?;
+                match next_with_room(&mut responses, &client, pool, translate).await {
+                    Some(Ok(response)) => {
+                        record.sent(&response);
+                        Some((Ok(response), Some((responses, client, record, open))))
+                    }
+                    end => {
+                        record.finish(end.as_ref().unwrap_or(&Ok(Bytes::new())));
+                        end.map(|error| (error, None))
+                    }
                 }
             }
         })
@@ -200,7 +202,7 @@ impl Transports {
     }
 
     /// Cuts a stream on a node that stays without a leader, so that its client moves on to one with news.
-    fn while_led(&self, responses: Messages) -> Messages {
+    fn while_led(&self, responses: Pieces) -> Pieces {
         let (handle, timeout) = (self.backend.handle.clone(), self.settings.election_timeout);
         let leaderless = Box::pin(async move {
             let mut timeouts = 0;
@@ -209,21 +211,28 @@ impl Transports {
                 timeouts = if handle.was_led_within(timeout) { 0 } else { timeouts + 1 };
             }
         });
-        let mut responses = responses.take_until(leaderless);
+        let (mut responses, mut may_cut) = (responses.take_until(leaderless), true);
         stream::poll_fn(move |context| {
-            responses.poll_next_unpin(context).map(|next| {
-                next.or_else(|| responses.take_result().map(|()| Err(errors::status(Error::NoLeader))))
-            })
+            // A client could not read an error that came inside a message.
+            let next = ready!(match may_cut {
+                true => responses.poll_next_unpin(context),
+                false => responses.get_mut().poll_next_unpin(context),
+            });
+            may_cut = !matches!(&next, Some(Ok((_, piece))) if !piece.ends_message());
+            Poll::Ready(
+                next.or_else(|| responses.take_result().map(|()| Err(errors::status(Error::NoLeader)))),
+            )
         })
         .boxed()
     }
 }
 
 /// A stream's next message, charged to the client. Unlike an answer, it can wait in the node until there is room.
-async fn next_with_room(
-    responses: &mut Messages,
+async fn next_with_room<F: Future<Output = Answer<Bytes>>>(
+    responses: &mut Pieces,
     client: &Arc<Client>,
     pool: Resource,
+    translate: impl Fn(Bytes, Piece) -> F,
 ) -> Option<Answer<Bytes>> {
     loop {
         client.wait_for_room(pool).await;
@@ -233,7 +242,15 @@ async fn next_with_room(
             false => Poll::Ready(None),
         });
         if let Some(next) = next.await {
-            return Some(next?.map(|message| client.charge(pool, message.len()).carry(message)));
+            let translated = match next? {
+                Ok((bytes, piece)) => {
+                    // Or all those thousands would find room while the first is being translated.
+                    let _meanwhile = client.charge(pool, bytes.len());
+                    translate(bytes, piece).await
+                }
+                Err(error) => Err(error),
+            };
+            return Some(translated.map(|bytes| client.charge(pool, bytes.len()).carry(bytes)));
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Decoded by its descriptor, a message takes some fifty times its size, and one answer may have a million keys or events.
 //! So a large message is only taken apart, and each message within it is translated by itself.
 
+use crate::api::services::Piece;
 use prost::encoding::{self, DecodeContext};
 use prost_reflect::{DescriptorPool, DynamicMessage, Kind, MessageDescriptor, SerializeOptions};
 use std::error::Error;
@@ -18,8 +19,31 @@ pub(super) static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
+/// Adds to `json`. Each piece is translated as if it were a message, and then trimmed so that they join up.
+pub(super) fn write_piece(
+    kind: &MessageDescriptor,
+    message: &[u8],
+    piece: Piece,
+    json: &mut Vec<u8>,
+) -> Result {
+    let start = json.len();
+    write(kind, message, json)?;
+    if !piece.ends_message() {
+        json.truncate(json.len() - "]}".len());
+    }
+    match piece {
+        Piece::Whole | Piece::First(_) => {}
+        Piece::Middle => {
+            let list = json[start..].iter().position(|&byte| byte == b'[').ok_or("a piece without a list")?;
+            json.splice(start..=start + list, *b",");
+        }
+        Piece::Last => _ = json.splice(start..=start, *b"],"),
+    }
+    Ok(())
+}
+
 /// Adds to `json`. The elements of each list must lie together in `message`, as they do in those that we encode.
-pub(super) fn write(kind: &MessageDescriptor, mut message: &[u8], json: &mut Vec<u8>) -> Result {
+fn write(kind: &MessageDescriptor, mut message: &[u8], json: &mut Vec<u8>) -> Result {
     if message.len() < LARGE_BYTES {
         return write_whole(kind, message, json);
     }

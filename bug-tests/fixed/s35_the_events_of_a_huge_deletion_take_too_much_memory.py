@@ -1,6 +1,6 @@
 """A client watches a prefix through the JSON gateway, and two million keys under it are deleted.
 
-What happens: the node makes all the events at once, at over 300 bytes each with their message.
+What happened: the node made all the events at once, at over 300 bytes each with their message.
 What should: the node grows by at most 512 MB.
 """
 

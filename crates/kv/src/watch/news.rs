@@ -1,0 +1,49 @@
+//! What a watch stream is sent.
+
+use crate::api::{AuthError, Revision, WatchId};
+use crate::record::Change;
+use std::sync::Arc;
+
+/// One message of a watch stream. Every create gets a `Created` or a `Refused`, in the order asked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WatchResponse {
+    /// The store's revision when the message was made.
+    pub revision: Revision,
+    /// What the message says.
+    pub news: WatchNews,
+}
+
+/// What a [`WatchResponse`] says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WatchNews {
+    /// The watch exists, with this id.
+    Created(WatchId),
+    /// The watch was not created.
+    Refused {
+        /// Why not, in etcd's words.
+        reason: &'static str,
+    },
+    /// Whole revisions, in order.
+    Events {
+        /// The watch that they are for.
+        watch: WatchId,
+        /// Events are shared between watches, so they may hold a `previous` that this one did not ask for. Send
+        /// it only if this is set.
+        prev_kv: bool,
+        /// What [`Change::to_event`] makes the events of. There may be millions.
+        events: Vec<Arc<Change>>,
+    },
+    /// Nothing up to `revision` is still to come: for one watch, or for the whole stream.
+    Progress(Option<WatchId>),
+    /// The watch has ended, as the client asked.
+    Canceled(WatchId),
+    /// The caller may not read these keys. With an id, that watch has ended; without, a create is refused.
+    Denied(Option<WatchId>, AuthError),
+    /// The watch has ended, because the history that it needs is gone.
+    Compacted {
+        /// The watch.
+        watch: WatchId,
+        /// The oldest revision that a new watch could start from.
+        oldest: Revision,
+    },
+}
