@@ -7,9 +7,8 @@
 //! The meter also tells the cheap commands from the dear ones. The node first runs a command with small limits,
 //! and if it exceeds those, runs it again where it holds up nobody else.
 
-use crate::api::{Command, Error, Op, Resource};
+use crate::api::{Error, Resource};
 use crate::leases::{MAX_KEY_BYTES_PER_LEASE, MAX_KEYS_PER_LEASE};
-use crate::store::Store;
 
 /// What a key, or the result of one operation, adds to an answer apart from its own bytes. This is more than it
 /// takes on any wire, and about what it takes in memory.
@@ -70,21 +69,6 @@ impl Cost {
     }
 }
 
-impl Store {
-    /// The most that a read may cost. It runs on a snapshot and delays no write, so it may list the whole store,
-    /// as far as that fits into one gRPC message. But a transaction may not do so over and over.
-    pub fn read_limit(&self, command: &Command) -> Cost {
-        let whole = Cost { answer_bytes: i32::MAX as usize, ..Cost::UNLIMITED };
-        let Command::Op(Op::Txn(_)) = command else { return whole };
-        let answer_bytes = Cost::WRITE_LIMIT.answer_bytes + self.memory_bytes() as usize;
-        Cost {
-            visits: Cost::WRITE_LIMIT.visits + 8 * self.keys.len(),
-            answer_bytes: answer_bytes.min(whole.answer_bytes),
-            ..whole
-        }
-    }
-}
-
 /// Counts what one command costs, against its limits.
 #[derive(Clone, Copy, Debug)]
 pub struct Meter {
@@ -100,7 +84,7 @@ impl Meter {
         Meter { limit, used: Cost::default(), quota_bytes: u64::MAX }
     }
 
-    /// Also refuses a command that would grow a store whose [`Store::memory_bytes`] has reached `quota_bytes`.
+    /// Also refuses a command that would grow a store whose [`memory_bytes`](crate::Store::memory_bytes) has reached `quota_bytes`.
     pub fn with_quota(self, quota_bytes: u64) -> Meter {
         Meter { quota_bytes, ..self }
     }
@@ -108,6 +92,10 @@ impl Meter {
     /// What has been charged, including a charge that was refused.
     pub fn used(&self) -> Cost {
         self.used
+    }
+
+    pub(crate) fn visits_left(&self) -> usize {
+        self.limit.visits.saturating_sub(self.used.visits)
     }
 
     pub(crate) fn charge(&mut self, resource: Resource, amount: usize) -> Result<(), Error> {

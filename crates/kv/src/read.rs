@@ -48,6 +48,19 @@ impl<'a> Plan<'a> {
 }
 
 impl Store {
+    /// The most that a read may cost. It runs on a snapshot and delays no write, so it may list the whole store,
+    /// as far as that fits into one gRPC message. But a transaction may not do so over and over.
+    pub fn read_limit(&self, command: &Command) -> Cost {
+        let whole = Cost { answer_bytes: i32::MAX as usize, ..Cost::UNLIMITED };
+        let Command::Op(Op::Txn(_)) = command else { return whole };
+        let answer_bytes = Cost::WRITE_LIMIT.answer_bytes + self.memory_bytes() as usize;
+        Cost {
+            visits: Cost::WRITE_LIMIT.visits + 8 * self.keys.len(),
+            answer_bytes: answer_bytes.min(whole.answer_bytes),
+            ..whole
+        }
+    }
+
     /// Answers a command for which [`Command::is_read`] holds, whatever it costs.
     pub fn read(&self, command: &Command, views: &[HistoricalView]) -> Result<Response, NotRun> {
         self.read_within(command, views, &mut Meter::new(Cost::UNLIMITED))

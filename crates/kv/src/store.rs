@@ -1,10 +1,11 @@
 //! The replicated state, and the only code that changes it.
 
-use crate::api::{AuthError, Command, Credential, Error, Keys, LeaseId, Revision};
+use crate::api::{Command, Credential, Error, Keys, LeaseId, Resource, Revision};
 use crate::auth::{Auth, Grants};
 use crate::codec::Malformed;
 use crate::effects::{Action, Effects, PrevVersion};
 use crate::leases::Leases;
+use crate::meter::Meter;
 use crate::record::{Change, LogOffset, Record};
 use crate::tree::Tree;
 use crate::trim_units::{TrimUnit, TrimUnits};
@@ -148,9 +149,19 @@ impl Store {
         self.auth.grants(credential)
     }
 
-    /// To be called on the state that `command` is about to run on: `execute` and `read` check nothing.
-    pub fn authorize(&self, credential: &Credential, command: &Command) -> Result<(), AuthError> {
-        self.grants(credential).require_for(command, &self.leases)
+    /// To be called on the state that `command` is about to run on: `execute` and `read` check nothing. It is refused as
+    /// too costly, and not denied, if the check exceeds the limits of `meter`.
+    pub fn authorize(
+        &self,
+        credential: &Credential,
+        command: &Command,
+        meter: &mut Meter,
+    ) -> Result<(), Error> {
+        let mut grants = self.grants(credential);
+        grants.most_visits = meter.visits_left();
+        let verdict = grants.require_for(command, &self.leases);
+        meter.charge(Resource::Visits, grants.visits.get())?;
+        Ok(verdict?)
     }
 
     /// Where in the log the current trim unit began.

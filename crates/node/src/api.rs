@@ -70,10 +70,15 @@ impl Request {
 
     /// Whether the holder of `credential` may make this request of `store`. A move of the leader and a change of
     /// members run on no state and never come here, so their senders must have been authorized beforehand.
-    pub(crate) fn authorize(&self, credential: &kv::Credential, store: &kv::Store) -> Result<(), Error> {
+    pub(crate) fn authorize(
+        &self,
+        credential: &kv::Credential,
+        store: &kv::Store,
+        meter: &mut kv::Meter,
+    ) -> Result<(), Error> {
         let grants = || store.grants(credential);
         let verdict = match self {
-            Request::Kv { command, .. } => store.authorize(credential, command),
+            Request::Kv { command, .. } => return Ok(store.authorize(credential, command, meter)?),
             Request::Append { .. } => grants().require_log_append(),
             Request::ReadLog { .. } => grants().require_log_read(),
             // An append that brings a receipt begins as a check.

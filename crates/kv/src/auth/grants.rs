@@ -1,12 +1,18 @@
 //! What one caller may do. Every permission that the store demands is in this file.
 //!
 //! No `match` here has a wildcard, so a new kind of command does not compile until it has been given a rule.
+//!
+//! A check may cost far more than its command: it asks each of the user's roles about each key that is named, and about each
+//! stretch of a lease's keys. So every such question counts as a visit, and a check can be told where to give up.
 
 use super::Auth;
 use super::records::{End, Role, User};
 use crate::api::AuthError::{self, *};
 use crate::api::{AuthQuery, AuthUpdate, Command, Credential, Keys, LOG_KEY, LeaseId, Op, ROOT};
 use crate::leases::{Lease, Leases};
+use crate::meter::BYTES_PER_VISIT;
+use std::cell::Cell;
+use std::collections::BTreeSet;
 
 type Verdict = Result<(), AuthError>;
 
@@ -19,6 +25,9 @@ const WRITE: Reach = Role::writable_until;
 pub struct Grants<'a> {
     auth: &'a Auth,
     caller: Caller<'a>,
+    /// What the checks have cost so far. Once that is more than `most_visits`, everything is denied.
+    pub(crate) visits: Cell<usize>,
+    pub(crate) most_visits: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +58,7 @@ impl Auth {
             }
             Credential::Certificate(name) => named(name),
         };
-        Grants { auth: self, caller }
+        Grants { auth: self, caller, visits: Cell::new(0), most_visits: usize::MAX }
     }
 }
 
@@ -76,7 +85,11 @@ impl Grants<'_> {
 
     pub(crate) fn require_for(&self, command: &Command, leases: &Leases) -> Verdict {
         match command {
-            Command::Op(op) => self.require(|user| user.may_run(op, leases)),
+            Command::Op(op) => self.require(|user| {
+                let mut used = BTreeSet::new();
+                user.may_run(op, &mut used)
+                    && used.into_iter().all(|lease| user.covers_lease(WRITE, leases, lease))
+            }),
             Command::Grant { .. } => self.require(|_| true),
             // A lease's end deletes its keys, and a renewal keeps them.
             Command::Revoke(lease) | Command::Renew(lease) => {
@@ -85,9 +98,9 @@ impl Grants<'_> {
             Command::TimeToLive { lease, keys } => {
                 self.require(|user| !keys || user.covers_lease(READ, leases, *lease))
             }
-            Command::Leases => {
-                self.require(|user| leases.by_id.iter().all(|lease| user.covers_keys_of(READ, lease)))
-            }
+            Command::Leases => self.require(|user| {
+                leases.by_id.iter().all(|lease| user.spend(1) && user.covers_keys_of(READ, lease))
+            }),
             Command::Compact(_) | Command::Hash(_) => self.require_root(),
             Command::AuthUpdate(update) => self.require_for_update(update),
             Command::AuthQuery(query) => self.require_for_query(query),
@@ -125,9 +138,7 @@ impl Grants<'_> {
     fn require(&self, allows: impl FnOnce(Holder) -> bool) -> Verdict {
         match self.caller {
             Caller::Node | Caller::Root => Ok(()),
-            Caller::User(user) => {
-                allows(Holder { auth: self.auth, user }).then_some(()).ok_or(PermissionDenied)
-            }
+            Caller::User(user) => allows(Holder { grants: self, user }).then_some(()).ok_or(PermissionDenied),
             Caller::Nobody(why) => Err(why),
         }
     }
@@ -136,20 +147,21 @@ impl Grants<'_> {
 /// A user, with the permissions of all their roles taken together.
 #[derive(Clone, Copy)]
 struct Holder<'a> {
-    auth: &'a Auth,
+    grants: &'a Grants<'a>,
     user: &'a User,
 }
 
 impl<'a> Holder<'a> {
     /// Both branches of a transaction count, at every depth, so a refusal says nothing about any compare.
-    fn may_run(self, op: &Op, leases: &Leases) -> bool {
+    ///
+    /// It adds the leases that are put on to `leases`. A user who could not revoke one may not make it their own in that way.
+    fn may_run(self, op: &Op, leases: &mut BTreeSet<LeaseId>) -> bool {
         match op {
             Op::Range(range) => self.covers(READ, &range.keys),
-            // A user who could not revoke a lease may not make it their own by adding a key to it.
             Op::Put(put) => {
+                leases.extend(Some(put.lease).filter(|lease| lease.0 != 0));
                 self.reach(WRITE, &put.key).is_some()
                     && (!put.prev_kv || self.reach(READ, &put.key).is_some())
-                    && self.covers_lease(WRITE, leases, put.lease)
             }
             Op::Delete(delete) => {
                 self.covers(WRITE, &delete.keys) && (!delete.prev_kv || self.covers(READ, &delete.keys))
@@ -163,7 +175,15 @@ impl<'a> Holder<'a> {
 
     /// The furthest that any one role allows from `key` on, if one allows `key`.
     fn reach(self, reach: Reach, key: &[u8]) -> Option<&'a End> {
-        self.user.roles.iter().filter_map(|name| reach(self.auth.roles.get(name)?, key)).max()
+        let (roles, auth) = (&self.user.roles, self.grants.auth);
+        self.spend(roles.len() * (1 + key.len() / BYTES_PER_VISIT)).then_some(())?;
+        roles.iter().filter_map(|name| reach(auth.roles.get(name)?, key)).max()
+    }
+
+    /// Returns false if the check must give up.
+    fn spend(self, visits: usize) -> bool {
+        self.grants.visits.update(|before| before.saturating_add(visits));
+        self.grants.visits.get() <= self.grants.most_visits
     }
 
     /// Every possible key counts, and not just those that exist. Permissions that meet end to end add up.

@@ -68,7 +68,7 @@ impl End {
     }
 }
 
-/// Stretches of keys that do not overlap, in order, each with its first key.
+/// Stretches of keys that neither overlap nor meet, in order, each with its first key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Spans(Vec<(Bytes, End)>);
 
@@ -85,7 +85,7 @@ impl Spans {
                 End::Before(keys.end.clone())
             };
             match spans.last_mut() {
-                Some((_, last)) if last.is_after(&keys.key) => *last = end.max(last.clone()),
+                Some((_, last)) if *last >= End::Before(keys.key.clone()) => *last = end.max(last.clone()),
                 _ => spans.push((keys.key.clone(), end)),
             }
         }

@@ -2,7 +2,7 @@
 //! one, must give the same verdict as the store that executes and as the one that applies.
 
 use crate::cluster::{Cluster, load};
-use crate::commands::{keys, put};
+use crate::commands::{keys, put, txn};
 use crate::model::contains;
 use crate::random::Run;
 use bytes::Bytes;
@@ -100,6 +100,10 @@ fn needs(command: &Command, store: &Store) -> Option<Vec<(Access, Keys)>> {
     Some(needed)
 }
 
+fn authorize(store: &Store, credential: &Credential, command: &Command) -> Result<(), Error> {
+    store.authorize(credential, command, &mut Meter::new(Cost::UNLIMITED))
+}
+
 fn read_all(store: &Store) -> Outcome {
     store.read(&Command::Op(Op::Range(Range { keys: Keys::all(), ..Range::default() })), &[]).unwrap().outcome
 }
@@ -160,9 +164,12 @@ fn every_verdict_agrees_with_a_model_that_tries_key_by_key() {
                     needs.iter().all(|(access, keys)| naive.allows(user, *access, keys))
                 });
             for store in [leader, follower] {
-                let verdict = store.authorize(&Credential::Certificate(user.into()), &command);
+                let verdict = authorize(store, &Credential::Certificate(user.into()), &command);
                 assert_eq!(verdict.is_ok(), allowed, "seed {seed}, {user}: {command:#?}");
-                assert_eq!(store.authorize(&Credential::Anonymous, &command), Err(AuthError::UserEmpty));
+                assert_eq!(
+                    authorize(store, &Credential::Anonymous, &command),
+                    Err(AuthError::UserEmpty.into())
+                );
             }
             verdicts[usize::from(allowed)] += 1;
         }
@@ -218,8 +225,8 @@ fn only_the_node_issues_tokens_or_sees_a_hash_even_with_authentication_off() {
         Command::AuthUpdate(AuthUpdate::IssueToken { token, user, verified: hash("first"), ttl: TTL }),
     ] {
         assert_eq!(
-            Store::default().authorize(&Credential::Anonymous, &command),
-            Err(AuthError::PermissionDenied)
+            authorize(&Store::default(), &Credential::Anonymous, &command),
+            Err(AuthError::PermissionDenied.into())
         );
     }
 }
@@ -274,4 +281,30 @@ fn users_roles_and_tokens_count_towards_the_quota_but_root_can_still_log_in_and_
     assert!(run(issue_to(ROOT, 0)).unwrap() > full);
     run(AuthUpdate::DeleteRole(long)).unwrap();
     run(AuthUpdate::AddRole("more".into())).unwrap();
+}
+
+#[test]
+fn the_check_of_a_leases_keys_is_metered_and_made_once_for_a_transaction() {
+    let (mut cluster, lease, ann) = (Cluster::new(), LeaseId(1), Name::from("ann"));
+    let leased = |number| Op::Put(Put { key: format!("k{number}").into(), lease, ..Put::default() });
+    enable(&mut cluster);
+    cluster.run(&Command::Grant { lease, ttl_seconds: 60 }).unwrap();
+    update(&mut cluster, AuthUpdate::AddUser { user: ann.clone(), password: None }).unwrap();
+    update(&mut cluster, AuthUpdate::AddRole(ann.clone())).unwrap();
+    update(&mut cluster, AuthUpdate::GrantRole { user: ann.clone(), role: ann.clone() }).unwrap();
+    for number in 0..300 {
+        let permission = Permission { access: Access::Write, keys: keys(&format!("k{number}"), "") };
+        update(&mut cluster, AuthUpdate::GrantPermission { role: ann.clone(), permission }).unwrap();
+        cluster.op(leased(number)).unwrap();
+    }
+    let cost = |command: &Command, visits| {
+        let mut meter = Meter::new(Cost { visits, ..Cost::UNLIMITED });
+        let verdict = cluster.leader.authorize(&Credential::Certificate(ann.clone()), command, &mut meter);
+        (verdict, meter.used().visits)
+    };
+    let puts = Command::Op(txn((0..100).map(leased).collect(), Vec::new()));
+    assert_eq!(cost(&puts, 1000), (Ok(()), 100 + 300));
+    for command in [puts, Command::Renew(lease), Command::Revoke(lease)] {
+        assert_eq!(cost(&command, 200), (Err(Error::TooCostly(Resource::Visits)), 201));
+    }
 }

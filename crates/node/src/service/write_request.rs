@@ -6,7 +6,7 @@
 
 use crate::api::{Error, Request};
 use bytes::Bytes;
-use caulk_kv::{Credential, Store};
+use caulk_kv::{Credential, Meter, Store};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -55,10 +55,10 @@ impl WriteRequest {
     }
 
     /// The request, if its sender may make it of `store`.
-    pub fn authorized(&mut self, store: &Store) -> Result<Option<&Request>, Error> {
+    pub fn authorized(&mut self, store: &Store, meter: &mut Meter) -> Result<Option<&Request>, Error> {
         self.request();
         let Form::Decoded(request) = &self.form else { return Ok(None) };
-        request.authorize(&self.credential, store).map(|()| Some(&**request))
+        request.authorize(&self.credential, store, meter).map(|()| Some(&**request))
     }
 
     /// Adds the request to a forward batch, after its length.

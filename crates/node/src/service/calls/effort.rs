@@ -6,8 +6,10 @@
 //! the pages of other lists, and so that only a few huge answers are in the making at once.
 
 use super::super::forwarder::{MAX_ANSWER_BYTES, WireReply};
-use crate::api::{Error, Request};
-use caulk_kv::{self as kv, Command, Cost, HistoricalView, Keys, Meter, NotRun, Response, Revision, Store};
+use crate::api::Error;
+use caulk_kv::{
+    self as kv, Command, Cost, Credential, HistoricalView, Keys, Meter, NotRun, Response, Revision, Store,
+};
 use caulk_storage::ReadError;
 
 /// What one read may cost on the node's thread, and in a job that is not one of those for long reads.
@@ -46,21 +48,11 @@ impl From<Result<Response, NotRun>> for ReadResult {
 }
 
 impl Effort {
-    /// What it takes to check a read's permissions, which no meter counts. A user may list the leases only if they
-    /// may read the keys of every one.
-    pub fn to_authorize(request: &Request, store: &Store) -> Effort {
-        let Request::Kv { command: Command::Leases, .. } = request else { return Effort::Inline };
-        match store.lease_count() as usize {
-            leases if leases <= INLINE.visits => Effort::Inline,
-            leases if leases <= SHORT.visits => Effort::Short,
-            _ => Effort::Long,
-        }
-    }
-
-    /// Tries a read. `step_visits` counts what the node's thread has spent on reads in this step.
+    /// Tries a read, and the check of its permissions. `step_visits` counts what the node's thread has spent on reads in this step.
     pub fn read(
         self,
         store: &Store,
+        credential: &Credential,
         command: &Command,
         views: &[HistoricalView],
         for_peer: bool,
@@ -74,8 +66,13 @@ impl Effort {
             Effort::Long if for_peer => Cost { answer_bytes: MAX_ANSWER_BYTES, ..full },
             Effort::Long => full,
         });
-        let result = store.read_within(command, views, &mut meter);
+        let verdict = store.authorize(credential, command, &mut meter);
+        let result =
+            verdict.map_err(NotRun::from).and_then(|()| store.read_within(command, views, &mut meter));
         *step_visits += meter.used().visits.min(INLINE.visits);
+        if let Err(denial @ kv::Error::Auth(_)) = verdict {
+            return ReadResult::Denied(denial.into());
+        }
         match result {
             Err(NotRun::Refused(kv::Error::TooCostly(_))) if self < Effort::Long => {
                 let may_be_short = self == Effort::Inline && meter.used().is_within(SHORT);
@@ -90,10 +87,24 @@ impl Effort {
 }
 
 #[test]
-fn permission_to_list_many_leases_is_not_checked_on_the_nodes_thread() {
-    let (mut store, list) = (Store::default(), Request::Kv { command: Command::Leases, serializable: false });
-    for (leases, effort) in [(10, Effort::Inline), (1000, Effort::Short), (100_000, Effort::Long)] {
+fn a_costly_check_of_permissions_is_not_made_on_the_nodes_thread() {
+    use kv::{AuthUpdate::*, ExecContext, ROOT};
+    let mut store = Store::default();
+    let context = ExecContext { offset: 0, lease_clock: Default::default(), salt: 0 };
+    let add = |name: &str| AddUser { user: name.into(), password: None };
+    for update in [add(ROOT), add("ann"), GrantRole { user: ROOT.into(), role: ROOT.into() }, Enable] {
+        store.execute(&Command::AuthUpdate(update), &[], context).unwrap();
+    }
+    // She may read no key, and only the last lease has one. So all the cost is in the check.
+    let put = kv::Put { key: "k".into(), lease: kv::LeaseId(i64::MAX), ..Default::default() };
+    store.import_lease(put.lease, 60);
+    store.execute(&Command::Op(kv::Op::Put(put)), &[], context).unwrap();
+    let ann = Credential::Certificate("ann".into());
+    for (leases, least) in [(10, Effort::Inline), (1000, Effort::Short), (100_000, Effort::Long)] {
         (1..=leases).for_each(|id| store.import_lease(kv::LeaseId(id), 60));
-        assert_eq!(Effort::to_authorize(&list, &store), effort);
+        for effort in [Effort::Inline, Effort::Short, Effort::Long] {
+            let result = effort.read(&store, &ann, &Command::Leases, &[], false, &mut 0);
+            assert_eq!(matches!(result, ReadResult::Denied(_)), effort >= least);
+        }
     }
 }

@@ -19,7 +19,7 @@ use super::{Call, Caller, Calls, Stage};
 use crate::api::{Error, Reply, Request, Snapshot};
 use crate::job::Priority;
 use caulk_consensus::{Index, Time};
-use caulk_kv::{AuthQuery, Command};
+use caulk_kv::{AuthQuery, Command, Cost, Meter};
 use caulk_storage::ReadError;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -201,29 +201,34 @@ impl Calls {
 
     fn serve(&mut self, number: u64, state: &State, cx: &mut Context) {
         let call = &self.calls[&number];
-        let effort = call.effort.max(Effort::to_authorize(&call.request, &state.store));
+        let effort = call.effort;
         let for_peer = matches!(call.caller, Caller::Peer(_));
         if effort > Effort::Inline && !self.reads.has_job_for(effort) {
             return self.block(number, cx);
         }
-        if effort == Effort::Inline
-            && let Err(error) = call.request.authorize(&call.credential, &state.store)
+        // A command is checked as a part of reading it. Any other request takes one look at each role.
+        if !matches!(*call.request, Request::Kv { .. })
+            && let Err(error) =
+                call.request.authorize(&call.credential, &state.store, &mut Meter::new(Cost::UNLIMITED))
         {
             return self.deny(number, error, cx);
         }
         match *call.request {
             Request::Kv { ref command, .. } if effort == Effort::Inline => {
-                let result =
-                    effort.read(&state.store, command, &call.views, for_peer, &mut self.reads.step_visits);
+                let result = effort.read(
+                    &state.store,
+                    &call.credential,
+                    command,
+                    &call.views,
+                    for_peer,
+                    &mut self.reads.step_visits,
+                );
                 self.conclude(number, result, cx);
             }
             Request::Kv { ref command, .. } => {
                 let (command, store, views) = (command.clone(), state.store.clone(), call.views.clone());
                 let credential = call.credential.clone();
-                let read = move || match store.authorize(&credential, &command) {
-                    Ok(()) => effort.read(&store, &command, &views, for_peer, &mut 0),
-                    Err(why) => ReadResult::Denied(Error::Kv(why.into())),
-                };
+                let read = move || effort.read(&store, &credential, &command, &views, for_peer, &mut 0);
                 self.reads.long_jobs.extend((effort == Effort::Long).then_some(number));
                 self.start_job(number, read, cx);
             }

@@ -253,9 +253,16 @@ impl BatchBuilder {
                 return self.skipped.push(work);
             }
             // The speculative store has every earlier entry in it, so permissions are decided in the order of the log.
-            let request = match work.write.authorized(&self.speculative) {
+            let mut meter = Meter::new(work.kind.limit()).with_quota(self.quota_bytes);
+            let request = match work.write.authorized(&self.speculative, &mut meter) {
                 Ok(request) => request,
-                Err(denied) => break (Err(denied), None),
+                Err(refusal) => {
+                    self.count(work.kind, meter.used(), false);
+                    if matches!(refusal, Error::Kv(kv::Error::TooCostly(_))) && work.kind != Kind::Costly {
+                        return self.found_costly.push(QueuedWrite { kind: Kind::Costly, ..work });
+                    }
+                    break (Err(refusal), None);
+                }
             };
             let command = match request {
                 Some(Request::Kv { command, .. }) => command,
@@ -266,7 +273,6 @@ impl BatchBuilder {
                 }
                 _ => break (Err(Error::NotLeader), None),
             };
-            let mut meter = Meter::new(work.kind.limit()).with_quota(self.quota_bytes);
             let executed =
                 self.speculative.execute_within(command, &work.views, self.exec_context(), &mut meter);
             self.count(work.kind, meter.used(), executed.is_ok());
