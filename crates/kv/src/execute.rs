@@ -26,7 +26,7 @@ pub struct ExecContext {
     pub offset: LogOffset,
     /// The leader's present reading of the lease clock.
     pub lease_clock: Duration,
-    /// Makes the ids of leases differ between leaders and clusters. They give it away, so it must be no secret.
+    /// Decides the id of a lease that is granted. That gives it away, so it must tell nothing of any other.
     pub salt: u64,
 }
 

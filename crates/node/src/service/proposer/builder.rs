@@ -11,7 +11,7 @@ use super::lanes::Kind;
 use super::promises::Promise;
 use super::{IO_UNITS_PER_BATCH, QueuedWrite};
 use crate::api::{Error, Receipt, Request};
-use crate::veil::veil_number;
+use crate::veil::veil;
 use caulk_consensus::{EntryId, Hash, Index, LeaderId, Time, Version};
 use caulk_kv::{
     self as kv, Action, Command, Cost, Effects, ExecContext, HistoricalView, Keys, LeaseId, Meter, NotRun,
@@ -53,8 +53,6 @@ pub(in crate::service) struct BatchBuilder {
     /// As it read when the writes were taken from the queue. A later reading could expire a lease whose renewal
     /// has arrived since.
     clock: LeaseClock,
-    /// For the ids of leases, from which it can be worked out.
-    salt: u64,
     full_bytes: usize,
     quota_bytes: u64,
     ordinary_work: usize,
@@ -89,7 +87,6 @@ impl BatchBuilder {
             promises: Vec::new(),
             weight: 0,
             clock,
-            salt: veil_number(cx.replica.end().leader_id.nonce),
             full_bytes: (IO_UNITS_PER_BATCH * cx.config.io_unit_bytes) as usize,
             quota_bytes: cx.config.quota_bytes,
             ordinary_work: 0,
@@ -178,7 +175,7 @@ impl BatchBuilder {
     }
 
     fn exec_context(&self) -> ExecContext {
-        ExecContext { offset: self.draft.end(), lease_clock: self.clock.reading, salt: self.salt }
+        ExecContext { offset: self.draft.end(), lease_clock: self.clock.reading, salt: 0 }
     }
 
     fn push(&mut self, effects: Effects) -> Index {
@@ -273,8 +270,11 @@ impl BatchBuilder {
                 }
                 _ => break (Err(Error::NotLeader), None),
             };
-            let executed =
-                self.speculative.execute_within(command, &work.views, self.exec_context(), &mut meter);
+            let mut context = self.exec_context();
+            if matches!(command, Command::Grant { .. }) {
+                context.salt = lease_salt(self.leader_id().nonce, context.offset);
+            }
+            let executed = self.speculative.execute_within(command, &work.views, context, &mut meter);
             self.count(work.kind, meter.used(), executed.is_ok());
             match executed {
                 Ok((response, effects)) => {
@@ -303,6 +303,11 @@ impl BatchBuilder {
             self.ordinary_work += work(cost).min(work(kind.limit()));
         }
     }
+}
+
+/// Any user who knows the id of a lease may end it while it has no keys. An id gives its salt away, so each has its own.
+fn lease_salt(nonce: u64, offset: u64) -> u64 {
+    u128::from_le_bytes(veil((u128::from(nonce) << 64 | u128::from(offset)).to_le_bytes())) as u64
 }
 
 /// A cost as one number, in visits to keys. Log entries are left out, since a batch counts their bytes.
